@@ -1,0 +1,1 @@
+"""Hearthline: a late-binding request router for LLM inference on GPUs in homes."""

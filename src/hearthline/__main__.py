@@ -1,0 +1,5 @@
+"""Entry point for `python -m hearthline`."""
+
+from hearthline.cli import main
+
+main()

@@ -1,0 +1,39 @@
+"""The `hearthline` command.
+
+Each subcommand is the `command` object of the module with its name. Modules load on demand, so
+a node agent does not pay for the router's imports.
+"""
+
+import importlib
+import pkgutil
+
+import click
+
+from hearthline.config import ConfigError
+
+
+class _LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        names = (module.name for module in pkgutil.iter_modules(__path__))
+        return sorted(name.replace("_", "-") for name in names if not name.startswith("_"))
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in self.list_commands(ctx):
+            return None
+        module = importlib.import_module(f"{__name__}.{cmd_name.replace('-', '_')}")
+        command: click.Command = module.command
+        return command
+
+    def invoke(self, ctx: click.Context) -> object:
+        try:
+            return super().invoke(ctx)
+        except ConfigError as error:
+            failure = click.ClickException(str(error))
+            failure.exit_code = 2  # type: ignore[misc]  # `bench` reserves 1 for violations.
+            raise failure from error
+
+
+@click.group(cls=_LazyGroup)
+@click.version_option(package_name="hearthline")
+def main() -> None:
+    """Route LLM inference requests to GPUs in homes."""

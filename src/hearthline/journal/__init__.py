@@ -1,0 +1,1 @@
+"""The request journal: records, the store interface, its stores and their supervisor."""

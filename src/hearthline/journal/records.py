@@ -1,0 +1,128 @@
+"""What the journal stores about a request, and its encoding.
+
+A request is `Record` plus prompt while unfinished, and `Outcome` afterwards. Every value is one
+version byte and a msgpack map, so a field with a default can be added without a migration.
+"""
+
+import enum
+from typing import TypeVar
+
+import msgspec
+import zstandard
+
+from hearthline.protocol.errors import Failure
+from hearthline.protocol.events import Event
+from hearthline.protocol.messages import Prefix
+
+FORMAT_VERSION = 1
+
+_COMPRESSED_FLAG = 0x80
+_MIN_COMPRESSED_BYTES = 512
+_compressor = zstandard.ZstdCompressor(level=1)
+_decompressor = zstandard.ZstdDecompressor()
+_T = TypeVar("_T")
+
+
+class Stored(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Base class of the journal's values."""
+
+
+class Mode(enum.IntEnum):
+    STREAMING = 0
+    BLOCKING = 1
+    """The client waits for the whole completion, and learns the ID only with it."""
+    BACKGROUND = 2
+
+
+class RequestInfo(Stored, frozen=True):
+    """The facts about a request that are fixed at admission."""
+
+    request_id: str
+    tenant: str
+    model: str
+    created_at: float
+    """Wall time."""
+    deadline_ms: int
+    mode: Mode
+    include_usage: bool = False
+    api_context: bytes = b""
+    """Opaque to the lifecycle: what the API needs to render the request again, up to 1 MiB."""
+    idempotency_hash: bytes = b""
+    """Hash of the tenant and its `Idempotency-Key`."""
+
+
+class Prompt(Stored, frozen=True):
+    body: bytes
+    """The Chat Completions request for the engine."""
+    token_count: int
+    """Estimated."""
+    prefixes: list[Prefix]
+
+
+class Record(Stored, frozen=True):
+    """An unfinished request. No two versions of one record are equal."""
+
+    info: RequestInfo
+    owner: str
+    """The session of the router that may change the record."""
+    attempt: int
+    node_id: str | None
+    """The node of `attempt`, or None while the request is moving."""
+    started_count: int = 1
+    """Attempts that were granted, less those that the node rejected."""
+    was_restarted: bool = False
+    """Whether a client may have seen events of an earlier attempt."""
+
+
+class Outcome(Stored, frozen=True):
+    """The final state of a request: a completion, or a failure if `failure` is set."""
+
+    info: RequestInfo
+    attempt: int
+    node_id: str | None
+    finished_at: float
+    """Wall time."""
+    was_restarted: bool = False
+    events: list[Event] = []
+    usage: bytes = b""
+    """A JSON object."""
+    failure: Failure | None = None
+    is_deleted: bool = False
+    """A tombstone: the text was erased."""
+
+
+class UsageRecord(Stored, frozen=True):
+    """The billing record that is committed with each outcome, and outlives it."""
+
+    request_id: str
+    tenant: str
+    model: str
+    node_id: str | None
+    finished_at: float
+    status: str
+    """`completed`, or the failure's code."""
+    prompt_tokens: int = 0
+    completion_tokens: int = 0
+    is_estimated: bool = False
+    """The node's counts were implausible, and these are the router's estimates."""
+    idempotency_hash: bytes = b""
+
+
+class IdempotencyClaim(Stored, frozen=True):
+    request_id: str
+    body_hash: bytes
+
+
+def encode_value(value: object) -> bytes:
+    payload = msgspec.msgpack.encode(value)
+    if len(payload) < _MIN_COMPRESSED_BYTES:
+        return bytes([FORMAT_VERSION]) + payload
+    return bytes([FORMAT_VERSION | _COMPRESSED_FLAG]) + _compressor.compress(payload)
+
+
+def decode_value(data: bytes, value_type: type[_T]) -> _T:
+    version = data[0] & ~_COMPRESSED_FLAG
+    if version != FORMAT_VERSION:
+        raise ValueError(f"journal value has format version {version}, expected {FORMAT_VERSION}")
+    payload = _decompressor.decompress(data[1:]) if data[0] & _COMPRESSED_FLAG else data[1:]
+    return msgspec.msgpack.decode(payload, type=value_type)

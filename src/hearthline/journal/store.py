@@ -1,0 +1,98 @@
+"""The store interface: an ordered key-value store with conditional transactions.
+
+It has no leases and no watches. Sessions, expiry and recovery are built above it, once for every
+store.
+"""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+import msgspec
+
+MAX_TRANSACTION_OPERATIONS = 2048
+"""Limit on each of the conditions, the writes (puts and deletes) and the reads."""
+
+MAX_TRANSACTION_BYTES = 8 << 20
+
+ABSENT = 0
+"""As a condition's revision: the key does not exist."""
+
+PRESENT = -1
+"""As a condition's revision: the key exists, at any revision."""
+
+
+class StoreUnavailableError(Exception):
+    """No answer came in time. A transaction may have committed, and may still commit later."""
+
+
+class StoreFullError(StoreUnavailableError):
+    """The quota or the disk is full. Transactions without puts still work."""
+
+
+class Entry(msgspec.Struct, frozen=True, gc=False):
+    key: bytes
+    value: bytes
+    revision: int
+    """The revision of the transaction that last put the key."""
+
+
+class KeyRange(msgspec.Struct, frozen=True, gc=False):
+    """The first `limit` keys from `start` up to, but not including, `end`."""
+
+    start: bytes
+    end: bytes
+    limit: int
+
+
+class Transaction(msgspec.Struct, frozen=True):
+    """If every condition holds, apply the writes atomically. No key may be written twice."""
+
+    conditions: Sequence[tuple[bytes, int]] = ()
+    """Pairs of a key and its expected revision, `ABSENT` or `PRESENT`."""
+    puts: Sequence[tuple[bytes, bytes]] = ()
+    deletes: Sequence[bytes] = ()
+    reads: Sequence[bytes | KeyRange] = ()
+    """Read after the writes, if the conditions hold."""
+    conflict_reads: Sequence[bytes | KeyRange] = ()
+    """Read instead, if a condition fails."""
+
+
+class Result(msgspec.Struct, frozen=True):
+    is_applied: bool
+    revision: int
+    """The revision of the puts, if any were applied. Revisions only grow."""
+    entries: Sequence[Entry] = ()
+    """The existing keys among `reads` or `conflict_reads`, in the order requested."""
+
+
+class StoreStatus(msgspec.Struct, frozen=True):
+    used_bytes: int
+    """Space that cannot be reused, including history that awaits compaction."""
+    quota_bytes: int
+
+
+class Store(Protocol):
+    async def transact(self, transaction: Transaction) -> Result:
+        """Run `transaction` linearizably, even if it only reads.
+
+        Raises `StoreUnavailableError` after about one second without an answer. The store retries
+        within that time, so a transaction may run more than once: a caller makes its writes
+        conditional, and recognizes its own write in `conflict_reads`.
+        """
+
+    async def get_status(self) -> StoreStatus:
+        """Return the space in use, or raise `StoreUnavailableError`."""
+
+    async def reclaim_space(self) -> None:
+        """Compact history as needed, and accept puts again if a full store now has room.
+
+        One router calls this every few seconds. May raise `StoreUnavailableError`.
+        """
+
+    async def close(self) -> None: ...
+
+
+def select_prefix(prefix: bytes, limit: int, after: bytes | None = None) -> KeyRange:
+    """Return the range of the keys that start with `prefix` and sort after the key `after`."""
+    end = prefix[:-1] + bytes([prefix[-1] + 1])
+    return KeyRange(after + b"\0" if after else prefix, end, limit)

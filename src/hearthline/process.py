@@ -1,0 +1,37 @@
+"""Start-up shared by every long-running process: event loop, logs, limits and signals."""
+
+import asyncio
+import gc
+import logging
+import resource
+import signal
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+import uvloop
+from pythonjsonlogger.json import JsonFormatter
+
+_T = TypeVar("_T")
+_MAX_FILE_DESCRIPTORS = 1 << 20
+
+
+def run_process(main: Coroutine[Any, Any, _T]) -> _T:
+    """Run `main` on uvloop, with one JSON log record per line on standard error."""
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonFormatter("%(levelname)s %(name)s %(message)s", timestamp=True))
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    soft_limit = min(hard_limit, _MAX_FILE_DESCRIPTORS)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+    # The default threshold causes collections of about 50 ms while streams ramp up.
+    gc.freeze()
+    gc.set_threshold(50_000, 20, 100)
+    return uvloop.run(main)
+
+
+def watch_stop_signals() -> asyncio.Queue[signal.Signals]:
+    """Return a queue that receives each SIGINT and SIGTERM from now on."""
+    received: asyncio.Queue[signal.Signals] = asyncio.Queue()
+    for stop_signal in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(stop_signal, received.put_nowait, stop_signal)
+    return received

@@ -1,0 +1,1 @@
+"""What routers and nodes exchange: messages, framing, request IDs and credentials."""

@@ -1,0 +1,66 @@
+"""The interface to the network, which TLS sockets and the simulator both implement."""
+
+import enum
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Protocol, TypeAlias
+
+from hearthline.protocol.messages import Message
+
+
+class Role(enum.StrEnum):
+    NODE = "node"
+    ROUTER = "router"
+    JOURNAL = "journal"
+
+
+@dataclass(frozen=True, slots=True)
+class Identity:
+    """Who is at the other end of a link, as its certificate states."""
+
+    role: Role
+    name: str
+    metro: str
+    issued_at: float = 0.0
+    """Wall time at which the certificate was issued."""
+
+
+class Link(Protocol):
+    """An ordered, reliable, authenticated channel. No method raises or calls the handler."""
+
+    @property
+    def peer(self) -> Identity: ...
+
+    def send(self, message: Message) -> None:
+        """Send `message`, or drop it if the link is closed."""
+
+    def defer(self, message: Message) -> None:
+        """Send `message` before the next one passed to `send`, which saves a system call."""
+
+    def close(self, reason: str) -> None:
+        """Deliver no more messages. `handle_close` follows in a later loop iteration."""
+
+
+class LinkHandler(Protocol):
+    def handle_message(self, message: Message) -> None:
+        """Process one message. An exception closes the link."""
+
+    def handle_close(self, reason: str) -> None:
+        """Called exactly once, whichever end closed the link."""
+
+
+HandlerFactory: TypeAlias = Callable[[Link], LinkHandler]
+
+
+class Network(Protocol):
+    async def dial(self, address: str, create_handler: HandlerFactory) -> None:
+        """Open a link to the router at `address` (HOST:PORT), or raise `OSError` in bounded time.
+
+        `create_handler` is called before this returns, and may already send.
+        """
+
+
+def split_address(address: str) -> tuple[str, int]:
+    """Split HOST:PORT, where an IPv6 host is in brackets."""
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port)

@@ -1,0 +1,309 @@
+"""Messages on links between a router and a node, and between two routers.
+
+A message is a msgpack array: its tag, then its fields in order. Within one protocol version a
+message may only gain trailing fields with defaults, which older receivers ignore.
+
+A `handle` is a number that the router picks, unique on its link. It names a reservation and then
+the attempt granted on it, so a node can speak only about its own work. Times are durations,
+because the two ends share no clock.
+"""
+
+import enum
+from typing import Annotated, TypeAlias
+
+import msgspec
+
+from hearthline.protocol.errors import Failure
+from hearthline.protocol.events import Event
+
+PROTOCOL_VERSION = 1
+MIN_PROTOCOL_VERSION = 1
+MAX_GPU_COUNT = 8
+
+LINK_TIMEOUT_S = 5.0
+"""Either end closes a link on which it has received nothing for this long."""
+
+_SlotCount = Annotated[int, msgspec.Meta(ge=0, le=256)]
+_Count = Annotated[int, msgspec.Meta(ge=0, le=100_000_000)]
+_Rate = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
+_Text = Annotated[str, msgspec.Meta(max_length=2000)]
+
+
+class _Fields(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    pass
+
+
+class GpuInfo(_Fields, frozen=True):
+    """What does not change while the agent runs."""
+
+    model: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
+    context_tokens: _Count
+    slots: _SlotCount
+
+
+class GpuState(_Fields, frozen=True):
+    """A GPU's load when the message was sent."""
+
+    used_slots: _SlotCount
+    """Attempts that the engine has not stopped, without holds."""
+    allowed_slots: _SlotCount
+    """The most that power and engine health allow now. 0 means that the GPU takes no work."""
+    backlog_ms: _Count
+    """Time until the engine has finished the prefills already granted."""
+    prefill_tokens_per_s: _Rate
+    """Learned, in the estimated tokens of `Reserve.prompt_tokens`."""
+    decode_tokens_per_s: _Rate
+    """Learned, for a single stream."""
+
+
+_GpuStates = Annotated[list[GpuState], msgspec.Meta(max_length=MAX_GPU_COUNT)]
+
+
+class Prefix(_Fields, frozen=True):
+    """The first `token_count` estimated tokens of a prompt, as a hash salted with the tenant."""
+
+    fingerprint: int
+    token_count: int
+
+
+class Priority(enum.IntEnum):
+    """Order in a node's reservation queue, lowest first."""
+
+    ACCEPTED = 0
+    """Work that was acknowledged and has to move."""
+    NEW = 1
+    SURPLUS = 2
+    """New work that must leave headroom: another metro's, or that of a tenant above its share."""
+
+
+class StopReason(enum.IntEnum):
+    """Why an attempt ended without a completion."""
+
+    CANCELLED = 0
+    """Answer to `Cancel`."""
+    REJECTED = 1
+    """The grant was refused and no engine call was made."""
+    RECLAIMED = 2
+    """The power lease no longer covers the attempt."""
+    ENGINE_FAILED = 3
+    """The engine broke, stalled, or ended its stream without a finish reason."""
+    INVALID_REQUEST = 4
+    """The engine refused the request with a 4xx status. Another node would refuse it too."""
+    CONTEXT_OVERFLOW = 5
+    """`INVALID_REQUEST` because the prompt does not fit the engine's context."""
+    OUTPUT_TOO_LARGE = 6
+    """The events would exceed `MAX_OUTPUT_BYTES`."""
+    UNKNOWN = 7
+    """Answer to `Adopt`: the node does not have the attempt."""
+    SUPERSEDED = 8
+    """Another router holds the attempt with a higher revision. The attempt goes on."""
+
+
+class Hello(_Fields, frozen=True, tag=1):
+    """Node to router, first on a link. The node's ID and metro are in its certificate."""
+
+    min_version: int
+    max_version: int
+    gpus: Annotated[list[GpuInfo], msgspec.Meta(max_length=MAX_GPU_COUNT)]
+    states: _GpuStates
+
+
+class Welcome(_Fields, frozen=True, tag=2):
+    """Router to node: the highest version that both support."""
+
+    version: int
+
+
+class Goodbye(_Fields, frozen=True, tag=3):
+    """Either direction, last on a link: why the sender closes it."""
+
+    reason: _Text
+
+
+class Directory(_Fields, frozen=True, tag=4):
+    """Router to a node of its metro: keep one link to each group, trying addresses in order.
+
+    Each router of the node's metro is a group of its own. A neighbouring metro is one group.
+    """
+
+    groups: list[list[str]]
+
+
+class Ping(_Fields, frozen=True, tag=5):
+    """From a router, on any link that it has not measured for a second. Answered by `Report`."""
+
+    ping_id: int
+
+
+class Report(_Fields, frozen=True, tag=6):
+    """Answer to `Ping`. A node also sends it, with `ping_id` 0, when `allowed_slots` changes."""
+
+    ping_id: int
+    states: _GpuStates
+
+
+class Reserve(_Fields, frozen=True, tag=7):
+    """Router to node: pull this request if the GPU can start it in time. Answered at once."""
+
+    handle: int
+    gpu_index: int
+    prompt_tokens: int
+    prefixes: list[Prefix]
+    """Shortest first. The last is the whole prompt."""
+    time_left_ms: int
+    """Limit on `Pull.first_token_ms`. The router has already subtracted the link's delay."""
+    hold_ms: int
+    """How long a pull should hold its slot. The node applies its own upper bound."""
+    queue_ms: int = 0
+    """How long the node may queue the reservation if it cannot pull now."""
+    priority: Priority = Priority.NEW
+
+
+class Pull(_Fields, frozen=True, tag=8):
+    """Node to router: a slot is held for this reservation. It may be granted once."""
+
+    handle: int
+    first_token_ms: _Count
+    """Predicted time from now to the engine's first token, if the grant arrived now."""
+    cached_tokens: _Count
+    states: _GpuStates
+
+
+class Decline(_Fields, frozen=True, tag=9):
+    """Node to router: no pull now. If `is_queued`, a `Pull` may follow within `queue_ms`."""
+
+    handle: int
+    is_queued: bool
+    states: _GpuStates
+
+
+class Release(_Fields, frozen=True, tag=10):
+    """Router to node: drop this reservation or its hold."""
+
+    handle: int
+
+
+class Grant(_Fields, frozen=True, tag=11):
+    """Router to node: run the request on the slot that `handle` pulled."""
+
+    handle: int
+    request_id: str
+    attempt: int
+    body: bytes
+    """A Chat Completions request. The node sets only `stream` and `stream_options`."""
+    is_streaming: bool
+    """Whether a client is waiting for each token. Otherwise the node may coalesce more."""
+
+
+class Events(_Fields, frozen=True, tag=12):
+    """Node to router: consecutive events, of which the first has the number `sequence`."""
+
+    handle: int
+    sequence: int
+    events: list[Event]
+
+
+class Finish(_Fields, frozen=True, tag=13):
+    """Node to router: the remaining events, ending with the one that has the finish reason."""
+
+    handle: int
+    sequence: int
+    events: Annotated[list[Event], msgspec.Meta(min_length=1)]
+    usage: bytes
+    """The engine's `usage` JSON object, or the node's own counts if it sent none."""
+
+
+class Stopped(_Fields, frozen=True, tag=14):
+    """Node to router: no more events follow. Sent once the engine call has ended."""
+
+    handle: int
+    reason: StopReason
+    message: _Text = ""
+
+
+class Adopt(_Fields, frozen=True, tag=15):
+    """Router to node: replay this attempt from event 0 on `handle`, and keep sending there.
+
+    The node obeys only the highest `revision` of the record that it has seen; a grant counts as
+    0. The previous holder gets `Stopped(SUPERSEDED)`. For an unknown attempt the answer is
+    `Stopped(UNKNOWN)`, and a tombstone rejects a late grant.
+    """
+
+    handle: int
+    request_id: str
+    attempt: int
+    revision: int
+
+
+class Cancel(_Fields, frozen=True, tag=16):
+    """Router to node: stop and forget this attempt. Always answered by `Stopped` on `handle`.
+
+    It is fenced by `revision` and leaves a tombstone, as `Adopt` does.
+    """
+
+    handle: int
+    request_id: str
+    attempt: int
+    revision: int
+
+
+class Confirm(_Fields, frozen=True, tag=17):
+    """Router to node: the outcome is committed, so the attempt's events can be dropped."""
+
+    request_id: str
+    attempt: int
+
+
+class Call(_Fields, frozen=True, tag=32):
+    """Router to router: answer a client's query about a request."""
+
+    handle: int
+    query: bytes
+
+
+class Relay(_Fields, frozen=True, tag=33):
+    """Router to router: events for a call that follows a stream."""
+
+    handle: int
+    attempt: int
+    sequence: int
+    events: list[Event]
+
+
+class Reply(_Fields, frozen=True, tag=34):
+    """Router to router: the end of a call. With neither field, the caller should ask again."""
+
+    handle: int
+    answer: bytes | None
+    failure: Failure | None
+
+
+class Abort(_Fields, frozen=True, tag=35):
+    """Router to router: the client of this call has left."""
+
+    handle: int
+
+
+Message: TypeAlias = (
+    Hello
+    | Welcome
+    | Goodbye
+    | Directory
+    | Ping
+    | Report
+    | Reserve
+    | Pull
+    | Decline
+    | Release
+    | Grant
+    | Events
+    | Finish
+    | Stopped
+    | Adopt
+    | Cancel
+    | Confirm
+    | Call
+    | Relay
+    | Reply
+    | Abort
+)

@@ -1,0 +1,124 @@
+"""Links over TCP with mutual TLS."""
+
+import asyncio
+import logging
+from pathlib import Path
+from typing import cast
+
+from hearthline.protocol.credentials import (
+    ROUTER_HOSTNAME,
+    create_client_context,
+    create_server_context,
+    parse_identity,
+)
+from hearthline.protocol.errors import ProtocolError
+from hearthline.protocol.framing import MAX_FRAME_BYTES, FrameDecoder, encode_frame
+from hearthline.protocol.link import HandlerFactory, Identity, LinkHandler, split_address
+from hearthline.protocol.messages import Goodbye, Message
+
+CONNECT_TIMEOUT_S = 5.0
+MAX_WRITE_BUFFER_BYTES = 4 * MAX_FRAME_BYTES
+"""A link whose peer leaves more than this unread is closed."""
+
+_SHUTDOWN_TIMEOUT_S = 1.0
+_MAX_REASON_LENGTH = 500
+_logger = logging.getLogger(__name__)
+
+
+class _TlsLink(asyncio.Protocol):
+    peer: Identity
+    _transport: asyncio.Transport
+    _handler: LinkHandler
+
+    def __init__(self, create_handler: HandlerFactory) -> None:
+        self._create_handler = create_handler
+        self._decoder = FrameDecoder()
+        self._deferred = b""
+        self._is_open = False
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(high=MAX_WRITE_BUFFER_BYTES)
+        self.peer = parse_identity(transport.get_extra_info("peercert"))
+        self._is_open = True
+        self._handler = self._create_handler(self)
+
+    def data_received(self, data: bytes) -> None:
+        if not self._is_open:
+            return
+        try:
+            for message in self._decoder.decode_messages(data):
+                if type(message) is Goodbye:
+                    self._end_link(f"closed by peer: {message.reason}")
+                else:
+                    self._handler.handle_message(message)
+                if not self._is_open:
+                    return
+        except ProtocolError as error:
+            _logger.warning("protocol error", extra={"peer": self.peer.name, "error": str(error)})
+            self.close(str(error))
+        except Exception:
+            _logger.exception("link handler failed", extra={"peer": self.peer.name})
+            self.close("internal error")
+
+    def pause_writing(self) -> None:
+        self._end_link(f"peer left more than {MAX_WRITE_BUFFER_BYTES} bytes unread")
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._end_link(f"connection lost: {exc or 'end of stream'}")
+
+    def send(self, message: Message) -> None:
+        if self._is_open and not self._transport.is_closing():
+            frames, self._deferred = self._deferred + encode_frame(message), b""
+            self._transport.write(frames)
+
+    def defer(self, message: Message) -> None:
+        self._deferred += encode_frame(message)
+
+    def close(self, reason: str) -> None:
+        self.send(Goodbye(reason[:_MAX_REASON_LENGTH]))
+        self._end_link(reason)
+
+    def _end_link(self, reason: str) -> None:
+        if self._is_open:
+            self._is_open = False
+            loop = asyncio.get_running_loop()
+            loop.call_soon(self._transport.close)
+            loop.call_later(_SHUTDOWN_TIMEOUT_S, self._transport.abort)
+            loop.call_soon(self._handler.handle_close, reason)
+
+
+class TlsNetwork:
+    """Dials and accepts links with the credential in `credentials_directory`."""
+
+    def __init__(self, credentials_directory: Path, source_host: str | None = None) -> None:
+        self._credentials_directory = credentials_directory
+        self._source_address = (source_host, 0) if source_host else None
+        self.reload_credentials()
+
+    def reload_credentials(self) -> None:
+        """Use the files' current content for the links dialled from now on."""
+        self._client_context = create_client_context(self._credentials_directory)
+
+    async def dial(self, address: str, create_handler: HandlerFactory) -> None:
+        host, port = split_address(address)
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            await asyncio.get_running_loop().create_connection(
+                lambda: _TlsLink(create_handler),
+                host,
+                port,
+                ssl=self._client_context,
+                server_hostname=ROUTER_HOSTNAME,
+                local_addr=self._source_address,
+            )
+
+    async def listen(self, address: str, create_handler: HandlerFactory) -> asyncio.Server:
+        host, port = split_address(address)
+        return await asyncio.get_running_loop().create_server(
+            lambda: _TlsLink(create_handler),
+            host,
+            port,
+            ssl=create_server_context(self._credentials_directory),
+            ssl_handshake_timeout=CONNECT_TIMEOUT_S,
+            backlog=4096,
+        )

@@ -1,0 +1,1 @@
+"""The router: admission, placement, the request lifecycle and recovery."""

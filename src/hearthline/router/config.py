@@ -1,0 +1,49 @@
+"""The configuration file of `hearthline router`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from hearthline.config import Address, Config, Name, PositiveFloat
+from hearthline.journal.config import JournalConfig
+
+
+class TenantConfig(Config, frozen=True):
+    name: Name
+    key_hashes: tuple[Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}$")], ...]
+    """SHA-256 of each API key."""
+    weight: PositiveFloat = 1.0
+    """Relative share of an overloaded fleet."""
+    requests_per_s: PositiveFloat | None = None
+    """Rate limit in one metro."""
+
+
+class MetroConfig(Config, frozen=True):
+    """Another metro, whose request IDs this router answers for."""
+
+    name: Name
+    link_addresses: Annotated[tuple[Address, ...], msgspec.Meta(min_length=1)]
+    is_neighbour: bool = False
+    """Whether this metro's homes also dial one of that metro's routers."""
+
+
+class RouterConfig(Config, frozen=True):
+    router_id: Name
+    metro: Name
+    credentials_directory: Path
+    journal: JournalConfig
+    api_address: Address = "127.0.0.1:8400"
+    admin_address: Address = "127.0.0.1:8500"
+    link_address: Address = "127.0.0.1:8600"
+    """Where homes and other routers connect."""
+    advertised_link_address: Address | None = None
+    """`link_address` as others must dial it, if that differs."""
+    api_certificate_path: Path | None = None
+    """With `api_key_path`, serves the public API over TLS."""
+    api_key_path: Path | None = None
+    tenants: tuple[TenantConfig, ...] = ()
+    metros: tuple[MetroConfig, ...] = ()
+    drain_timeout_s: PositiveFloat = 30.0
+    """After SIGTERM, how long streams may run before other routers adopt them."""
+    prefix_affinity: bool = True

@@ -1,0 +1,1 @@
+"""Fake homes, local clusters, load, fault injection, the checker and the simulator."""
