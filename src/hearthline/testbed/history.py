@@ -1,0 +1,152 @@
+"""What clients, panels, engines and the harness observed in a run.
+
+No record comes from a router or an agent. Every `_at` is a wall time in seconds, so the records
+of several processes or machines merge by concatenation.
+"""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal, TypeAlias
+
+import msgspec
+
+from hearthline.config import ConfigError
+
+TargetRole: TypeAlias = Literal["node", "agent", "router", "journal"]
+ProcessAction: TypeAlias = Literal["kill", "restart", "pause", "resume"]
+CallKind: TypeAlias = Literal["submit", "resume", "fetch"]
+CallResult: TypeAlias = Literal["completed", "error", "broken", "unreachable"]
+RequestStatus: TypeAlias = Literal["completed", "failed", "busy"]
+
+
+class Record(msgspec.Struct, omit_defaults=True, gc=False):
+    """Base class of the records, which hold no reference cycles."""
+
+
+class TextSpan(Record, array_like=True):
+    """The consecutive tokens `<run>.<first_index> ` onward. An empty `run` is malformed text."""
+
+    run: str
+    first_index: int
+    token_count: int
+
+
+class EventSpan(Record, array_like=True):
+    """Chunks of one attempt with consecutive sequence numbers."""
+
+    attempt: int
+    first_sequence: int
+    event_count: int
+
+
+class Call(Record):
+    """One HTTP request and its response."""
+
+    kind: CallKind
+    router_id: str
+    started_at: float
+    ended_at: float = 0.0
+    result: CallResult = "broken"
+    """`broken` is a cut or silent response. With `unreachable`, nothing was sent."""
+    http_status: int = 0
+    """0 if no response header arrived."""
+    error_code: str | None = None
+    is_retry_forbidden: bool = False
+    """The response had `x-should-retry: false`."""
+    next_attempt: int | None = None
+    requested_attempt: int | None = None
+    requested_sequence: int = 0
+    foreign_id: str | None = None
+    """An ID in the response that differs from the request's ID."""
+    first_token_at: float | None = None
+    last_token_at: float | None = None
+    text: list[TextSpan] = []
+    events: list[EventSpan] = []
+
+
+class RequestRecord(Record):
+    """Everything that one client sent and received for one trace row."""
+
+    label: str
+    """Unique in the run. It is the body's `user` field, which the engine logs."""
+    metro: str
+    tenant: str
+    prompt_tokens: int
+    output_tokens: int
+    is_streaming: bool
+    scheduled_at: float
+    sent_at: float
+    request_id: str | None = None
+    acknowledged_at: float | None = None
+    deadline_ms: int | None = None
+    calls: list[Call] = []
+
+
+class EngineRun(Record):
+    """One generation, from the engine's receipt of the request to its last work on it."""
+
+    node_id: str
+    gpu_index: int
+    run: str
+    label: str
+    started_at: float
+    stopped_at: float | None = None
+    """None if the engine was killed, or was still running when its log was read."""
+    token_count: int = 0
+
+
+class BudgetChange(Record):
+    """A panel's notice of a new budget."""
+
+    node_id: str
+    changed_at: float
+    budget_watts: float
+
+
+class FaultRecord(Record):
+    """An operation of the harness, which took effect between `started_at` and `finished_at`."""
+
+    action: ProcessAction | Literal["set_budget", "set_link", "partition"]
+    role: TargetRole
+    target_id: str
+    started_at: float
+    finished_at: float
+
+
+class History(msgspec.Struct):
+    started_at: float
+    """The scenario's second 0."""
+    requests: list[RequestRecord] = []
+    engine_runs: list[EngineRun] = []
+    budget_changes: list[BudgetChange] = []
+    faults: list[FaultRecord] = []
+    router_cpu_s: float | None = None
+    """CPU time of all router processes from the end of the warm-up to the end of the load."""
+
+
+def write_history(path: Path, history: History) -> None:
+    path.write_bytes(msgspec.msgpack.encode(history))
+
+
+def read_history(path: Path) -> History:
+    try:
+        return msgspec.msgpack.decode(path.read_bytes(), type=History)
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigError(f"{path}: {error}") from error
+
+
+def merge_histories(histories: Iterable[History]) -> History:
+    """Join the parts of one run. All parts must have the same `started_at`."""
+    parts = list(histories)
+    start_times = sorted({part.started_at for part in parts})
+    if len(start_times) != 1:
+        raise ConfigError(f"the histories have the start times {start_times}, expected one")
+    cpu_times_s = [part.router_cpu_s for part in parts if part.router_cpu_s is not None]
+    return History(
+        started_at=start_times[0],
+        requests=[request for part in parts for request in part.requests],
+        engine_runs=[run for part in parts for run in part.engine_runs],
+        budget_changes=[change for part in parts for change in part.budget_changes],
+        faults=[fault for part in parts for fault in part.faults],
+        router_cpu_s=sum(cpu_times_s) if cpu_times_s else None,
+    )

@@ -1,0 +1,179 @@
+"""The concrete fleet and faults that a scenario and its seed determine.
+
+Each metro and each event draws from a random stream of its own, so adding an event changes
+neither the homes nor the targets of earlier events.
+"""
+
+import random
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from hearthline.testbed.scenario import Event, GpuClass, Links, Metro, Scenario, count_candidates
+
+
+@dataclass(frozen=True, slots=True)
+class LinkState:
+    """The access link of a home, router or journal replica. The default is a perfect link."""
+
+    rtt_ms: float = 0.0
+    loss: float = 0.0
+    uplink_mbit: float | None = None
+    is_partitioned: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Home:
+    node_id: str
+    metro: str
+    gpus: tuple[GpuClass, ...]
+    link: LinkState
+    is_gray: bool
+
+    @property
+    def full_draw_watts(self) -> float:
+        """The draw with every slot active, which is also the initial budget."""
+        return sum(gpu.idle_watts + gpu.slots * gpu.watts_per_slot for gpu in self.gpus)
+
+
+@dataclass(frozen=True, slots=True)
+class MetroPlan:
+    name: str
+    homes: tuple[Home, ...]
+    router_ids: tuple[str, ...]
+    replica_ids: tuple[str, ...]
+    neighbours: tuple[str, ...]
+    """The adjacent metros on a ring in file order: two, or fewer in a smaller fleet."""
+
+
+@dataclass(frozen=True, slots=True)
+class Fault:
+    """One event applied to one target."""
+
+    event: Event
+    metro: str
+    target_id: str | None
+    """None is the metro's journal leader at `start_s`."""
+    start_s: float
+    end_s: float | None
+
+
+@dataclass(frozen=True, slots=True)
+class Plan:
+    scenario: Scenario
+    metros: dict[str, MetroPlan]
+    homes: dict[str, Home]
+    faults: tuple[Fault, ...]
+
+
+def build_plan(scenario: Scenario) -> Plan:
+    metros = {
+        metro.name: _plan_metro(scenario, index) for index, metro in enumerate(scenario.metros)
+    }
+    faults: list[Fault] = []
+    for index, event in enumerate(scenario.events):
+        for metro in scenario.select_metros(event.metro):
+            rng = random.Random(f"{scenario.seed}/event/{index}/{metro.name}")
+            faults += _plan_event(event, metro, metros[metro.name], faults, rng)
+    return Plan(
+        scenario=scenario,
+        metros=metros,
+        homes={home.node_id: home for metro in metros.values() for home in metro.homes},
+        faults=tuple(sorted(faults, key=lambda fault: fault.start_s)),
+    )
+
+
+def _plan_metro(scenario: Scenario, metro_index: int) -> MetroPlan:
+    metro = scenario.metros[metro_index]
+    rng = random.Random(f"{scenario.seed}/metro/{metro.name}")
+    indices = range(metro.nodes)
+    dual_indices = set(rng.sample(indices, _round_half_up(metro.dual_gpu_share * metro.nodes)))
+    gray_indices = set(rng.sample(indices, _round_half_up(scenario.links.gray_share * metro.nodes)))
+    gpus = _apportion_gpus(scenario.gpu_classes, metro.nodes + len(dual_indices))
+    rng.shuffle(gpus)
+    homes = tuple(
+        Home(
+            node_id=f"{metro.name}-node-{index}",
+            metro=metro.name,
+            gpus=tuple(gpus.pop() for _ in range(2 if index in dual_indices else 1)),
+            link=_draw_link(scenario.links, index in gray_indices, rng),
+            is_gray=index in gray_indices,
+        )
+        for index in indices
+    )
+    adjacent = (scenario.metros[(metro_index + step) % len(scenario.metros)] for step in (1, -1))
+    return MetroPlan(
+        name=metro.name,
+        homes=homes,
+        router_ids=tuple(f"{metro.name}-router-{index}" for index in range(metro.routers)),
+        replica_ids=tuple(f"{metro.name}-journal-{i}" for i in range(metro.journal_replicas)),
+        neighbours=tuple(dict.fromkeys(other.name for other in adjacent if other is not metro)),
+    )
+
+
+def _apportion_gpus(gpu_classes: Sequence[GpuClass], gpu_count: int) -> list[GpuClass]:
+    """Return `gpu_count` GPUs by largest remainder: each class is within one of its share."""
+    share_sum = sum(gpu_class.share for gpu_class in gpu_classes)
+    quotas = {gpu_class: gpu_class.share / share_sum * gpu_count for gpu_class in gpu_classes}
+    gpus = [gpu_class for gpu_class, quota in quotas.items() for _ in range(int(quota))]
+    by_remainder = sorted(quotas, key=lambda gpu_class: -(quotas[gpu_class] % 1))
+    return gpus + by_remainder[: gpu_count - len(gpus)]
+
+
+def _draw_link(links: Links, is_gray: bool, rng: random.Random) -> LinkState:
+    def draw_value(value: float | tuple[float, float]) -> float:
+        return rng.uniform(*value) if isinstance(value, tuple) else value
+
+    rtt_ms = draw_value(links.rtt_ms)
+    uplink_mbit = None if links.uplink_mbit is None else draw_value(links.uplink_mbit)
+    if is_gray:
+        return LinkState(links.gray_rtt_ms, links.gray_loss, uplink_mbit)
+    return LinkState(rtt_ms, 0.0, uplink_mbit)
+
+
+def _plan_event(
+    event: Event,
+    metro: Metro,
+    metro_plan: MetroPlan,
+    earlier_faults: Sequence[Fault],
+    rng: random.Random,
+) -> list[Fault]:
+    candidates: list[str | None]
+    match event.role:
+        case "journal_leader":
+            candidates = [None]
+        case "journal":
+            candidates = list(metro_plan.replica_ids)
+        case "router":
+            candidates = list(metro_plan.router_ids)
+        case _:
+            candidates = [home.node_id for home in metro_plan.homes]
+    rng.shuffle(candidates)
+    # Targets that the same action already affects go last, so "kill one, then another" does that.
+    affected_ids = {
+        fault.target_id
+        for fault in earlier_faults
+        if fault.event.action == event.action
+        and (fault.end_s is None or fault.end_s > event.at_s)
+        and fault.start_s <= event.at_s + event.over_s
+    }
+    candidates.sort(key=lambda target_id: target_id in affected_ids)
+
+    target_count = _count_targets(event, metro)
+    faults = []
+    for index, target_id in enumerate(candidates[:target_count]):
+        start_s = event.at_s + event.over_s * index / target_count
+        end_s = None if event.for_s is None else start_s + event.for_s
+        faults.append(Fault(event, metro.name, target_id, start_s, end_s))
+    return faults
+
+
+def _count_targets(event: Event, metro: Metro) -> int:
+    if event.share is None:
+        return 1 if event.count is None else event.count
+    if event.share == 0:
+        return 0
+    return max(1, _round_half_up(event.share * count_candidates(metro, event.role)))
+
+
+def _round_half_up(value: float) -> int:
+    return int(value + 0.5)

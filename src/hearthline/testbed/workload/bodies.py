@@ -1,0 +1,97 @@
+"""Request bodies with exact token counts, made from a fixed pool of pseudo-prose."""
+
+import functools
+import hashlib
+import itertools
+import random
+from collections.abc import Iterable
+
+import msgspec
+
+from hearthline.testbed.workload.trace import MAX_OUTPUT_TOKENS, TraceRow
+
+BYTES_PER_TOKEN = 4
+
+_POOL_BYTES = 1 << 20
+_VOCABULARY_SIZE = 5000
+_TAG_LENGTH = 12
+
+
+class Request(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """A trace row and what its body needs to know of the rows before it."""
+
+    label: str
+    row: TraceRow
+    text_key: str
+    """Determines the prompt's text. Only the turns of one conversation share it."""
+    earlier_turns: tuple[tuple[int, int], ...] = ()
+    """Prompt and output tokens of each earlier turn that this prompt contains."""
+
+
+def plan_requests(rows: Iterable[TraceRow], seed: int) -> list[Request]:
+    """Label `rows`, which are in order of arrival, and link each turn to the ones before it."""
+    turns_by_key: dict[str, tuple[tuple[int, int], ...]] = {}
+    requests = []
+    for index, row in enumerate(rows):
+        if not row.conversation:
+            requests.append(Request(f"r{index}", row, f"{seed}/row/{index}"))
+            continue
+        key = f"{seed}/conversation/{row.conversation}"
+        earlier = tuple(turn for turn in turns_by_key.get(key, ()) if turn[0] < row.prompt_tokens)
+        turns_by_key[key] = (*earlier, (row.prompt_tokens, row.output_tokens))
+        requests.append(Request(f"r{index}", row, key, earlier))
+    return requests
+
+
+def build_body(request: Request, model: str, label: str) -> bytes:
+    """Return the Chat Completions body, with `label` as its `user`."""
+    row = request.row
+    text = _build_text(request.text_key, row.prompt_tokens * BYTES_PER_TOKEN)
+    # A later turn repeats the earlier messages, then adds an answer and a question.
+    ends: list[tuple[str, int]] = []
+    turns = (*request.earlier_turns, (row.prompt_tokens, 0))
+    for (prompt_tokens, output_tokens), (next_prompt_tokens, _) in itertools.pairwise(turns):
+        answer_end = min(prompt_tokens + output_tokens, next_prompt_tokens - 1)
+        ends += [("user", prompt_tokens), ("assistant", answer_end)]
+    ends.append(("user", row.prompt_tokens))
+    starts = [0, *(end for _, end in ends)]
+    messages = [
+        {"role": role, "content": text[start * BYTES_PER_TOKEN : end * BYTES_PER_TOKEN]}
+        for start, (role, end) in zip(starts, ends, strict=False)
+        if end > start
+    ]
+    return msgspec.json.encode(
+        {
+            "model": model,
+            "messages": messages,
+            "stream": row.is_streaming,
+            "max_tokens": MAX_OUTPUT_TOKENS,
+            "fake_output_tokens": row.output_tokens,
+            "user": label,
+        }
+    )
+
+
+def _build_text(key: str, length: int) -> str:
+    """Return `length` ASCII bytes. For one `key`, a shorter text is a prefix of a longer one."""
+    digest = hashlib.blake2b(key.encode(), digest_size=16).digest()
+    offset = int.from_bytes(digest[8:]) % _POOL_BYTES
+    pool = _build_pool()
+    text = digest.hex()[:_TAG_LENGTH] + pool[offset : offset + length]
+    while len(text) < length:
+        text += pool
+    return text[:length]
+
+
+@functools.cache
+def _build_pool() -> str:
+    """Return words with Zipf frequencies, which zstd compresses about as well as English."""
+    rng = random.Random(0)
+    letters = "eeeeeetttttaaaaooooiiiinnnnssshhhrrrddllccuummwfgypbvk"
+    words = [
+        "".join(rng.choices(letters, k=rng.randint(2, 3 + len(str(rank)) * 2)))
+        + rng.choice("            ,.").rstrip()
+        for rank in range(_VOCABULARY_SIZE)
+    ]
+    weights = [1 / (rank + 2) ** 1.3 for rank in range(_VOCABULARY_SIZE)]
+    return " ".join(rng.choices(words, weights, k=_POOL_BYTES // 4))[:_POOL_BYTES]

@@ -1,0 +1,155 @@
+"""The trace file: one CSV row for each request."""
+
+import csv
+import gzip
+import io
+import math
+import zlib
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import TextIO, TypeVar
+
+import msgspec
+
+from hearthline.config import ConfigError
+
+MAX_OUTPUT_TOKENS = 16_384
+"""The constant `max_tokens` of every request."""
+
+MAX_PROMPT_TOKENS = 1 << 20
+
+COLUMNS = (
+    "arrival_ms",
+    "metro",
+    "tenant",
+    "conversation",
+    "prompt_tokens",
+    "output_tokens",
+    "stream",
+)
+
+_STREAM_VALUES = {"1": True, "0": False, "true": True, "false": False}
+_T = TypeVar("_T")
+
+
+class TraceRow(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    arrival_ms: float
+    metro: str
+    tenant: str
+    conversation: str
+    """Empty for a request that shares its prefix with no other."""
+    prompt_tokens: int
+    output_tokens: int
+    is_streaming: bool
+
+
+def read_trace(path: Path, metro_names: Sequence[str]) -> list[TraceRow]:
+    """Return the rows of a plain or gzip trace, in order of arrival."""
+
+    def parse_row(cells: Sequence[str]) -> TraceRow:
+        arrival, metro, tenant, conversation, prompt, output, stream = cells
+        if metro not in metro_names:
+            raise ValueError(f"`metro` is {metro!r}, expected one of {list(metro_names)}")
+        if not tenant:
+            raise ValueError("`tenant` is empty")
+        if stream.lower() not in _STREAM_VALUES:
+            raise ValueError(f"`stream` is {stream!r}, expected 1 or 0")
+        return TraceRow(
+            _parse_number("arrival_ms", arrival),
+            metro,
+            tenant,
+            conversation,
+            parse_token_count("prompt_tokens", prompt, MAX_PROMPT_TOKENS),
+            parse_token_count("output_tokens", output, MAX_OUTPUT_TOKENS),
+            _STREAM_VALUES[stream.lower()],
+        )
+
+    return sorted(read_table(path, COLUMNS, parse_row), key=lambda row: row.arrival_ms)
+
+
+def write_trace(path: Path, rows: Iterable[TraceRow]) -> None:
+    """Write a trace, with gzip if `path` ends in `.gz`."""
+    try:
+        with _open_text(path, "w", is_gzip=path.suffix == ".gz") as file:
+            writer = csv.writer(file, lineterminator="\n")
+            writer.writerow(COLUMNS)
+            for row in rows:
+                arrival_ms, *cells, is_streaming = msgspec.structs.astuple(row)
+                writer.writerow((f"{arrival_ms:.0f}", *cells, int(is_streaming)))
+    except OSError as error:
+        raise ConfigError(f"{path}: {error}") from error
+
+
+def read_table(
+    path: Path, columns: Sequence[str], parse_row: Callable[[Sequence[str]], _T]
+) -> list[_T]:
+    """Call `parse_row` with the cells of `columns` for each row of a plain or gzip CSV file.
+
+    Other columns, empty rows and lines above the header are ignored.
+    """
+    location = str(path)
+    parsed_rows = []
+    try:
+        with path.open("rb") as raw_file:
+            is_gzip = raw_file.read(2) == b"\x1f\x8b"
+        with _open_text(path, "r", is_gzip=is_gzip) as file:
+            header_number, delimiter, indices = _find_header(file, columns)
+            reader = csv.reader(file, delimiter=delimiter, skipinitialspace=True, strict=True)
+            for cells in reader:
+                if not "".join(cells).strip():
+                    continue
+                try:
+                    if len(cells) <= max(indices):
+                        raise ValueError(f"has {len(cells)} cells, expected {max(indices) + 1}")
+                    parsed_rows.append(parse_row([cells[index].strip() for index in indices]))
+                except ValueError:
+                    location = f"{path}: row {header_number + reader.line_num}"
+                    raise
+    except UnicodeDecodeError as error:
+        raise ConfigError(f"{path}: is not UTF-8 text, save it as UTF-8 CSV: {error}") from error
+    except (OSError, EOFError, ValueError, csv.Error, zlib.error) as error:
+        raise ConfigError(f"{location}: {error}") from error
+    if not parsed_rows:
+        raise ConfigError(f"{path}: has no rows below the header")
+    return parsed_rows
+
+
+def parse_token_count(column: str, cell: str, maximum: int) -> int:
+    """Parse an integer cell. Logs have requests with 0 tokens, which count as 1."""
+    value = _parse_number(column, cell)
+    if not value.is_integer() or value > maximum:
+        raise ValueError(f"`{column}` is {cell!r}, expected an integer of at most {maximum}")
+    return max(1, int(value))
+
+
+def _parse_number(column: str, cell: str) -> float:
+    try:
+        value = float(cell)
+    except ValueError:
+        value = math.nan
+    if not 0 <= value < math.inf:
+        raise ValueError(
+            f"`{column}` is {cell!r}, expected a non-negative number such as 1250 or 1250.5"
+        )
+    return value
+
+
+def _open_text(path: Path, mode: str, *, is_gzip: bool) -> TextIO:
+    # `mtime=0` makes equal traces equal files.
+    file = gzip.GzipFile(path, mode + "b", mtime=0) if is_gzip else path.open(mode + "b")
+    return io.TextIOWrapper(file, encoding="utf-8-sig" if mode == "r" else "utf-8", newline="")
+
+
+def _find_header(lines: Iterator[str], columns: Sequence[str]) -> tuple[int, str, list[int]]:
+    """Consume `lines` up to the header. Return its number, its delimiter and column indices."""
+    expected_names = [column.lower() for column in columns]
+    for number, line in enumerate(lines, start=1):
+        for delimiter in ",;\t":
+            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
+            names = [cell.strip().lower() for cell in cells]
+            missing = [column for column in columns if column.lower() not in names]
+            if not missing:
+                return number, delimiter, [names.index(name) for name in expected_names]
+            if len(missing) < len(columns) - 1:
+                raise ValueError(f"row {number}: the header lacks the columns {missing}")
+    raise ValueError(f"has no header row with the columns {list(columns)}")
