@@ -1,0 +1,1 @@
+"""Runs the production router, agent and journal-record code in virtual time, from a seed."""

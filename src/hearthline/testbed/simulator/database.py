@@ -1,0 +1,80 @@
+"""The journal's content in memory, with the semantics of `journal.store.Store`."""
+
+import bisect
+from collections.abc import Sequence
+
+from hearthline.journal.store import (
+    ABSENT,
+    MAX_TRANSACTION_BYTES,
+    MAX_TRANSACTION_OPERATIONS,
+    PRESENT,
+    Entry,
+    KeyRange,
+    Result,
+    StoreFullError,
+    StoreStatus,
+    Transaction,
+)
+
+
+class MemoryDatabase:
+    """Applies transactions at once. It keeps no history, so a delete frees its space."""
+
+    def __init__(self, quota_bytes: int) -> None:
+        self.quota_bytes = quota_bytes
+        self.entries: dict[bytes, Entry] = {}
+        self._sorted_keys: list[bytes] = []
+        self._revision = 1
+        self._used_bytes = 0
+
+    def get_status(self) -> StoreStatus:
+        return StoreStatus(self._used_bytes, self.quota_bytes)
+
+    def apply_transaction(self, transaction: Transaction) -> Result:
+        put_bytes = sum(len(key) + len(value) for key, value in transaction.puts)
+        _validate_transaction(transaction, put_bytes)
+        if put_bytes and self._used_bytes + put_bytes > self.quota_bytes:
+            raise StoreFullError(f"the quota of {self.quota_bytes} bytes is exhausted")
+        if not all(self._check_condition(*condition) for condition in transaction.conditions):
+            return Result(False, self._revision, self.read_entries(transaction.conflict_reads))
+        if transaction.puts or transaction.deletes:
+            self._revision += 1
+        for key in transaction.deletes:
+            if entry := self.entries.pop(key, None):
+                self._used_bytes -= len(key) + len(entry.value)
+                del self._sorted_keys[bisect.bisect_left(self._sorted_keys, key)]
+        for key, value in transaction.puts:
+            if entry := self.entries.get(key):
+                self._used_bytes -= len(key) + len(entry.value)
+            else:
+                bisect.insort(self._sorted_keys, key)
+            self.entries[key] = Entry(key, value, self._revision)
+        self._used_bytes += put_bytes
+        return Result(True, self._revision, self.read_entries(transaction.reads))
+
+    def read_entries(self, reads: Sequence[bytes | KeyRange]) -> list[Entry]:
+        keys: list[bytes] = []
+        for read in reads:
+            if isinstance(read, KeyRange):
+                start = bisect.bisect_left(self._sorted_keys, read.start)
+                end = bisect.bisect_left(self._sorted_keys, read.end)
+                keys += self._sorted_keys[start : min(end, start + read.limit)]
+            elif read in self.entries:
+                keys.append(read)
+        return [self.entries[key] for key in keys]
+
+    def _check_condition(self, key: bytes, revision: int) -> bool:
+        entry = self.entries.get(key)
+        return revision in (PRESENT, entry.revision) if entry else revision == ABSENT
+
+
+def _validate_transaction(transaction: Transaction, put_bytes: int) -> None:
+    """Raise for what a real store refuses, so that a simulation exposes the caller's bug."""
+    written_keys = [key for key, _ in transaction.puts] + list(transaction.deletes)
+    if len(set(written_keys)) != len(written_keys):
+        raise ValueError("transaction writes a key twice")
+    operations = (transaction.conditions, written_keys, transaction.reads)
+    if max(map(len, operations)) > MAX_TRANSACTION_OPERATIONS:
+        raise ValueError(f"transaction has more than {MAX_TRANSACTION_OPERATIONS} operations")
+    if put_bytes > MAX_TRANSACTION_BYTES:
+        raise ValueError(f"transaction has {put_bytes} bytes, the limit is {MAX_TRANSACTION_BYTES}")

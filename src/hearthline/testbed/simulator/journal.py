@@ -1,0 +1,211 @@
+"""A model of a replicated journal: when it answers, how late, and what a timeout hides.
+
+The model never loses a committed write. That is the job of etcd and of the replica supervisor,
+which are tested on real processes. Timings follow measurements of etcd with Hearthline's flags.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, TypeVar
+
+from hearthline.journal.store import (
+    Result,
+    StoreFullError,
+    StoreStatus,
+    StoreUnavailableError,
+    Transaction,
+)
+from hearthline.testbed.simulator.database import MemoryDatabase
+from hearthline.testbed.simulator.network import Host
+from hearthline.testbed.simulator.scheduler import Process, ProcessState, Scheduler
+
+_HEARTBEAT_INTERVAL_S = 0.05
+_ELECTION_RANGE_S = (0.15, 0.3)
+_CATCH_UP_RANGE_S = (1.0, 4.0)
+_MEDIAN_LATENCY_S = 0.005
+_LATENCY_SIGMA = 0.4
+_ATTEMPT_TIMEOUTS_S = (0.1, 0.1, 0.15, 0.25, 0.4)
+_MAX_COMMIT_DELAY_S = 8.0
+_HELD_PROPOSAL_SHARE = 0.2
+"""Of the proposals made without a leader, the share that the next leader commits."""
+
+_T = TypeVar("_T")
+
+
+@dataclass(slots=True, eq=False)
+class Replica:
+    host: Host
+    state: ProcessState = ProcessState.RUNNING
+    is_voter: bool = True
+    has_intact_disk: bool = True
+    promoted_at: float | None = None
+
+    @property
+    def is_reachable(self) -> bool:
+        return self.state is ProcessState.RUNNING and not self.host.is_partitioned
+
+    def restart(self, *, has_intact_disk: bool) -> None:
+        self.state = ProcessState.RUNNING
+        self.is_voter = False
+        self.has_intact_disk &= has_intact_disk
+
+
+class SimulatedJournal:
+    """One metro's replicas."""
+
+    def __init__(self, scheduler: Scheduler, hosts: Sequence[Host], quota_bytes: int) -> None:
+        self.database = MemoryDatabase(quota_bytes)
+        self.replicas = {host.name: Replica(host) for host in hosts}
+        self.leader: Replica | None = self.replicas[hosts[0].name]
+        self.fault_probability = 0.0
+        """Share of calls in which a reply is lost or a proposal is delayed for seconds."""
+        self.process = Process(scheduler, f"{hosts[0].metro}-journal")
+        self._majority = len(hosts) // 2 + 1
+        self._elected_at: float | None = None
+        self._held_proposals: list[Callable[[], None]] = []
+        self.process.call_soon(self._run_heartbeat)
+
+    def list_voters(self) -> list[Replica]:
+        """Return the caught-up replicas that can be reached."""
+        return [each for each in self.replicas.values() if each.is_voter and each.is_reachable]
+
+    def draw_latency_s(self) -> float:
+        """Return the time of one call: to the leader, and from it to the nearest majority."""
+        delays_s = sorted(self._draw_link_delay_s(voter.host) for voter in self.list_voters())
+        latency_s = self.process.runtime.rng.lognormvariate(
+            math.log(_MEDIAN_LATENCY_S), _LATENCY_SIGMA
+        )
+        if self.leader and len(delays_s) >= self._majority:
+            latency_s += self._draw_link_delay_s(self.leader.host) + delays_s[self._majority - 1]
+        return latency_s
+
+    def propose(self, commit: Callable[[], None]) -> None:
+        """Call `commit` now if there is a leader. Otherwise call it later, or never."""
+        if self._has_quorum():
+            commit()
+        elif self.process.runtime.rng.random() < _HELD_PROPOSAL_SHARE:
+            self._held_proposals.append(commit)
+
+    def _draw_link_delay_s(self, host: Host) -> float:
+        is_lost = host.loss and self.process.runtime.rng.random() < host.loss
+        return 2 * host.rtt_s + 0.2 if is_lost else host.rtt_s
+
+    def _has_quorum(self) -> bool:
+        voters = self.list_voters()
+        return len(voters) >= self._majority and self.leader in voters
+
+    def _run_heartbeat(self) -> None:
+        self.process.call_later(_HEARTBEAT_INTERVAL_S, self._run_heartbeat)
+        if not self._has_quorum():
+            self.leader = None
+            self._elect_leader()
+        self._promote_learners()
+
+    def _elect_leader(self) -> None:
+        now, rng, voters = self.process.time(), self.process.runtime.rng, self.list_voters()
+        if len(voters) < self._majority:
+            self._elected_at = None
+        elif self._elected_at is None:
+            self._elected_at = now + rng.uniform(*_ELECTION_RANGE_S)
+        elif now >= self._elected_at:
+            self.leader, self._elected_at = rng.choice(voters), None
+            proposals, self._held_proposals = self._held_proposals, []
+            for commit in proposals:
+                commit()
+
+    def _promote_learners(self) -> None:
+        """A learner catches up from a leader, or in the supervisors' recovery of a majority."""
+        reachable = [replica for replica in self.replicas.values() if replica.is_reachable]
+        can_catch_up = (
+            self.leader is not None
+            or len(reachable) >= min(self._majority + 1, len(self.replicas))
+            or sum(replica.has_intact_disk for replica in reachable) >= self._majority
+        )
+        now = self.process.time()
+        for replica in self.replicas.values():
+            if replica.is_voter or not (can_catch_up and replica.is_reachable):
+                replica.promoted_at = None
+            elif replica.promoted_at is None:
+                replica.promoted_at = now + self.process.runtime.rng.uniform(*_CATCH_UP_RANGE_S)
+            elif now >= replica.promoted_at:
+                replica.is_voter = replica.has_intact_disk = True
+
+
+class SimulatedStore:
+    """One router's client of the journal. It implements `journal.store.Store`.
+
+    Like the etcd client it repeats a call that gets no answer, so a transaction may run twice,
+    commit although the call fails, or commit long afterwards.
+    """
+
+    def __init__(self, journal: SimulatedJournal, host: Host, process: Process) -> None:
+        self.observers: list[Callable[[Transaction, Result], None]] = []
+        """Called when a transaction of this client has run, before the client can know."""
+        self._journal = journal
+        self._host = host
+        self._process = process
+        self._rng = journal.process.runtime.rng
+
+    async def transact(self, transaction: Transaction) -> Result:
+        return await self._call_journal(partial(self._apply_transaction, transaction))
+
+    async def get_status(self) -> StoreStatus:
+        return await self._call_journal(self._journal.database.get_status)
+
+    async def reclaim_space(self) -> None:
+        await self.get_status()
+
+    async def close(self) -> None:
+        """There is no connection to close."""
+
+    def _apply_transaction(self, transaction: Transaction) -> Result:
+        result = self._journal.database.apply_transaction(transaction)
+        for observer in self.observers:
+            observer(transaction, result)
+        return result
+
+    async def _call_journal(self, operation: Callable[[], _T]) -> _T:
+        faulty_attempt_count = 0
+        if self._rng.random() < self._journal.fault_probability:
+            faulty_attempt_count = self._rng.choice((1, 2, len(_ATTEMPT_TIMEOUTS_S)))
+        for index, timeout_s in enumerate(_ATTEMPT_TIMEOUTS_S):
+            reply: asyncio.Future[_T | StoreFullError | None] = self._process.create_future()
+            self._send_attempt(operation, reply, is_faulty=index < faulty_attempt_count)
+            timer = self._process.call_later(timeout_s, _resolve_reply, reply, None)
+            answer = await reply
+            timer.cancel()
+            if isinstance(answer, StoreFullError):
+                raise answer
+            if answer is not None:
+                return answer
+        raise StoreUnavailableError(f"no answer in {sum(_ATTEMPT_TIMEOUTS_S):g} s")
+
+    def _send_attempt(
+        self, operation: Callable[[], object], reply: asyncio.Future[Any], *, is_faulty: bool
+    ) -> None:
+        if self._host.is_partitioned or self._rng.random() < self._host.loss:
+            return
+        journal = self._journal
+        one_way_s = (journal.draw_latency_s() + self._host.rtt_s) / 2
+        is_delayed = is_faulty and self._rng.random() < 0.5
+        delay_s = _MAX_COMMIT_DELAY_S * self._rng.random() ** 2 if is_delayed else 0.0
+
+        def commit() -> None:
+            try:
+                answer = operation()
+            except StoreFullError as error:
+                answer = error
+            if not (is_faulty or self._host.is_partitioned):
+                due_at = self._process.time() + one_way_s
+                self._process.deliver_at(due_at, _resolve_reply, reply, answer)
+
+        proposed_at = self._process.time() + one_way_s + delay_s
+        journal.process.deliver_at(proposed_at, journal.propose, commit)
+
+
+def _resolve_reply(reply: asyncio.Future[Any], answer: object) -> None:
+    if not reply.done():
+        reply.set_result(answer)
