@@ -1,0 +1,91 @@
+"""Selection of a backend, and the implementations of `Links`."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+
+from hearthline.testbed.links.interface import (
+    Backend,
+    Endpoint,
+    LinkProfile,
+    Links,
+    LinkStatistics,
+    MetroTopology,
+)
+from hearthline.testbed.links.namespaces import LinkError, acquire_namespace_rights, find_tool
+from hearthline.testbed.links.netem import has_netem, open_netem_shaper
+from hearthline.testbed.links.statistics import summarize_counters
+from hearthline.testbed.links.topology import Topology
+from hearthline.testbed.links.tun import open_tun_shaper
+
+
+@contextmanager
+def open_links(
+    backend: Backend | None, metros: Sequence[MetroTopology], inter_metro_rtt_ms: float = 0.0
+) -> Iterator[Links]:
+    """Build the network and move the calling thread into its control namespace until exit.
+
+    Threads and processes started from there inherit that namespace, and reach every endpoint
+    unshaped. Call this before starting any thread. A `backend` of None selects netem if the kernel
+    has it, and otherwise TUN.
+    """
+    if backend == "none":
+        yield _LoopbackLinks()
+        return
+    find_tool("nsenter", "util-linux")
+    find_tool("tc", "iproute2")
+    acquire_namespace_rights()
+    if backend is None:
+        backend = "netem" if has_netem() else "tun"
+    elif backend == "netem" and not has_netem():
+        raise LinkError("this kernel has no netem: load sch_netem, or pass `--links tun`")
+    with ExitStack() as stack:
+        topology = Topology(stack, open_netem_shaper if backend == "netem" else open_tun_shaper)
+        topology.build_metros(metros, inter_metro_rtt_ms)
+        with topology.control.entered():
+            yield _ShapedLinks(backend, topology)
+
+
+class _ShapedLinks:
+    def __init__(self, backend: Backend, topology: Topology) -> None:
+        self.backend = backend
+        self._topology = topology
+        self._partitioned: set[str] = set()
+
+    def get_endpoint(self, name: str) -> Endpoint:
+        return self._topology.endpoints[name]
+
+    def set_profile(self, home: str, profile: LinkProfile) -> None:
+        shaper, index = self._topology.home_links[home]
+        shaper.set_profile(index, profile)
+
+    def set_partitioned(self, name: str, is_partitioned: bool) -> None:
+        if is_partitioned == (name in self._partitioned):
+            return
+        verb = "add" if is_partitioned else "delete"
+        host = self.get_endpoint(name).host
+        self._topology.gateways[name].run_tool("ip", "route", verb, "blackhole", host)
+        self._partitioned ^= {name}
+
+    def get_statistics(self) -> LinkStatistics:
+        transmissions = [pair.count_transmissions() for pair in self._topology.shapers]
+        return summarize_counters(
+            [shaper.read_counters() for shaper in self._topology.shapers.values()],
+            packet_count=sum(packet_count for packet_count, _ in transmissions),
+            device_drop_count=sum(drop_count for _, drop_count in transmissions),
+        )
+
+
+class _LoopbackLinks:
+    backend: Backend = "none"
+
+    def get_endpoint(self, name: str) -> Endpoint:
+        return Endpoint("127.0.0.1")
+
+    def set_profile(self, home: str, profile: LinkProfile) -> None:
+        raise LinkError(f"`--links none` cannot change the link of {home}")
+
+    def set_partitioned(self, name: str, is_partitioned: bool) -> None:
+        raise LinkError(f"`--links none` cannot partition {name}")
+
+    def get_statistics(self) -> LinkStatistics:
+        return LinkStatistics()

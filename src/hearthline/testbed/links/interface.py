@@ -1,0 +1,93 @@
+"""What the harness sees of the emulated network, whichever backend provides it."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Literal, Protocol
+
+from hearthline.testbed.links.namespaces import LinkError, Namespace
+
+Backend = Literal["netem", "tun", "none"]
+
+
+@dataclass(frozen=True, slots=True)
+class LinkProfile:
+    """The condition of one link. Half of `rtt_ms`, and all of `loss`, apply in each direction."""
+
+    rtt_ms: float
+    uplink_mbit: float
+    loss: float = 0.0
+    downlink_mbit: float = 200.0
+
+    def __post_init__(self) -> None:
+        rates_mbit = (self.uplink_mbit, self.downlink_mbit)
+        if not (
+            0 <= self.rtt_ms <= 60_000
+            and 0 <= self.loss <= 1
+            and all(0.01 <= rate_mbit <= 100_000 for rate_mbit in rates_mbit)
+        ):
+            raise LinkError(
+                f"{self}: expected rtt_ms from 0 to 60000, loss from 0 to 1, "
+                "and rates from 0.01 to 100000 Mbit/s"
+            )
+
+
+@dataclass(frozen=True, slots=True)
+class MetroTopology:
+    """The hosts of one metro, by names that are unique among all metros."""
+
+    homes: Mapping[str, LinkProfile]
+    servers: Sequence[str]
+    """Routers and journal replicas."""
+
+
+@dataclass(frozen=True, slots=True)
+class Endpoint:
+    """Where the processes of one home or server run. It can be pickled."""
+
+    host: str
+    """The address to listen on and, for a home, to dial from."""
+    namespace: Namespace | None = None
+    """None is the harness's own namespace. The homes of one metro share a namespace."""
+
+    def wrap_command(self, command: Sequence[str]) -> list[str]:
+        """Return a command that executes `command` in the namespace, under the same process ID."""
+        prefix = ["nsenter", f"--net={self.namespace.path}", "--"] if self.namespace else []
+        return [*prefix, *command]
+
+    def enter_namespace(self) -> None:
+        """Move the calling thread into the namespace. Call it first in a forked process."""
+        if self.namespace:
+            self.namespace.enter()
+
+
+@dataclass(frozen=True, slots=True)
+class LinkStatistics:
+    """How faithful the emulation has been since it started."""
+
+    packet_count: int = 0
+    overflow_count: int = 0
+    """Packets that the emulator dropped although no profile called for it."""
+    lateness_p50_ms: float | None = None
+    """Delay beyond the profile's, in one direction. Only the TUN backend measures it."""
+    lateness_p99_ms: float | None = None
+    invalid_reason: str | None = None
+    """Set if the emulator distorted the run enough to invalidate its timings."""
+
+
+class Links(Protocol):
+    """A running network. A change blocks for a few milliseconds and breaks no connection."""
+
+    @property
+    def backend(self) -> Backend: ...
+
+    def get_endpoint(self, name: str) -> Endpoint: ...
+
+    def set_profile(self, home: str, profile: LinkProfile) -> None: ...
+
+    def set_partitioned(self, name: str, is_partitioned: bool) -> None:
+        """Silently drop all packets to and from a home or server, or stop doing so.
+
+        The harness cannot reach a partitioned server, but can reach a partitioned home.
+        """
+
+    def get_statistics(self) -> LinkStatistics: ...

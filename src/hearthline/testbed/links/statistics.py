@@ -1,0 +1,33 @@
+"""Decides from the shapers' counters whether the emulation was faithful."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+from hearthline.testbed.links.device_pair import ShaperCounters
+from hearthline.testbed.links.interface import LinkStatistics
+
+_MAX_OVERFLOW_SHARE = 1e-4
+_MAX_LATENESS_P99_MS = 20.0
+
+
+def summarize_counters(
+    counters: Sequence[ShaperCounters], packet_count: int, device_drop_count: int
+) -> LinkStatistics:
+    overflow_count = device_drop_count + sum(item.overflow_count for item in counters)
+    histogram = sum((item.lateness_histogram_ms for item in counters), Counter[float]())
+    p50_ms, p99_ms = _find_quantile(histogram, 0.5), _find_quantile(histogram, 0.99)
+    reasons = [item.failure for item in counters if item.failure]
+    if overflow_count > packet_count * _MAX_OVERFLOW_SHARE:
+        reasons.append(f"the link emulator dropped {overflow_count} packets through overload")
+    if p99_ms is not None and p99_ms > _MAX_LATENESS_P99_MS:
+        reasons.append(f"the link emulator ran {p99_ms} ms late at p99")
+    return LinkStatistics(packet_count, overflow_count, p50_ms, p99_ms, "; ".join(reasons) or None)
+
+
+def _find_quantile(histogram: Counter[float], quantile: float) -> float | None:
+    remaining_count = histogram.total() * quantile
+    for value, count in sorted(histogram.items()):
+        remaining_count -= count
+        if remaining_count <= 0:
+            return value
+    return None

@@ -1,0 +1,139 @@
+"""The namespaces, addresses and routes of an emulated network.
+
+    homes ==shapers== gateway --veth-- server (a namespace for each)
+      |                |    \\\\
+      +---- control ---+     shaper == backbone (to the other metros' gateways)
+
+Metro N has a gateway and owns 10.N.0.0/16: servers from 10.N.0.1 and homes from 10.N.128.0. The
+harness is 10.0.0.1 in the control namespace. No device leads outside these namespaces.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import ExitStack
+from ipaddress import IPv4Address, IPv4Network
+
+from hearthline.testbed.links.device_pair import MAX_LINK_COUNT, DevicePair, Shaper, ShaperFactory
+from hearthline.testbed.links.interface import Endpoint, LinkProfile, MetroTopology
+from hearthline.testbed.links.namespaces import LinkError, Namespace, create_namespace
+
+CONGESTION_CONTROL = "cubic"
+"""Set on every route, so that results do not depend on the machine's default."""
+
+_HOMES_PER_SHARD = 100
+_MAX_SHARD_COUNT = 8
+_MAX_METRO_COUNT = 255
+_MAX_SERVER_COUNT = 1000
+_ALL_HOSTS = "10.0.0.0/8"
+_CONTROL_HOST = "10.0.0.1"
+_BACKBONE_MBIT = 10_000
+# No host has this address. Routing through it costs a device one neighbour entry in all, where the
+# kernel's default limit is 1,024 entries for the whole machine.
+_NEXT_HOP = "10.0.0.2"
+
+
+class Topology:
+    """Builds the network. Closing `stack` removes it."""
+
+    def __init__(self, stack: ExitStack, open_shaper: ShaperFactory) -> None:
+        self._stack = stack
+        self._open_shaper = open_shaper
+        self._ip_commands: defaultdict[Namespace, list[str]] = defaultdict(list)
+        self.control = self._add_namespace(f"address add {_CONTROL_HOST}/32 dev lo")
+        self.endpoints: dict[str, Endpoint] = {}
+        self.gateways: dict[str, Namespace] = {}
+        """By the name of a home or server."""
+        self.home_links: dict[str, tuple[Shaper, int]] = {}
+        self.shapers: dict[DevicePair, Shaper] = {}
+
+    def build_metros(self, metros: Sequence[MetroTopology], inter_metro_rtt_ms: float) -> None:
+        _check_limits(metros)
+        backbone = self._add_forwarding_namespace() if len(metros) > 1 else None
+        # A path between metros crosses the backbone links of both.
+        backbone_profile = LinkProfile(inter_metro_rtt_ms / 2, _BACKBONE_MBIT, 0, _BACKBONE_MBIT)
+        for number, metro in enumerate(metros, start=1):
+            prefix = f"10.{number}.0.0/16"
+            gateway = self._add_forwarding_namespace()
+            self._add_veth(DevicePair(f"metro{number}", gateway, self.control), prefix)
+            self._add_servers(number, gateway, metro.servers)
+            self._add_homes(number, gateway, metro)
+            if backbone:
+                pair = DevicePair(f"backbone{number}", gateway, backbone)
+                self._add_shaper(pair, [backbone_profile])
+                self._add_routes(pair, prefix, _ALL_HOSTS)
+        for namespace, commands in self._ip_commands.items():
+            namespace.run_batch("ip", commands)
+
+    def _add_servers(self, metro_number: int, gateway: Namespace, names: Sequence[str]) -> None:
+        for index, name in enumerate(names):
+            host = str(IPv4Address(f"10.{metro_number}.0.1") + index)
+            namespace = self._add_namespace(f"address add {host}/32 dev lo")
+            self._add_veth(DevicePair(f"server{index}", namespace, gateway), host, _ALL_HOSTS)
+            self.endpoints[name] = Endpoint(host, namespace)
+            self.gateways[name] = gateway
+
+    def _add_homes(self, metro_number: int, gateway: Namespace, metro: MetroTopology) -> None:
+        prefix = IPv4Network(f"10.{metro_number}.128.0/17")
+        namespace = self._add_namespace(f"route add local {prefix} dev lo")
+        self._add_veth(DevicePair(f"homes{metro_number}", namespace, self.control), str(prefix))
+        names = list(metro.homes)
+        shard_count = min(math.ceil(len(names) / _HOMES_PER_SHARD), _MAX_SHARD_COUNT)
+        for shard in range(shard_count):
+            shard_names = names[shard::shard_count]
+            first_host = prefix[shard * MAX_LINK_COUNT]
+            shard_prefix = f"{first_host}/{32 - int(math.log2(MAX_LINK_COUNT))}"
+            pair = DevicePair(f"shard{shard}", namespace, gateway)
+            shaper = self._add_shaper(pair, [metro.homes[name] for name in shard_names])
+            # Only a socket that is bound to a home's address has a route to the servers. The
+            # rule for the harness precedes this one, so that control traffic stays unshaped.
+            table = shard + 1
+            self._add_routes(pair, shard_prefix, f"{_ALL_HOSTS} table {table}")
+            self._ip_commands[namespace].append(f"rule add from {shard_prefix} table {table}")
+            for index, name in enumerate(shard_names):
+                self.endpoints[name] = Endpoint(str(first_host + index), namespace)
+                self.gateways[name] = gateway
+                self.home_links[name] = (shaper, index)
+        self._ip_commands[namespace].append(f"rule add to {_CONTROL_HOST} table main")
+
+    def _add_namespace(self, *ip_commands: str) -> Namespace:
+        namespace = self._stack.enter_context(create_namespace())
+        self._ip_commands[namespace] += ["link set lo up", *ip_commands]
+        return namespace
+
+    def _add_forwarding_namespace(self) -> Namespace:
+        namespace = self._add_namespace()
+        # With the reverse-path filter, one blackhole route cuts a host off in both directions.
+        namespace.set_sysctls({"ipv4/ip_forward": 1, "ipv4/conf/all/rp_filter": 1})
+        return namespace
+
+    def _add_shaper(self, pair: DevicePair, profiles: Sequence[LinkProfile]) -> Shaper:
+        self.shapers[pair] = self._stack.enter_context(self._open_shaper(pair, profiles))
+        return self.shapers[pair]
+
+    def _add_veth(
+        self, pair: DevicePair, inner_prefix: str, outer_prefix: str = _CONTROL_HOST
+    ) -> None:
+        pair.create_veth()
+        self._add_routes(pair, inner_prefix, outer_prefix)
+
+    def _add_routes(self, pair: DevicePair, inner_prefix: str, outer_prefix: str) -> None:
+        # Metric 1 leaves precedence to the blackhole route of a partition.
+        for namespace, destination in ((pair.inner, outer_prefix), (pair.outer, inner_prefix)):
+            self._ip_commands[namespace] += [
+                f"link set {pair.name} arp off up",
+                f"route add {destination} via {_NEXT_HOP} dev {pair.name} onlink metric 1 "
+                f"congctl {CONGESTION_CONTROL}",
+            ]
+
+
+def _check_limits(metros: Sequence[MetroTopology]) -> None:
+    max_home_count = _MAX_SHARD_COUNT * MAX_LINK_COUNT
+    if len(metros) > _MAX_METRO_COUNT or any(
+        len(metro.homes) > max_home_count or len(metro.servers) > _MAX_SERVER_COUNT
+        for metro in metros
+    ):
+        raise LinkError(
+            f"the address plan holds at most {_MAX_METRO_COUNT} metros, each with at most "
+            f"{max_home_count} homes and {_MAX_SERVER_COUNT} routers and journal replicas"
+        )

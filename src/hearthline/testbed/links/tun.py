@@ -1,0 +1,145 @@
+"""The TUN backend: a process of `delay_line.c` for each device pair."""
+
+import ctypes
+import fcntl
+import functools
+import mmap
+import os
+import struct
+import subprocess
+import tempfile
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+from hearthline.testbed.links.device_pair import (
+    MAX_LINK_COUNT,
+    QUEUE_LIMIT_MS,
+    DevicePair,
+    Shaper,
+    ShaperCounters,
+)
+from hearthline.testbed.links.interface import LinkProfile
+from hearthline.testbed.links.namespaces import LinkError, Namespace, find_tool
+
+_BUCKET_COUNT = 2000
+_BUCKET_WIDTH_US = 100
+_DEVICE_QUEUE_PACKETS = 16384
+_NICENESS = -15
+_TUNSETIFF = 0x400454CA
+_IFF_TUN = 0x0001
+_IFF_NO_PI = 0x1000
+
+
+class _Profile(ctypes.Structure):
+    _fields_ = (
+        ("delay_us", ctypes.c_uint32),
+        ("loss_ppm", ctypes.c_uint32),
+        ("uplink_kbit", ctypes.c_uint32),
+        ("downlink_kbit", ctypes.c_uint32),
+    )
+
+
+class _SharedMemory(ctypes.Structure):
+    _fields_ = (
+        ("link_count", ctypes.c_uint64),
+        ("overflow_count", ctypes.c_uint64),
+        ("lateness_histogram", ctypes.c_uint64 * _BUCKET_COUNT),
+        ("profiles", _Profile * MAX_LINK_COUNT),
+    )
+
+
+class _DelayLine:
+    def __init__(self, shared: _SharedMemory, process: subprocess.Popen[bytes]) -> None:
+        self._shared = shared
+        self._process = process
+
+    def set_profile(self, index: int, profile: LinkProfile) -> None:
+        # Field by field, because each aligned 32-bit store is atomic.
+        record = self._shared.profiles[index]
+        record.delay_us = round(profile.rtt_ms * 500)
+        record.loss_ppm = round(profile.loss * 1e6)
+        record.uplink_kbit = round(profile.uplink_mbit * 1000)
+        record.downlink_kbit = round(profile.downlink_mbit * 1000)
+
+    def read_counters(self) -> ShaperCounters:
+        histogram = {
+            bucket * _BUCKET_WIDTH_US / 1000: count
+            for bucket, count in enumerate(self._shared.lateness_histogram, start=1)
+            if count
+        }
+        status = self._process.poll()
+        failure = None if status is None else f"a delay line exited with status {status}"
+        return ShaperCounters(self._shared.overflow_count, Counter(histogram), failure)
+
+
+@contextmanager
+def open_tun_shaper(pair: DevicePair, profiles: Sequence[LinkProfile]) -> Iterator[Shaper]:
+    executable = _compile_delay_line()
+    with ExitStack() as stack:
+        inner = stack.enter_context(_open_device(pair.inner, pair.name))
+        outer = stack.enter_context(_open_device(pair.outer, pair.name))
+        memory = os.memfd_create("delay_line_state")
+        stack.callback(os.close, memory)
+        os.ftruncate(memory, ctypes.sizeof(_SharedMemory))
+        shared = _SharedMemory.from_buffer(mmap.mmap(memory, 0))
+        shared.link_count = len(profiles)
+        harness = os.pidfd_open(os.getpid())
+        stack.callback(os.close, harness)
+
+        descriptors = (inner, outer, memory, harness)
+        # A session of its own keeps the links up while the harness shuts down after Ctrl-C.
+        process = subprocess.Popen(
+            [f"/proc/self/fd/{executable}", *map(str, descriptors)],
+            pass_fds=(executable, *descriptors),
+            start_new_session=True,
+        )
+        stack.enter_context(process)
+        stack.callback(process.kill)
+        with suppress(PermissionError):
+            os.setpriority(os.PRIO_PROCESS, process.pid, _NICENESS)
+        delay_line = _DelayLine(shared, process)
+        for index, profile in enumerate(profiles):
+            delay_line.set_profile(index, profile)
+        yield delay_line
+
+
+@contextmanager
+def _open_device(namespace: Namespace, name: str) -> Iterator[int]:
+    with ExitStack() as stack:
+        try:
+            with namespace.entered():
+                descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+            stack.callback(os.close, descriptor)
+            request = struct.pack("16sH22x", name.encode(), _IFF_TUN | _IFF_NO_PI)
+            fcntl.ioctl(descriptor, _TUNSETIFF, request)
+        except OSError as error:
+            raise LinkError(
+                f"the TUN backend needs read and write access to /dev/net/tun ({error}). "
+                "Run as root, or pass `--links none` to run without emulated links."
+            ) from error
+        namespace.run_batch("ip", [f"link set {name} txqueuelen {_DEVICE_QUEUE_PACKETS}"])
+        yield descriptor
+
+
+@functools.cache
+def _compile_delay_line() -> int:
+    """Return a descriptor of the executable, which is kept in memory and so is never stale."""
+    command = [
+        find_tool("cc", "a C compiler (gcc and libc6-dev on Debian)"),
+        "-O2",
+        f"-DMAX_LINK_COUNT={MAX_LINK_COUNT}",
+        f"-DQUEUE_LIMIT_MS={QUEUE_LIMIT_MS}",
+        f"-DBUCKET_COUNT={_BUCKET_COUNT}",
+        f"-DBUCKET_WIDTH_US={_BUCKET_WIDTH_US}",
+        str(Path(__file__).with_name("delay_line.c")),
+    ]
+    with tempfile.TemporaryDirectory() as directory:
+        output_path = Path(directory, "delay_line")
+        result = subprocess.run([*command, "-o", output_path], capture_output=True, text=True)
+        if result.returncode:
+            raise LinkError(f"cannot compile the delay line: {result.stderr.strip()}")
+        descriptor = os.memfd_create("delay_line")
+        os.write(descriptor, output_path.read_bytes())
+    return descriptor
