@@ -1,0 +1,122 @@
+"""The chat completion request and its response, as the fake engine reads and writes them."""
+
+import secrets
+import time
+from http import HTTPStatus
+from typing import Annotated, Literal
+
+import msgspec
+
+from hearthline.config import PositiveInt
+from hearthline.testbed.fake_engine.gpu import Run
+from hearthline.testbed.fake_engine.prefix_cache import Prompt, build_prompt
+from hearthline.testbed.http_server import Connection
+
+FinishReason = Literal["stop", "length"]
+
+
+class _ContentPart(msgspec.Struct):
+    text: str = ""
+
+
+class _Message(msgspec.Struct):
+    content: str | list[_ContentPart] | None = None
+
+    def get_text(self) -> str:
+        if isinstance(self.content, list):
+            return "".join(part.text for part in self.content)
+        return self.content or ""
+
+
+class _StreamOptions(msgspec.Struct):
+    include_usage: bool | None = None
+
+
+class ChatRequest(msgspec.Struct):
+    """The fields that the engine reads. It ignores all others."""
+
+    messages: Annotated[list[_Message], msgspec.Meta(min_length=1)]
+    stream: bool | None = None
+    stream_options: _StreamOptions | None = None
+    max_tokens: PositiveInt | None = None
+    max_completion_tokens: PositiveInt | None = None
+    fake_output_tokens: PositiveInt = 64
+    user: str | None = None
+    cache_salt: str | None = None
+    """As in vLLM: requests with different salts share no cached prefix."""
+
+    def build_prompt(self) -> Prompt:
+        content = "".join(message.get_text() for message in self.messages)
+        return build_prompt(content.encode(), (self.cache_salt or "").encode())
+
+    def plan_output(self, free_context_tokens: int) -> tuple[int, FinishReason]:
+        """Return the number of tokens to generate and the finish reason."""
+        max_tokens = self.max_completion_tokens or self.max_tokens or free_context_tokens
+        token_count = min(self.fake_output_tokens, max_tokens, free_context_tokens)
+        return token_count, "length" if token_count < self.fake_output_tokens else "stop"
+
+
+def format_tokens(tag: str, start: int, end: int) -> str:
+    """Return the text of the tokens `start` to `end - 1` of the run `tag`."""
+    return "".join([f"{tag}.{index} " for index in range(start, end)])
+
+
+def build_usage(run: Run) -> dict[str, object]:
+    return {
+        "prompt_tokens": run.prompt.token_count,
+        "completion_tokens": run.token_count,
+        "total_tokens": run.prompt.token_count + run.token_count,
+        "prompt_tokens_details": {"cached_tokens": run.cached_tokens},
+    }
+
+
+class Response:
+    """Writes the output of one run to its connection."""
+
+    def __init__(self, request: ChatRequest, model: str, connection: Connection) -> None:
+        self.tag = secrets.token_hex(6)
+        self.connection = connection
+        self._is_stream = bool(request.stream)
+        self._include_usage = bool(request.stream_options and request.stream_options.include_usage)
+        self._envelope = {
+            "id": f"chatcmpl-{self.tag}",
+            "object": "chat.completion.chunk" if request.stream else "chat.completion",
+            "created": int(time.time()),
+            "model": model,
+        }
+        # Token events differ only in their index, so they are formatted, not encoded.
+        placeholder = f"{self.tag}.%d ".encode()
+        event = self._encode_delta({"content": placeholder.decode()})
+        head, _, tail = event.rpartition(placeholder)
+        self._token_template = head.replace(b"%", b"%%") + placeholder + tail
+        if self._is_stream:
+            connection.begin_stream()
+
+    def send_tokens(self, start: int, end: int) -> None:
+        if not self._is_stream:
+            return
+        events = [self._token_template % index for index in range(start, end)]
+        if start == 0:
+            content = format_tokens(self.tag, 0, 1)
+            events[0] = self._encode_delta({"role": "assistant", "content": content})
+        self.connection.send_chunk(b"".join(events))
+
+    def send_finish(self, run: Run, finish_reason: FinishReason) -> None:
+        usage = build_usage(run)
+        if self._is_stream:
+            events = self._encode_delta({}, finish_reason)
+            if self._include_usage:
+                events += self._encode_event(choices=[], usage=usage)
+            self.connection.end_stream(events + b"data: [DONE]\n\n")
+        else:
+            message = {"role": "assistant", "content": format_tokens(self.tag, 0, run.token_count)}
+            choice = {"index": 0, "message": message, "finish_reason": finish_reason}
+            completion = self._envelope | {"choices": [choice], "usage": usage}
+            self.connection.send_json(HTTPStatus.OK, completion)
+
+    def _encode_delta(self, delta: dict[str, str], finish_reason: str | None = None) -> bytes:
+        choice = {"index": 0, "delta": delta, "finish_reason": finish_reason}
+        return self._encode_event(choices=[choice])
+
+    def _encode_event(self, **fields: object) -> bytes:
+        return b"data: %b\n\n" % msgspec.json.encode(self._envelope | fields)

@@ -1,0 +1,70 @@
+"""Prompts as chains of block hashes, and a bounded LRU cache of them."""
+
+import bisect
+import zlib
+from array import array
+from collections.abc import Sequence
+from typing import NamedTuple
+
+BYTES_PER_TOKEN = 4
+BLOCK_TOKENS = 16
+_BLOCK_BYTES = BLOCK_TOKENS * BYTES_PER_TOKEN
+
+
+class Prompt(NamedTuple):
+    token_count: int
+    block_hashes: Sequence[int] = ()
+    """One for each whole block. Equal hashes at an index imply equal text up to that block."""
+
+
+def build_prompt(content: bytes, cache_salt: bytes = b"") -> Prompt:
+    """Describe UTF-8 `content`. Prompts share a prefix only if `cache_salt` is equal too."""
+    block_hashes = array("I")
+    checksum = zlib.crc32(cache_salt)
+    for end in range(_BLOCK_BYTES, len(content) + 1, _BLOCK_BYTES):
+        checksum = zlib.crc32(content[end - _BLOCK_BYTES : end], checksum)
+        block_hashes.append(checksum)
+    return Prompt(max(1, len(content) // BYTES_PER_TOKEN), block_hashes)
+
+
+class PrefixCache:
+    """Whole prompts, as in llama-server. A prompt replaces the entry that it extends."""
+
+    def __init__(self, capacity_tokens: int) -> None:
+        self._capacity_blocks = capacity_tokens // BLOCK_TOKENS
+        self._block_count = 0
+        self._entries: list[Sequence[int]] = []  # Least recently used first.
+
+    def get_cached_tokens(self, prompt: Prompt) -> int:
+        """Return the tokens that need no prefill. The last token always needs it."""
+        shared_blocks, _ = self._find_longest_match(prompt.block_hashes)
+        return min(shared_blocks * BLOCK_TOKENS, prompt.token_count - 1)
+
+    def insert_prompt(self, prompt: Prompt) -> None:
+        entry = prompt.block_hashes[: self._capacity_blocks]
+        if not entry:
+            return
+        shared_blocks, index = self._find_longest_match(entry)
+        if shared_blocks and shared_blocks == min(len(entry), len(self._entries[index])):
+            replaced = self._entries.pop(index)
+            self._block_count -= len(replaced)
+            entry = max(entry, replaced, key=len)
+        self._entries.append(entry)
+        self._block_count += len(entry)
+        while self._block_count > self._capacity_blocks:
+            self._block_count -= len(self._entries.pop(0))
+
+    def _find_longest_match(self, hashes: Sequence[int]) -> tuple[int, int]:
+        """Return the number of shared blocks and the index of the entry, or (0, 0)."""
+        first_hash = hashes[0] if hashes else None
+        matches = (
+            (_count_shared_blocks(entry, hashes), index)
+            for index, entry in enumerate(self._entries)
+            if entry[0] == first_hash
+        )
+        return max(matches, default=(0, 0))
+
+
+def _count_shared_blocks(left: Sequence[int], right: Sequence[int]) -> int:
+    indexes = range(min(len(left), len(right)))
+    return bisect.bisect_left(indexes, True, key=lambda index: left[index] != right[index])
