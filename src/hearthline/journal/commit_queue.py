@@ -1,0 +1,155 @@
+"""Group commit: transactions that arrive during one commit share the next."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NamedTuple
+
+from hearthline.journal.store import (
+    MAX_TRANSACTION_BYTES,
+    MAX_TRANSACTION_OPERATIONS,
+    KeyRange,
+    Result,
+    StoreUnavailableError,
+    Transaction,
+)
+
+TRANSACTION_TIMEOUT_S = 1.0
+MAX_QUEUED_TRANSACTIONS = 8192
+MAX_BATCH_TRANSACTIONS = 128
+MAX_BATCH_BYTES = 1 << 20
+"""A larger transaction is a batch by itself."""
+
+CommitBatch = Callable[[list[Transaction]], Awaitable[Sequence[Result | Exception]]]
+
+
+class _Submission(NamedTuple):
+    transaction: Transaction
+    written_keys: set[bytes]
+    size_bytes: int
+    expires_at: float
+    future: asyncio.Future[Result]
+
+
+class CommitQueue:
+    """Commits one batch at a time, and starts the next early only when that batch stalls.
+
+    No transaction has a condition on, or writes, a key that an earlier one of its batch writes.
+    A store may therefore evaluate all conditions of a batch before it applies any write.
+    """
+
+    def __init__(self, commit_batch: CommitBatch, get_stall_timeout_s: Callable[[], float]) -> None:
+        self._commit_batch = commit_batch
+        self._get_stall_timeout_s = get_stall_timeout_s
+        self._loop = asyncio.get_running_loop()
+        self._queue: deque[_Submission] = deque()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._current_task: asyncio.Task[None] | None = None
+        self._is_closed = False
+
+    def submit(self, transaction: Transaction) -> asyncio.Future[Result]:
+        """Queue `transaction`. Raises `ValueError` if it breaks a limit of the interface."""
+        written_keys, size_bytes = _validate_transaction(transaction)
+        if self._is_closed:
+            raise StoreUnavailableError("the store is closed")
+        if len(self._queue) >= MAX_QUEUED_TRANSACTIONS:
+            raise StoreUnavailableError(f"{len(self._queue)} transactions are already queued")
+        future: asyncio.Future[Result] = self._loop.create_future()
+        expires_at = self._loop.time() + TRANSACTION_TIMEOUT_S
+        self._queue.append(_Submission(transaction, written_keys, size_bytes, expires_at, future))
+        if self._current_task is None:
+            self._start_batch()
+        return future
+
+    async def wait_for_started_batches(self) -> None:
+        """Wait until every batch that has started by now has its result."""
+        if self._tasks:
+            await asyncio.wait(self._tasks)
+
+    async def close(self) -> None:
+        """Fail the queued transactions and wait for the started ones."""
+        self._is_closed = True
+        while self._queue:
+            _resolve(self._queue.popleft(), StoreUnavailableError("the store is closed"))
+        await self.wait_for_started_batches()
+
+    def _start_batch(self) -> None:
+        self._current_task = self._loop.create_task(self._run_batch())
+        self._tasks.add(self._current_task)
+
+    def _release_turn(self, task: asyncio.Task[None] | None) -> None:
+        if self._current_task is task:
+            self._current_task = None
+            if self._queue:
+                self._start_batch()
+
+    async def _run_batch(self) -> None:
+        task = asyncio.current_task()
+        batch = self._take_batch()
+        timer = self._loop.call_later(self._get_stall_timeout_s(), self._release_turn, task)
+        try:
+            if batch:
+                results = await self._commit_batch([item.transaction for item in batch])
+                for submission, result in zip(batch, results, strict=True):
+                    _resolve(submission, result)
+        except Exception as error:
+            for submission in batch:
+                _resolve(submission, error)
+        finally:
+            timer.cancel()
+            self._tasks.discard(task)
+            self._release_turn(task)
+
+    def _take_batch(self) -> list[_Submission]:
+        now = self._loop.time()
+        batch: list[_Submission] = []
+        written_keys: set[bytes] = set()
+        size_bytes = 0
+        while self._queue and len(batch) < MAX_BATCH_TRANSACTIONS:
+            submission = self._queue[0]
+            if submission.expires_at < now:
+                _resolve(self._queue.popleft(), StoreUnavailableError("timed out in the queue"))
+                continue
+            size_bytes += submission.size_bytes
+            if batch and (
+                size_bytes > MAX_BATCH_BYTES
+                or not written_keys.isdisjoint(submission.written_keys)
+                or any(key in written_keys for key, _ in submission.transaction.conditions)
+            ):
+                break
+            written_keys |= submission.written_keys
+            batch.append(self._queue.popleft())
+        return batch
+
+
+def _resolve(submission: _Submission, result: Result | Exception) -> None:
+    if submission.future.done():
+        return
+    if isinstance(result, Exception):
+        submission.future.set_exception(result)
+    else:
+        submission.future.set_result(result)
+
+
+def _validate_transaction(transaction: Transaction) -> tuple[set[bytes], int]:
+    """Return the written keys and their size with the values.
+
+    An invalid transaction is refused here, because etcd would refuse its whole batch.
+    """
+    written_keys = set(transaction.deletes)
+    size_bytes = sum(map(len, written_keys))
+    for key, value in transaction.puts:
+        written_keys.add(key)
+        size_bytes += len(key) + len(value)
+    if len(written_keys) != len(transaction.puts) + len(transaction.deletes):
+        raise ValueError("transaction writes a key twice")
+    if size_bytes > MAX_TRANSACTION_BYTES:
+        raise ValueError(f"transaction has {size_bytes} bytes, limit {MAX_TRANSACTION_BYTES}")
+    reads, conflict_reads = transaction.reads, transaction.conflict_reads
+    count = max(len(transaction.conditions), len(written_keys), len(reads), len(conflict_reads))
+    if count > MAX_TRANSACTION_OPERATIONS:
+        raise ValueError(f"transaction has {count} operations, limit {MAX_TRANSACTION_OPERATIONS}")
+    for read in (*reads, *conflict_reads):
+        if isinstance(read, KeyRange) and read.limit < 1:
+            raise ValueError(f"range has limit {read.limit}, expected at least 1")
+    return written_keys, size_bytes

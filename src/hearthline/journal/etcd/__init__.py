@@ -1,0 +1,1 @@
+"""The replicated store: a client for the JSON gateway of etcd 3.4 and later."""

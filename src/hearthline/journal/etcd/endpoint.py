@@ -1,0 +1,119 @@
+"""Persistent HTTP/1.1 connections to one etcd member.
+
+This replaces aiohttp's client on the path of every request; journal/store.md has the costs.
+"""
+
+import asyncio
+import ssl
+from typing import cast
+from urllib.parse import urlsplit
+
+import httptools
+
+from hearthline.journal.store import StoreFullError, StoreUnavailableError
+
+MAX_IDLE_CONNECTIONS = 4
+MAX_RESPONSE_BYTES = 256 << 20
+
+
+class _Connection(asyncio.Protocol):
+    """Carries one request at a time, and returns to `idle_connections` after each response."""
+
+    def __init__(self, url: str, idle_connections: list["_Connection"]) -> None:
+        self._url = url
+        self._idle_connections = idle_connections
+        self._parser = httptools.HttpResponseParser(self)
+        self._body = bytearray()
+        self._response: asyncio.Future[bytearray] | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def send_request(self, request: bytes) -> asyncio.Future[bytearray]:
+        self._response = asyncio.get_running_loop().create_future()
+        self._response.add_done_callback(self._abort_if_cancelled)
+        self.transport.write(request)
+        return self._response
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            self._parser.feed_data(data)
+        except httptools.HttpParserError:
+            self.transport.abort()
+
+    def on_body(self, chunk: bytes) -> None:
+        self._body += chunk
+        if len(self._body) > MAX_RESPONSE_BYTES:
+            self.transport.abort()
+
+    def on_message_complete(self) -> None:
+        response, body, self._body = self._response, self._body, bytearray()
+        if response is None or response.done():
+            return
+        if (status := self._parser.get_status_code()) == 200:
+            response.set_result(body)
+        else:
+            error_type = StoreFullError if b"space exceeded" in body else StoreUnavailableError
+            reason = body[:200].decode(errors="replace").strip()
+            response.set_exception(error_type(f"{self._url}: HTTP {status}: {reason}"))
+        if self._parser.should_keep_alive() and len(self._idle_connections) < MAX_IDLE_CONNECTIONS:
+            self._idle_connections.append(self)
+        else:
+            self.transport.abort()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self in self._idle_connections:
+            self._idle_connections.remove(self)
+        if self._response and not self._response.done():
+            self._response.set_exception(StoreUnavailableError(f"{self._url}: connection lost"))
+
+    def _abort_if_cancelled(self, response: asyncio.Future[bytearray]) -> None:
+        if response.cancelled():
+            self.transport.abort()
+
+
+class Endpoint:
+    """One member's client URL. Every failure is a `StoreUnavailableError`."""
+
+    def __init__(self, url: str, ssl_context: ssl.SSLContext | None) -> None:
+        self.url = url
+        self._parts = urlsplit(url)
+        self._ssl_context = ssl_context
+        self._header_format = (
+            f"POST /v3/%b HTTP/1.1\r\nHost: {self._parts.netloc}\r\nContent-Length: %d\r\n\r\n%b"
+        ).encode()
+        self._idle_connections: list[_Connection] = []
+
+    def send(self, method: bytes, body: bytes) -> asyncio.Future[bytearray]:
+        """POST `body` to `/v3/<method>`. Cancelling the future closes its connection."""
+        request = self._header_format % (method, len(body), body)
+        while self._idle_connections:
+            connection = self._idle_connections.pop()
+            if not connection.transport.is_closing():
+                return connection.send_request(request)
+        return asyncio.create_task(self._connect_and_send(request))
+
+    async def call(self, method: bytes, body: bytes, timeout_s: float) -> bytearray:
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await self.send(method, body)
+        except TimeoutError:
+            raise StoreUnavailableError(f"{self.url}: no response in {timeout_s} s") from None
+
+    def close(self) -> None:
+        while self._idle_connections:
+            self._idle_connections.pop().transport.abort()
+
+    async def _connect_and_send(self, request: bytes) -> bytearray:
+        try:
+            _, connection = await asyncio.get_running_loop().create_connection(
+                lambda: _Connection(self.url, self._idle_connections),
+                self._parts.hostname or "",
+                self._parts.port or 0,
+                ssl=self._ssl_context,
+            )
+        except OSError as error:
+            raise StoreUnavailableError(f"{self.url}: {error}") from error
+        if connection.transport.is_closing():
+            raise StoreUnavailableError(f"{self.url}: connection lost")
+        return await connection.send_request(request)

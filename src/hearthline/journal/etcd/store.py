@@ -1,0 +1,186 @@
+"""The store interface on an etcd cluster."""
+
+import asyncio
+import math
+import secrets
+import ssl
+from collections.abc import Sequence
+
+from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S, CommitQueue
+from hearthline.journal.etcd import maintenance
+from hearthline.journal.etcd.codec import decode_batch, encode_batch
+from hearthline.journal.etcd.endpoint import Endpoint
+from hearthline.journal.etcd.testimony import Testimony
+from hearthline.journal.store import (
+    Result,
+    StoreFullError,
+    StoreStatus,
+    StoreUnavailableError,
+    Transaction,
+)
+from hearthline.runtime import Runtime
+
+MIN_TRY_TIMEOUT_S = 0.1
+MAX_TRY_TIMEOUT_S = 0.5
+STATUS_INTERVAL_S = 1.0
+COMPACTION_INTERVAL_S = 120.0
+"""A compaction walks every retained key, so it runs more often only near the quota."""
+
+_NEAR_QUOTA_SHARE = 0.7
+_TRY_TIMEOUT_GROWTH = 1.25
+_MIN_THROUGHPUT_BYTES_PER_S = 4e6
+_REFUSAL_BACKOFF_S = 0.05
+_LATENCY_SMOOTHING = 0.1
+_LATENCY_MARGIN = 3
+
+_Tries = dict[asyncio.Future[bytearray], tuple[Endpoint, bytes, float]]
+"""The endpoint, marker and start time of each unanswered try."""
+
+
+class EtcdStore:
+    """Sends each batch to the preferred member, and to the next ones while it has no answer.
+
+    A try that times out stays open: if the cluster is merely slow, its answer comes first.
+    """
+
+    def __init__(
+        self, urls: Sequence[str], ssl_context: ssl.SSLContext | None, quota_bytes: int
+    ) -> None:
+        self._endpoints = [Endpoint(url, ssl_context) for url in urls]
+        """In order of preference."""
+        self._quota_bytes = quota_bytes
+        self._loop = asyncio.get_running_loop()
+        self._runtime = Runtime()
+        self._queue = CommitQueue(self._commit_batch, self._get_try_timeout_s)
+        self._marker_prefix = b"\0" + secrets.token_bytes(12)
+        self._try_count = 0
+        self._testimony: Testimony | None = None
+        self._testified_at = -math.inf
+        self._latency_s = 0.0
+        self._used_bytes = 0
+        self._compacted_at = self._loop.time()
+        self._runtime.spawn_task(self._poll_status())
+
+    async def transact(self, transaction: Transaction) -> Result:
+        # etcd's own quota is only a backstop: once it is reached, 3.4 refuses deletes as well.
+        if transaction.puts and self._used_bytes >= self._quota_bytes:
+            raise StoreFullError(f"the quota of {self._quota_bytes} bytes is used up")
+        return await self._queue.submit(transaction)
+
+    async def get_status(self) -> StoreStatus:
+        status = await self._refresh_status()
+        return StoreStatus(status.db_size_in_use, self._quota_bytes)
+
+    async def reclaim_space(self) -> None:
+        status = await self._refresh_status()
+        is_urgent = (
+            status.has_space_alarm or status.db_size_in_use > _NEAR_QUOTA_SHARE * self._quota_bytes
+        )
+        if is_urgent or self._loop.time() > self._compacted_at + COMPACTION_INTERVAL_S:
+            await maintenance.compact_history(self._endpoints[0], status.header.revision, is_urgent)
+            self._compacted_at = self._loop.time()
+        if status.has_space_alarm:
+            statuses = await maintenance.fetch_statuses(self._endpoints)
+            if voters := [endpoint for endpoint in statuses if not statuses[endpoint].is_learner]:
+                await maintenance.clear_space_alarms(voters)
+
+    async def get_testimony(self) -> Testimony | None:
+        """Return the latest commit seen, including any whose response is still on its way."""
+        await self._queue.wait_for_started_batches()
+        return self._testimony
+
+    async def close(self) -> None:
+        await self._runtime.cancel_tasks()
+        await self._queue.close()
+        for endpoint in self._endpoints:
+            endpoint.close()
+
+    def _get_try_timeout_s(self) -> float:
+        return min(max(MIN_TRY_TIMEOUT_S, _LATENCY_MARGIN * self._latency_s), MAX_TRY_TIMEOUT_S)
+
+    async def _commit_batch(self, batch: list[Transaction]) -> list[Result]:
+        size_bytes = sum(len(value) for transaction in batch for _, value in transaction.puts)
+        transfer_s = size_bytes / _MIN_THROUGHPUT_BYTES_PER_S
+        deadline = self._loop.time() + TRANSACTION_TIMEOUT_S + transfer_s
+        timeout_s = self._get_try_timeout_s() + transfer_s
+        error: BaseException = StoreUnavailableError("no etcd member responded in time")
+        tries: _Tries = {}
+        failure_count = 0
+        try:
+            while (now := self._loop.time()) < deadline:
+                endpoint = self._endpoints[0]
+                self._try_count += 1
+                marker = self._marker_prefix + self._try_count.to_bytes(8)
+                tries[endpoint.send(b"kv/txn", encode_batch(batch, marker))] = endpoint, marker, now
+                done, _ = await asyncio.wait(
+                    tries, timeout=min(timeout_s, deadline - now), return_when="FIRST_COMPLETED"
+                )
+                for response in done:
+                    if not (failure := response.exception()):
+                        return self._accept_response(response.result(), *tries.pop(response))
+                    if isinstance(failure, StoreFullError):
+                        raise failure
+                    error = failure
+                    del tries[response]
+                    failure_count += 1
+                self._demote_endpoint(endpoint)
+                if not done:
+                    timeout_s *= _TRY_TIMEOUT_GROWTH * self._runtime.rng.uniform(0.9, 1.1)
+                elif failure_count >= len(self._endpoints):
+                    failure_count = 0
+                    await asyncio.sleep(self._runtime.add_jitter(_REFUSAL_BACKOFF_S))
+            raise error
+        finally:
+            for response in tries:
+                if not response.cancel():
+                    response.exception()  # Marks a failure as retrieved.
+
+    def _accept_response(
+        self, body: bytearray, endpoint: Endpoint, marker: bytes, started_at: float
+    ) -> list[Result]:
+        results = decode_batch(body)
+        now, revision = self._loop.time(), results[0].revision
+        self._latency_s += _LATENCY_SMOOTHING * (now - started_at - self._latency_s)
+        # Real-time order comes first, because a forced recovery can lower the revision.
+        if (
+            not self._testimony
+            or started_at > self._testified_at
+            or revision > self._testimony.revision
+        ):
+            self._testimony, self._testified_at = Testimony(revision, marker), now
+        self._prefer_endpoint(endpoint)
+        return results
+
+    def _prefer_endpoint(self, endpoint: Endpoint) -> None:
+        if endpoint is not self._endpoints[0]:
+            self._endpoints.remove(endpoint)
+            self._endpoints.insert(0, endpoint)
+
+    def _demote_endpoint(self, endpoint: Endpoint) -> None:
+        self._endpoints.remove(endpoint)
+        self._endpoints.append(endpoint)
+
+    async def _poll_status(self) -> None:
+        while True:
+            await self._fetch_best_status()
+            await asyncio.sleep(self._runtime.add_jitter(STATUS_INTERVAL_S))
+
+    async def _refresh_status(self) -> maintenance.MemberStatus:
+        if status := await self._fetch_best_status():
+            return status
+        raise StoreUnavailableError("no etcd member reports a leader")
+
+    async def _fetch_best_status(self) -> maintenance.MemberStatus | None:
+        """Update the space in use, and prefer the leader, which saves a forwarding hop."""
+        status = await maintenance.fetch_status(self._endpoints[0])
+        if not (status and status.is_leader):
+            status = None
+            for endpoint, other in (await maintenance.fetch_statuses(self._endpoints[:])).items():
+                if other.is_leader:
+                    self._prefer_endpoint(endpoint)
+                    status = other
+                elif other.leader and not other.is_learner:
+                    status = status or other
+        if status:
+            self._used_bytes = status.db_size_in_use
+        return status
