@@ -169,7 +169,7 @@ def test_a_partitioned_home_still_reaches_itself_and_the_harness(links):
 
 
 def test_a_home_without_a_source_address_cannot_bypass_its_link(links):
-    with links.get_endpoint("home").namespace.entered(), socket.socket() as client:
+    with links.get_endpoint("home").entered(), socket.socket() as client:
         error_number = client.connect_ex((links.get_endpoint("router").host, 80))
     assert error_number == errno.ENETUNREACH
 

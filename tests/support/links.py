@@ -4,11 +4,11 @@ import os
 import socket
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 
 import pytest
 
-from hearthline.testbed.links import Links
+from hearthline.testbed.links import Endpoint, Links
 
 HARNESS = "harness"
 """Stands for the control namespace wherever a host name is expected."""
@@ -20,10 +20,10 @@ requires_links = pytest.mark.skipif(
 
 
 def create_socket(links: Links, name: str, kind: int = socket.SOCK_DGRAM) -> socket.socket:
-    endpoint = None if name == HARNESS else links.get_endpoint(name)
-    with endpoint.namespace.entered() if endpoint else nullcontext():
+    endpoint = Endpoint("10.0.0.1") if name == HARNESS else links.get_endpoint(name)
+    with endpoint.entered():
         result = socket.socket(socket.AF_INET, kind)
-    result.bind((endpoint.host if endpoint else "10.0.0.1", 0))
+    result.bind((endpoint.host, 0))
     result.settimeout(30)
     return result
 

@@ -1,6 +1,7 @@
 """What the harness sees of the emulated network, whichever backend provides it."""
 
 from collections.abc import Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
@@ -58,6 +59,10 @@ class Endpoint:
         """Move the calling thread into the namespace. Call it first in a forked process."""
         if self.namespace:
             self.namespace.enter()
+
+    def entered(self) -> AbstractContextManager[None]:
+        """Enter the namespace temporarily, for example to create a socket that stays in it."""
+        return self.namespace.entered() if self.namespace else nullcontext()
 
 
 @dataclass(frozen=True, slots=True)
