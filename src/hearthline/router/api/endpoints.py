@@ -1,0 +1,225 @@
+"""The HTTP handlers that Chat Completions and Responses share."""
+
+import abc
+import asyncio
+import hashlib
+import logging
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from hearthline.journal.records import Mode, Outcome, RequestInfo
+from hearthline.protocol.errors import RequestError
+from hearthline.router.api import inputs
+from hearthline.router.api.errors import INTERNAL_FAILURE, attribute_failure, create_error_response
+from hearthline.router.api.event_stream import EventStream, Renderer
+from hearthline.router.api.prompts import build_prompt
+from hearthline.router.service import Cursor, RequestService, Submission
+from hearthline.runtime import Runtime
+
+_REQUEST_ID_PATTERN = "{request_id:[A-Za-z0-9._~-]{1,200}}"
+_CANCELLED_CODE = "request_cancelled"
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class ParsedRequest:
+    """A valid creation request of either API."""
+
+    engine_request: dict[str, Any]
+    """In the Chat Completions format."""
+    engine_body: bytes
+    is_streaming: bool
+    is_background: bool = False
+    include_usage: bool = False
+    api_context: bytes = b""
+
+    @property
+    def mode(self) -> Mode:
+        if self.is_background:
+            return Mode.BACKGROUND
+        return Mode.STREAMING if self.is_streaming else Mode.BLOCKING
+
+
+class Endpoints(abc.ABC):
+    """Create, retrieve, cancel and delete. A subclass supplies the wire format."""
+
+    path: str
+    deleted_object: str
+
+    def __init__(self, service: RequestService, runtime: Runtime) -> None:
+        self._service = service
+        self._runtime = runtime
+
+    def get_routes(self) -> list[web.RouteDef]:
+        item_path = f"{self.path}/{_REQUEST_ID_PATTERN}"
+        return [
+            web.post(self.path, self._handle_create),
+            web.get(item_path, self._handle_retrieve, allow_head=False),
+            web.post(f"{item_path}/cancel", self._handle_cancel),
+            web.delete(item_path, self._handle_delete),
+        ]
+
+    @abc.abstractmethod
+    def _parse_request(self, fields: dict[str, Any], body: bytes) -> ParsedRequest:
+        """Validate `fields`, which were decoded from `body`."""
+
+    @abc.abstractmethod
+    def _create_cursor(self, query: inputs.RetrieveQuery) -> Cursor: ...
+
+    @abc.abstractmethod
+    def _create_renderer(self, info: RequestInfo, starting_after: int) -> Renderer: ...
+
+    @abc.abstractmethod
+    def _encode_completion(self, outcome: Outcome) -> bytes: ...
+
+    @abc.abstractmethod
+    def _encode_state(self, state: RequestInfo | Outcome) -> bytes:
+        """Describe an unfinished request or any outcome, as the body of a 200."""
+
+    @abc.abstractmethod
+    async def _fetch(self, tenant: str, request_id: str, wait_s: float | None) -> web.Response:
+        """Answer a retrieval that is not streamed. `wait_s` is None if the client set none."""
+
+    async def _handle_create(self, request: web.Request) -> web.StreamResponse:
+        tenant = authenticate(self._service, request)
+        headers = inputs.parse_create_headers(request)
+        body = await inputs.read_body(request)
+        received_at = self._runtime.get_time()
+        fields = inputs.decode_object(body)
+        parsed = self._parse_request(fields, body)
+        submission = Submission(
+            tenant=tenant,
+            model=parsed.engine_request["model"],
+            prompt=build_prompt(tenant, parsed.engine_request, parsed.engine_body),
+            mode=parsed.mode,
+            received_at=received_at,
+            deadline_ms=headers.deadline_ms,
+            include_usage=parsed.include_usage,
+            api_context=parsed.api_context,
+            idempotency_key=headers.idempotency_key,
+            body_hash=self._hash_request(fields) if headers.idempotency_key else b"",
+        )
+        info = await self._service.submit(submission)
+        is_streaming = parsed.is_streaming
+        # Long streams would otherwise keep several copies of the prompt alive.
+        del fields, parsed, submission
+        if is_streaming:
+            return await self._serve_stream(request, info, Cursor(is_fresh=True), -1)
+        if info.mode is Mode.BACKGROUND:
+            return self._create_state_response(info)
+        return await self._wait_for_outcome(info)
+
+    async def _handle_retrieve(self, request: web.Request) -> web.StreamResponse:
+        tenant = authenticate(self._service, request)
+        request_id = request.match_info["request_id"]
+        query = inputs.parse_retrieve_query(request)
+        if not query.stream:
+            return await self._fetch(tenant, request_id, query.wait)
+        cursor = self._create_cursor(query)
+        try:
+            info = await self._service.describe(tenant, request_id, cursor)
+        except RequestError as error:
+            # A stored failure may have any status, and only a transient one has a retry delay.
+            return create_error_response(
+                error.failure, may_retry=error.failure.retry_after_ms is not None
+            )
+        return await self._serve_stream(request, info, cursor, query.starting_after)
+
+    async def _handle_cancel(self, request: web.Request) -> web.Response:
+        tenant = authenticate(self._service, request)
+        outcome = await self._service.cancel(tenant, request.match_info["request_id"])
+        return self._create_state_response(outcome)
+
+    async def _handle_delete(self, request: web.Request) -> web.Response:
+        tenant = authenticate(self._service, request)
+        request_id = request.match_info["request_id"]
+        await self._service.delete(tenant, request_id)
+        return web.json_response({"id": request_id, "object": self.deleted_object, "deleted": True})
+
+    def _hash_request(self, fields: dict[str, Any]) -> bytes:
+        """Hash the request's meaning: key order and white space do not matter."""
+        return hashlib.sha256(msgspec.json.encode((self.path, fields), order="sorted")).digest()
+
+    async def _wait_for_outcome(self, info: RequestInfo) -> web.Response:
+        try:
+            outcome = await self._service.fetch(info.tenant, info.request_id, None)
+        except asyncio.CancelledError:
+            self._service.abandon(info.request_id)
+            raise
+        except RequestError as error:
+            # The request goes on. Without an idempotency key, a retry would run it twice.
+            failure = attribute_failure(error.failure, info.request_id, None)
+            return create_error_response(failure, may_retry=bool(info.idempotency_hash))
+        return self._create_outcome_response(outcome)
+
+    async def _serve_stream(
+        self, request: web.Request, info: RequestInfo, cursor: Cursor, starting_after: int
+    ) -> web.StreamResponse:
+        renderer = self._create_renderer(info, starting_after)
+        try:
+            stream = EventStream(request, _get_acknowledgement(info), renderer, self._runtime)
+            await stream.open()
+        except (ConnectionError, asyncio.CancelledError):
+            if cursor.is_fresh:
+                self._service.abandon(info.request_id)
+            raise
+        try:
+            await stream.finish(await self._relay_events(info, cursor, stream, renderer))
+        finally:
+            stream.close()
+        return stream.response
+
+    async def _relay_events(
+        self, info: RequestInfo, cursor: Cursor, stream: EventStream, renderer: Renderer
+    ) -> bytes:
+        """Write the attempt's events to `stream`, and return the frames that end it."""
+        is_final = False
+        try:
+            outcome = await self._service.follow(info.tenant, info.request_id, cursor, stream)
+            await stream.flush()
+            if outcome.failure is None:
+                return renderer.render_completion(outcome)
+            failure = attribute_failure(outcome.failure, info.request_id, outcome.attempt)
+            is_final = True
+        except RequestError as error:
+            failure = attribute_failure(error.failure, info.request_id, cursor.attempt)
+        except Exception:
+            _logger.exception("stream failed", extra={"request_id": info.request_id})
+            failure = attribute_failure(INTERNAL_FAILURE, info.request_id, cursor.attempt)
+        await stream.flush()
+        return renderer.render_failure(failure, is_final=is_final)
+
+    def _create_outcome_response(self, outcome: Outcome) -> web.Response:
+        """Return a completion as a 200, and a failure as its stored HTTP error."""
+        if outcome.failure is None:
+            return _create_json_response(outcome.info, self._encode_completion(outcome))
+        failure = attribute_failure(outcome.failure, outcome.info.request_id, outcome.attempt)
+        return create_error_response(failure, may_retry=False)
+
+    def _create_state_response(self, state: RequestInfo | Outcome) -> web.Response:
+        info = state.info if isinstance(state, Outcome) else state
+        return _create_json_response(info, self._encode_state(state))
+
+
+def authenticate(service: RequestService, request: web.Request) -> str:
+    return service.authenticate(inputs.parse_api_key(request))
+
+
+def get_failure_status(code: str) -> str:
+    """Return the `status` of a request whose outcome is a failure with `code`."""
+    return "cancelled" if code == _CANCELLED_CODE else "failed"
+
+
+def _get_acknowledgement(info: RequestInfo) -> dict[str, str]:
+    return {"x-request-id": info.request_id, "hearthline-deadline-ms": str(info.deadline_ms)}
+
+
+def _create_json_response(info: RequestInfo, body: bytes) -> web.Response:
+    headers = _get_acknowledgement(info)
+    if info.mode is not Mode.STREAMING and not info.idempotency_hash:
+        # If the body is cut, the Python SDK would otherwise submit the request again.
+        headers["x-should-retry"] = "false"
+    return web.Response(body=body, headers=headers, content_type="application/json")

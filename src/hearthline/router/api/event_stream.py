@@ -1,0 +1,169 @@
+"""A server-sent event stream that node links write to without a task switch."""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Mapping, Sequence
+from typing import Protocol
+
+from aiohttp import HttpVersion11, web
+
+from hearthline.journal.records import Outcome
+from hearthline.protocol.errors import Failure
+from hearthline.protocol.events import Event
+from hearthline.runtime import Runtime
+
+KEEP_ALIVE_INTERVAL_S = 5.0
+WRITE_TIMEOUT_S = 30.0
+"""A client that does not accept one batch of events within this time is disconnected."""
+WRITE_BUFFER_BYTES = 64 << 10
+"""With more unsent bytes than this, events wait unrendered in the backlog."""
+
+_BATCH_EVENT_COUNT = 256
+_STREAM_HEADERS = {
+    "Content-Type": "text/event-stream; charset=utf-8",
+    "Cache-Control": "no-cache",
+    "X-Accel-Buffering": "no",
+}
+# Valid inside a JSON string, but line readers built on `str.splitlines` split there.
+_LINE_BREAK_ESCAPES = [
+    (character.encode(), b"\\u%04x" % ord(character)) for character in "\x85\u2028\u2029"
+]
+_logger = logging.getLogger(__name__)
+
+
+class Renderer(Protocol):
+    """Turns one attempt into the SSE frames of one API. Every replay gives the same frames."""
+
+    def render_start(self) -> bytes: ...
+
+    def render_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> bytes: ...
+
+    def render_completion(self, outcome: Outcome) -> bytes: ...
+
+    def render_failure(self, failure: Failure, *, is_final: bool) -> bytes:
+        """Return frames that make every SDK raise. `is_final`: the failure is the outcome."""
+
+
+class EventStream:
+    """The `Sink` of one HTTP response.
+
+    While the client keeps up, each call is one write to its transport. Otherwise events go to a
+    backlog that a task renders in batches. The backlog holds references to one attempt's events,
+    so `MAX_OUTPUT_BYTES` bounds it, and a slow client never pauses a node link.
+    """
+
+    def __init__(
+        self, request: web.Request, headers: Mapping[str, str], renderer: Renderer, runtime: Runtime
+    ) -> None:
+        if request.transport is None:
+            raise ConnectionResetError("the client closed the connection")
+        self.response = web.StreamResponse(headers={**_STREAM_HEADERS, **headers})
+        self._request = request
+        self._transport = request.transport
+        self._renderer = renderer
+        self._runtime = runtime
+        self._is_chunked = request.version >= HttpVersion11
+        self._is_idle = True
+        self._backlog: deque[tuple[int, int, Sequence[Event]]] = deque()
+        self._backlog_task: asyncio.Task[None] | None = None
+        self._keep_alive_timer: asyncio.TimerHandle | None = None
+
+    async def open(self) -> None:
+        """Send the headers. The caller must call `close` afterwards."""
+        if not self._is_chunked:
+            self.response.force_close()
+        await self.response.prepare(self._request)
+        self._write(self._renderer.render_start())
+        self._schedule_keep_alive()
+
+    def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
+        if self._transport.is_closing():
+            return
+        if (
+            self._backlog_task is None
+            and len(events) <= _BATCH_EVENT_COUNT
+            and self._transport.get_write_buffer_size() <= WRITE_BUFFER_BYTES
+        ):
+            self._write_batch(attempt, sequence, events)
+            return
+        for start in range(0, len(events), _BATCH_EVENT_COUNT):
+            batch = events[start : start + _BATCH_EVENT_COUNT]
+            self._backlog.append((attempt, sequence + start, batch))
+        if self._backlog_task is None:
+            self._backlog_task = self._runtime.spawn_task(self._write_backlog())
+
+    async def flush(self) -> None:
+        """Wait until every event is rendered, or the client is disconnected."""
+        if self._backlog_task is not None:
+            await self._backlog_task
+
+    async def finish(self, frames: bytes) -> None:
+        """End the body with `frames`. The caller must call `flush` before rendering them."""
+        self.close()
+        await write_body_end(self._request, self.response, _escape_line_breaks(frames))
+
+    def close(self) -> None:
+        if self._keep_alive_timer is not None:
+            self._keep_alive_timer.cancel()
+        if self._backlog_task is not None:
+            self._backlog_task.cancel()
+
+    def _write_batch(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
+        try:
+            self._write(self._renderer.render_events(attempt, sequence, events))
+        except Exception:
+            # The caller is a link's callback, which serves other streams too. An aborted
+            # connection has no final chunk, so the client cannot mistake it for a completion.
+            _logger.exception("failed to write events to a client")
+            self._transport.abort()
+
+    def _write(self, frames: bytes) -> None:
+        if not frames or self._transport.is_closing():
+            return
+        self._is_idle = False
+        if not frames.isascii():
+            frames = _escape_line_breaks(frames)
+        self._transport.write(
+            b"%x\r\n%b\r\n" % (len(frames), frames) if self._is_chunked else frames
+        )
+
+    async def _write_backlog(self) -> None:
+        try:
+            while self._backlog and not self._transport.is_closing():
+                async with asyncio.timeout(WRITE_TIMEOUT_S):
+                    await self._request.writer.drain()
+                self._write_batch(*self._backlog.popleft())
+                # A long replay to a fast client must not delay other streams.
+                await asyncio.sleep(0)
+        except (TimeoutError, ConnectionError):
+            self._transport.abort()
+        self._backlog_task = None
+
+    def _schedule_keep_alive(self) -> None:
+        self._is_idle = True
+        self._keep_alive_timer = asyncio.get_running_loop().call_later(
+            KEEP_ALIVE_INTERVAL_S, self._send_keep_alive
+        )
+
+    def _send_keep_alive(self) -> None:
+        if self._is_idle:
+            self._write(b": keep-alive\n\n")
+        self._schedule_keep_alive()
+
+
+async def write_body_end(request: web.Request, response: web.StreamResponse, data: bytes) -> None:
+    """Finish a prepared response, and disconnect a client that does not read it in time."""
+    try:
+        async with asyncio.timeout(WRITE_TIMEOUT_S):
+            await response.write_eof(data)
+    except TimeoutError:
+        if request.transport is not None:
+            request.transport.abort()
+        raise ConnectionResetError(f"the client read nothing for {WRITE_TIMEOUT_S:g} s") from None
+
+
+def _escape_line_breaks(frames: bytes) -> bytes:
+    for character, escape in _LINE_BREAK_ESCAPES:
+        frames = frames.replace(character, escape)
+    return frames

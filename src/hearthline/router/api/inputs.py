@@ -1,0 +1,108 @@
+"""Bounded reading and validation of a request's body, headers and query string."""
+
+import asyncio
+import re
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.router.api.errors import create_invalid_request_error
+
+MAX_BODY_BYTES = 1 << 20
+"""Applies after decompression."""
+BODY_TIMEOUT_S = 30.0
+MAX_DEADLINE_MS = 600_000
+MAX_WAIT_S = 600
+
+_MAX_MESSAGE_LENGTH = 300
+_BODY_TOO_LARGE = Failure(
+    413, "request_too_large", f"The request body exceeds the limit of {MAX_BODY_BYTES} bytes."
+)
+_BODY_TIMED_OUT = Failure(
+    408, "request_timeout", f"The request body did not arrive within {BODY_TIMEOUT_S:g} s."
+)
+_MISSING_API_KEY = Failure(
+    401, "invalid_api_key", "Send an ASCII API key in the header `Authorization: Bearer KEY`."
+)
+_VALIDATION_MESSAGE = re.compile(
+    r"(?P<cause>Object missing required field `(?P<field>\w+)`|.*?)(?: - at `\$(?P<path>[^`]*)`)?",
+    re.DOTALL,
+)
+_object_decoder = msgspec.json.Decoder(dict[str, Any])
+_T = TypeVar("_T")
+
+
+class CreateHeaders(
+    msgspec.Struct,
+    rename={"deadline_ms": "Hearthline-Deadline-Ms", "idempotency_key": "Idempotency-Key"},
+):
+    deadline_ms: Annotated[int, msgspec.Meta(ge=1, le=MAX_DEADLINE_MS)] | None = None
+    idempotency_key: Annotated[str, msgspec.Meta(min_length=1, max_length=255)] | None = None
+
+
+class RetrieveQuery(msgspec.Struct):
+    stream: bool = False
+    attempt: Annotated[int, msgspec.Meta(ge=1, lt=1 << 31)] | None = None
+    starting_after: Annotated[int, msgspec.Meta(ge=-1, lt=1 << 31)] = -1
+    wait: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_S)] | None = None
+
+
+def parse_api_key(request: web.Request) -> str:
+    scheme, _, api_key = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer" or not api_key or not api_key.isascii():
+        raise RequestError(_MISSING_API_KEY)
+    return api_key.strip()
+
+
+def parse_create_headers(request: web.Request) -> CreateHeaders:
+    values = {}
+    for name in CreateHeaders.__struct_encode_fields__:
+        if (value := request.headers.get(name)) is not None:
+            if not value.isascii():
+                raise create_invalid_request_error(f"The header `{name}` must be ASCII.", name)
+            values[name] = value
+    return validate_fields(values, CreateHeaders, strict=False)
+
+
+def parse_retrieve_query(request: web.Request) -> RetrieveQuery:
+    return validate_fields(dict(request.query), RetrieveQuery, strict=False)
+
+
+async def read_body(request: web.Request) -> bytes:
+    if (request.content_length or 0) > MAX_BODY_BYTES:
+        raise RequestError(_BODY_TOO_LARGE)
+    try:
+        async with asyncio.timeout(None if request.content.is_eof() else BODY_TIMEOUT_S):
+            return await request.read()
+    except web.HTTPRequestEntityTooLarge:
+        raise RequestError(_BODY_TOO_LARGE) from None
+    except TimeoutError:
+        raise RequestError(_BODY_TIMED_OUT) from None
+    except (web.RequestPayloadError, HttpProcessingError):
+        raise create_invalid_request_error(
+            "The request body does not match its Content-Encoding or Transfer-Encoding."
+        ) from None
+
+
+def decode_object(body: bytes) -> dict[str, Any]:
+    try:
+        return _object_decoder.decode(body)
+    except (ValueError, RecursionError) as error:
+        raise create_invalid_request_error(
+            f"The request body is not a valid JSON object: {error}", code="invalid_json"
+        ) from None
+
+
+def validate_fields(value: object, schema: type[_T], *, path: str = "", strict: bool = True) -> _T:
+    """Convert `value`, found at `path` in the request, or raise a 400 that names the field."""
+    try:
+        return msgspec.convert(value, schema, strict=strict)
+    except msgspec.ValidationError as error:
+        match = _VALIDATION_MESSAGE.fullmatch(str(error))
+        assert match is not None
+        param = f"{path}{match['path'] or ''}.{match['field'] or ''}".strip(".")
+        message = f"Invalid `{param}`: {match['cause'][:_MAX_MESSAGE_LENGTH]}."
+        raise create_invalid_request_error(message, param) from None
