@@ -163,12 +163,14 @@ class FaultRunner:
         self, action: ProcessAction, role: TargetRole, target_id: str, state: _ProcessState
     ) -> None:
         started_at = self._get_wall_time()
+        disk: RestartDisk = "intact"
         if action == "restart":
-            disk = self._restart_disks.pop(target_id, "intact")
+            disk = self._restart_disks.pop(target_id, disk)
             await self._injector.restart(role, target_id, disk)
         else:
             await getattr(self._injector, action)(role, target_id)
-        self.records.append(FaultRecord(action, role, target_id, started_at, self._get_wall_time()))
+        finished_at = self._get_wall_time()
+        self.records.append(FaultRecord(action, role, target_id, started_at, finished_at, disk))
         self._states[role, target_id] = state
         # An operation on a home includes its agent, but only a restart revives a dead one.
         is_agent_dead = self._states.get(("agent", target_id)) == "killed"

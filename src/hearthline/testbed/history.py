@@ -11,12 +11,12 @@ from typing import Literal, TypeAlias
 import msgspec
 
 from hearthline.config import ConfigError
+from hearthline.testbed.scenario import RestartDisk
 
 TargetRole: TypeAlias = Literal["node", "agent", "router", "journal"]
 ProcessAction: TypeAlias = Literal["kill", "restart", "pause", "resume"]
-CallKind: TypeAlias = Literal["submit", "resume", "fetch"]
+CallKind: TypeAlias = Literal["submit", "resume", "fetch", "check"]
 CallResult: TypeAlias = Literal["completed", "error", "broken", "unreachable"]
-RequestStatus: TypeAlias = Literal["completed", "failed", "busy"]
 
 
 class Record(msgspec.Struct, omit_defaults=True, gc=False):
@@ -68,7 +68,8 @@ class RequestRecord(Record):
     """Everything that one client sent and received for one trace row."""
 
     label: str
-    """Unique in the run. It is the body's `user` field, which the engine logs."""
+    """Unique in the run. It is the body's `user` field, which the engine logs. The Nth
+    resubmission of an unacknowledged request has `LABEL/N` there."""
     metro: str
     tenant: str
     prompt_tokens: int
@@ -80,19 +81,24 @@ class RequestRecord(Record):
     acknowledged_at: float | None = None
     deadline_ms: int | None = None
     calls: list[Call] = []
+    """In order. A `check` is a fetch after the client had an outcome, or had given up."""
 
 
 class EngineRun(Record):
-    """One generation, from the engine's receipt of the request to its last work on it."""
+    """One generation, as its engine logged it."""
 
     node_id: str
     gpu_index: int
     run: str
     label: str
     started_at: float
-    stopped_at: float | None = None
-    """None if the engine was killed, or was still running when its log was read."""
+    """When the engine received the request."""
+    intervals: list[tuple[float, float]]
+    """When the run held a slot of an engine that was neither suspended nor dead."""
+    was_queued: bool = False
+    """Every slot was taken at `started_at`."""
     token_count: int = 0
+    cached_tokens: int = 0
 
 
 class BudgetChange(Record):
@@ -111,6 +117,7 @@ class FaultRecord(Record):
     target_id: str
     started_at: float
     finished_at: float
+    disk: RestartDisk = "intact"
 
 
 class History(msgspec.Struct):

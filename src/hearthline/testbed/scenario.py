@@ -117,7 +117,7 @@ class Workload(Config, frozen=True):
 
     requests_per_s: NonNegative
     """Over all metros, which share it in proportion to their nodes."""
-    metro_load_factors: dict[str, NonNegative] = {}
+    metro_load_factors: dict[str, NonNegative] = msgspec.field(default_factory=dict)
     """Multiplies the rate of the named metros."""
     tenants: Annotated[int, msgspec.Meta(ge=1, le=10_000)] = 20
     zipf_exponent: Annotated[float, msgspec.Meta(ge=0, le=20)] = 1.0

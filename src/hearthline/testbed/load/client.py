@@ -1,0 +1,262 @@
+"""A careful client: it fails over between routers and follows each request to its outcome.
+
+It sends no idempotency key, like a stock SDK. It runs on any `Transport`, in real or virtual time.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from http import HTTPStatus
+
+from hearthline.runtime import Runtime
+from hearthline.testbed.history import Call, CallKind, RequestRecord
+from hearthline.testbed.load.transport import CallRecorder, Transport, UnreachableError
+from hearthline.testbed.outcomes import (
+    ABANDONED_CODE,
+    PENDING_CODE,
+    compute_deadline_ms,
+    reports_loss,
+    reports_outcome,
+)
+from hearthline.testbed.workload.bodies import Request
+
+SILENCE_TIMEOUT_S = 3.0
+"""A stream with no token for this long, beyond its deadline for the first, is resumed."""
+OUTCOME_TIMEOUT_S = 90.0
+"""The client gives up after this long without a token. A move may take 60 s."""
+
+_MAX_SUBMISSIONS = 3
+_SLOWEST_TOKENS_PER_S = 10
+_RETRY_DELAY_S = 0.1
+_MAX_RETRY_DELAY_S = 1.0
+_PROBE_INTERVAL_S = 2.0
+_IMMEDIATE_CHECK_SHARE = 0.02
+_CHECK_CONCURRENCY = 16
+_CHECK_TIMEOUT_S = 20.0
+
+
+class _RouterChooser:
+    """Spreads calls at random over one metro's routers, and avoids those that just failed."""
+
+    def __init__(self, router_ids: Sequence[str], runtime: Runtime) -> None:
+        self.router_count = len(router_ids)
+        self._router_ids = router_ids
+        self._runtime = runtime
+        self._probe_times: dict[str, float] = {}
+
+    def choose_router(self, avoided_id: str | None) -> str:
+        now = self._runtime.get_time()
+        others = [other for other in self._router_ids if other != avoided_id] or self._router_ids
+        usable = [other for other in others if self._probe_times.get(other, now) <= now]
+        router_id = self._runtime.rng.choice(usable or others)
+        if router_id in self._probe_times:
+            self._probe_times[router_id] = now + _PROBE_INTERVAL_S
+        return router_id
+
+    def record_call(self, call: Call) -> None:
+        if call.http_status == 0 or call.error_code == "router_draining":
+            self._probe_times[call.router_id] = self._runtime.get_time() + _PROBE_INTERVAL_S
+        else:
+            self._probe_times.pop(call.router_id, None)
+
+
+class CarefulClient:
+    """With `has_request_ids` false, as for a plain proxy, a broken response is a failure."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        router_ids_by_metro: Mapping[str, Sequence[str]],
+        runtime: Runtime,
+        has_request_ids: bool = True,
+    ) -> None:
+        self._transport = transport
+        self._runtime = runtime
+        self._has_request_ids = has_request_ids
+        self._choosers = {
+            metro: _RouterChooser(router_ids, runtime)
+            for metro, router_ids in router_ids_by_metro.items()
+        }
+
+    async def replay(
+        self,
+        requests: Iterable[Request],
+        started_at: float,
+        on_finished: Callable[[RequestRecord], object] = lambda record: None,
+    ) -> list[RequestRecord]:
+        """Send each request at its arrival time, whatever became of the earlier ones."""
+        records = []
+
+        async def run_request(request: Request, record: RequestRecord) -> None:
+            await self._run_request(request, record)
+            on_finished(record)
+
+        async with asyncio.TaskGroup() as group:
+            for request in requests:
+                row = request.row
+                scheduled_at = started_at + row.arrival_ms / 1000
+                if (delay_s := scheduled_at - self._runtime.get_wall_time()) > 0:
+                    await asyncio.sleep(delay_s)
+                record = RequestRecord(
+                    label=request.label,
+                    metro=row.metro,
+                    tenant=row.tenant,
+                    prompt_tokens=row.prompt_tokens,
+                    output_tokens=row.output_tokens,
+                    is_streaming=row.is_streaming,
+                    scheduled_at=scheduled_at,
+                    sent_at=scheduled_at,
+                )
+                records.append(record)
+                group.create_task(run_request(request, record))
+        return records
+
+    async def fetch_again(self, records: Iterable[RequestRecord]) -> None:
+        """Fetch each acknowledged request by ID. A metro that gives no answer is left out."""
+        pending = deque(record for record in records if record.request_id)
+        answered_at: dict[str, float] = {}
+
+        async def check_pending() -> None:
+            while pending:
+                record = pending.popleft()
+                timeout_at = answered_at.setdefault(record.metro, self._runtime.get_time())
+                if self._runtime.get_time() - timeout_at > _CHECK_TIMEOUT_S:
+                    continue
+                call = await self._fetch(record, "check")
+                if reports_outcome(call) or reports_loss(call) or call.error_code == PENDING_CODE:
+                    answered_at[record.metro] = self._runtime.get_time()
+                else:
+                    pending.append(record)
+                    await asyncio.sleep(self._runtime.add_jitter(_RETRY_DELAY_S))
+
+        await asyncio.gather(*(check_pending() for _ in range(_CHECK_CONCURRENCY)))
+
+    async def _run_request(self, request: Request, record: RequestRecord) -> None:
+        record.sent_at = self._runtime.get_wall_time()
+        await self._submit(request, record)
+        if record.request_id is None:
+            return
+        await self._follow(record)
+        # A fetch right after the end tests that the outcome was committed before it was shown.
+        if (
+            reports_outcome(record.calls[-1])
+            and self._runtime.rng.random() < _IMMEDIATE_CHECK_SHARE
+        ):
+            await self._fetch(record, "check")
+
+    async def _submit(self, request: Request, record: RequestRecord) -> None:
+        """Submit until a router accepts or refuses the request. A busy reply is not retried."""
+        submission_count = 0
+        for _ in range(self._choosers[record.metro].router_count + _MAX_SUBMISSIONS):
+            label = f"{request.label}/{submission_count}" if submission_count else request.label
+            call = await self._submit_once(request, record, label)
+            submission_count += call.result != "unreachable"
+            may_retry = call.http_status in (0, HTTPStatus.SERVICE_UNAVAILABLE) or (
+                call.result == "broken" and not call.text
+            )
+            if record.request_id or not may_retry or submission_count == _MAX_SUBMISSIONS:
+                return
+
+    async def _submit_once(self, request: Request, record: RequestRecord, label: str) -> Call:
+        return await self._make_call(
+            record,
+            self._create_call(record, "submit"),
+            lambda router_id, recorder: self._transport.submit(router_id, request, label, recorder),
+        )
+
+    async def _follow(self, record: RequestRecord) -> None:
+        """Resume or poll an acknowledged request until a router reports its outcome."""
+        attempt: int | None = None
+        next_sequence = 0
+        progress_at = self._runtime.get_wall_time()
+        delay_s = 0.0
+        call = record.calls[-1]
+        while not (reports_outcome(call) or reports_loss(call)):
+            if call.events:
+                span = call.events[-1]
+                attempt, next_sequence = span.attempt, span.first_sequence + span.event_count
+                progress_at, delay_s = call.ended_at, 0.0
+            if call.error_code == ABANDONED_CODE and call.next_attempt != attempt:
+                attempt, next_sequence, delay_s = call.next_attempt, 0, 0.0
+            if call.ended_at - progress_at > self._get_outcome_timeout_s(record):
+                return
+            await asyncio.sleep(self._runtime.add_jitter(delay_s))
+            delay_s = min(_MAX_RETRY_DELAY_S, 2 * delay_s + _RETRY_DELAY_S)
+            if record.is_streaming:
+                call = await self._resume(record, attempt, next_sequence)
+            else:
+                call = await self._fetch(record, "fetch")
+
+    async def _resume(self, record: RequestRecord, attempt: int | None, next_sequence: int) -> Call:
+        call = self._create_call(record, "resume")
+        call.requested_attempt, call.requested_sequence = attempt, next_sequence
+        return await self._make_call(
+            record,
+            call,
+            lambda router_id, recorder: self._transport.resume(
+                router_id, record.tenant, record.request_id or "", attempt, next_sequence, recorder
+            ),
+        )
+
+    async def _fetch(self, record: RequestRecord, kind: CallKind) -> Call:
+        wait_s = 0.0 if kind == "check" else SILENCE_TIMEOUT_S / 2
+        return await self._make_call(
+            record,
+            self._create_call(record, kind),
+            lambda router_id, recorder: self._transport.fetch(
+                router_id, record.tenant, record.request_id or "", wait_s, recorder
+            ),
+        )
+
+    def _create_call(self, record: RequestRecord, kind: CallKind) -> Call:
+        previous_id = record.calls[-1].router_id if record.calls else None
+        router_id = self._choosers[record.metro].choose_router(previous_id)
+        call = Call(kind, router_id, self._runtime.get_wall_time())
+        record.calls.append(call)
+        return call
+
+    async def _make_call(
+        self,
+        record: RequestRecord,
+        call: Call,
+        send: Callable[[str, CallRecorder], Awaitable[None]],
+    ) -> Call:
+        """Run `send` until it returns, fails, or its response is silent for too long."""
+        loop = asyncio.get_running_loop()
+        recorder = CallRecorder(record, call, self._runtime.get_wall_time)
+
+        def check_silence() -> None:
+            nonlocal timer
+            silence_s = self._runtime.get_wall_time() - recorder.last_activity_at
+            remaining_s = self._get_silence_timeout_s(record, call) - silence_s
+            if remaining_s > 0.001:
+                timer = loop.call_later(min(remaining_s, SILENCE_TIMEOUT_S), check_silence)
+            else:
+                timeout.reschedule(loop.time())
+
+        timer = loop.call_later(SILENCE_TIMEOUT_S, check_silence)
+        try:
+            async with asyncio.timeout(None) as timeout:
+                await send(call.router_id, recorder)
+        except UnreachableError:
+            call.result = "unreachable"
+        except (ConnectionError, TimeoutError):
+            pass  # `call.result` stays "broken" unless the response had already ended.
+        finally:
+            timer.cancel()
+        call.ended_at = self._runtime.get_wall_time()
+        self._choosers[record.metro].record_call(call)
+        return call
+
+    def _get_silence_timeout_s(self, record: RequestRecord, call: Call) -> float:
+        if call.kind == "submit" and not (record.is_streaming and self._has_request_ids):
+            return self._get_outcome_timeout_s(record)
+        if call.kind in ("submit", "resume") and call.first_token_at is None:
+            deadline_ms = record.deadline_ms or compute_deadline_ms(record.prompt_tokens)
+            return SILENCE_TIMEOUT_S + deadline_ms / 1000
+        return SILENCE_TIMEOUT_S
+
+    def _get_outcome_timeout_s(self, record: RequestRecord) -> float:
+        if record.is_streaming:
+            return OUTCOME_TIMEOUT_S
+        return OUTCOME_TIMEOUT_S + record.output_tokens / _SLOWEST_TOKENS_PER_S

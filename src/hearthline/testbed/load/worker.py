@@ -1,0 +1,96 @@
+"""One process of the load generator. It exchanges JSON lines with its parent.
+
+In: a `Job`, the start time, and any line to start the final fetches. Out: `Update`s. The end of
+standard input, as when the parent dies, stops it.
+"""
+
+import asyncio
+import gc
+import sys
+from collections.abc import Sequence
+
+import msgspec
+
+from hearthline.process import run_process
+from hearthline.runtime import Runtime
+from hearthline.testbed.history import RequestRecord
+from hearthline.testbed.load.client import CarefulClient
+from hearthline.testbed.load.http import HttpTransport, Target
+from hearthline.testbed.outcomes import TTFT_TARGET_MS, get_status, get_ttft_ms
+from hearthline.testbed.workload.bodies import Request, build_body
+
+MAX_LINE_BYTES = 1 << 31
+_UPDATE_INTERVAL_S = 0.25
+
+
+class Job(msgspec.Struct):
+    target: Target
+    requests: Sequence[Request]
+
+
+class Counts(msgspec.Struct):
+    """Finished requests, the warm-up included."""
+
+    completed: int = 0
+    failed: int = 0
+    busy: int = 0
+    streams: int = 0
+    streams_within_target: int = 0
+
+    def add_request(self, record: RequestRecord) -> None:
+        status = get_status(record)
+        setattr(self, status, getattr(self, status) + 1)
+        self.streams += record.is_streaming
+        if status == "completed" and (ttft_ms := get_ttft_ms(record)) is not None:
+            self.streams_within_target += ttft_ms <= TTFT_TARGET_MS
+
+
+class Update(msgspec.Struct):
+    counts: Counts
+    is_phase_done: bool = False
+    """The phases are start-up, replay and the final fetches."""
+    records: Sequence[RequestRecord] = ()
+
+
+async def _serve_parent() -> None:
+    reader = asyncio.StreamReader(MAX_LINE_BYTES)
+    await asyncio.get_running_loop().connect_read_pipe(
+        lambda: asyncio.StreamReaderProtocol(reader), sys.stdin
+    )
+    lines: asyncio.Queue[bytes] = asyncio.Queue()
+    async with asyncio.TaskGroup() as group:
+        job = group.create_task(_run_job(lines))
+        async for line in reader:
+            lines.put_nowait(line)
+        job.cancel()
+
+
+async def _run_job(lines: asyncio.Queue[bytes]) -> None:
+    job = msgspec.json.decode(await lines.get(), type=Job)
+    target = job.target
+    router_ids = {metro: list(routers) for metro, routers in target.routers.items()}
+    client = CarefulClient(HttpTransport(target), router_ids, Runtime(), target.has_request_ids)
+    counts = Counts()
+    build_body(job.requests[0], target.model, "")  # Builds the text pool before time counts.
+    gc.freeze()
+    _send_update(Update(counts, is_phase_done=True))
+
+    started_at = float(await lines.get())
+    replay = asyncio.create_task(client.replay(job.requests, started_at, counts.add_request))
+    while not replay.done():
+        await asyncio.wait([replay], timeout=_UPDATE_INTERVAL_S)
+        _send_update(Update(counts, is_phase_done=replay.done() and not replay.exception()))
+    records = replay.result()
+
+    await lines.get()
+    await client.fetch_again(records)
+    _send_update(Update(counts, is_phase_done=True, records=records))
+
+
+def _send_update(update: Update) -> None:
+    sys.stdout.buffer.write(msgspec.json.encode(update) + b"\n")
+    sys.stdout.buffer.flush()
+
+
+if __name__ == "__main__":
+    run_process(_serve_parent())
