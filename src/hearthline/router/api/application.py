@@ -12,6 +12,7 @@ from hearthline.router.api.endpoints import authenticate
 from hearthline.router.api.errors import INTERNAL_FAILURE, create_error_response
 from hearthline.router.api.event_stream import WRITE_BUFFER_BYTES, write_body_end
 from hearthline.router.api.inputs import MAX_BODY_BYTES
+from hearthline.router.api.responses.endpoints import ResponsesEndpoints
 from hearthline.router.service import RequestService
 from hearthline.runtime import Runtime
 
@@ -25,6 +26,7 @@ def create_application(service: RequestService, runtime: Runtime) -> web.Applica
     """Return the public API. Run it with `handler_cancellation=True`, to detect disconnects."""
     application = web.Application(middlewares=[_send_response], client_max_size=MAX_BODY_BYTES)
     application.add_routes(ChatEndpoints(service, runtime).get_routes())
+    application.add_routes(ResponsesEndpoints(service, runtime).get_routes())
     application.add_routes(_StatusEndpoints(service, runtime).get_routes())
     return application
 

@@ -17,10 +17,7 @@ from hearthline.router.service import Cursor
 
 DEFAULT_WAIT_S = 30.0
 
-ModelName = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
 TokenLimit = Annotated[int, msgspec.Meta(ge=1)]
-Temperature = Annotated[float, msgspec.Meta(ge=0)]
-Probability = Annotated[float, msgspec.Meta(ge=0, le=1)]
 
 _encode_json = msgspec.json.Encoder().encode
 
@@ -39,22 +36,37 @@ class _StreamOptions(msgspec.Struct, gc=False):
     include_usage: bool | None = None
 
 
-class _ChatRequest(msgspec.Struct, gc=False):
+class ChatRequest(msgspec.Struct, gc=False):
     """The fields that the router or the node reads, or that are often wrong.
 
     The engine validates all others.
     """
 
-    model: ModelName
+    model: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
     messages: Annotated[list[_Message], msgspec.Meta(min_length=1)]
     stream: bool | None = None
     stream_options: _StreamOptions | None = None
     n: Annotated[int, msgspec.Meta(ge=1)] | None = None
     max_tokens: TokenLimit | None = None
     max_completion_tokens: TokenLimit | None = None
-    temperature: Temperature | None = None
-    top_p: Probability | None = None
+    temperature: Annotated[float, msgspec.Meta(ge=0)] | None = None
+    top_p: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
     tools: list[dict[str, Any]] | None = None
+
+
+def validate_chat_request(fields: dict[str, Any]) -> ChatRequest:
+    request = validate_fields(fields, ChatRequest)
+    if request.n not in (None, 1):
+        raise create_invalid_request_error(
+            "`n` must be 1. Send one request for each choice.", "n", "unsupported_parameter"
+        )
+    for index, message in enumerate(request.messages):
+        if message.content is None and message.role != "assistant":
+            param = f"messages[{index}].content"
+            raise create_invalid_request_error(
+                f"`{param}` is required unless the role is `assistant`.", param
+            )
+    return request
 
 
 class ChatRenderer:
@@ -108,17 +120,7 @@ class ChatEndpoints(Endpoints):
     deleted_object = "chat.completion.deleted"
 
     def _parse_request(self, fields: dict[str, Any], body: bytes) -> ParsedRequest:
-        request = validate_fields(fields, _ChatRequest)
-        if request.n not in (None, 1):
-            raise create_invalid_request_error(
-                "`n` must be 1. Send one request for each choice.", "n", "unsupported_parameter"
-            )
-        for index, message in enumerate(request.messages):
-            if message.content is None and message.role != "assistant":
-                param = f"messages[{index}].content"
-                raise create_invalid_request_error(
-                    f"`{param}` is required unless the role is `assistant`.", param
-                )
+        request = validate_chat_request(fields)
         return ParsedRequest(
             engine_request=fields,
             engine_body=body,
