@@ -1,0 +1,217 @@
+"""The node agent: connects the ledger, the lease and the attempts to links, panel and engines."""
+
+import asyncio
+import functools
+import logging
+import math
+from collections.abc import Sequence
+
+from hearthline.node.attempt import STOP_TIMEOUT_S, Attempt
+from hearthline.node.attempts import AttemptTable
+from hearthline.node.config import NodeConfig
+from hearthline.node.gpu import Gpu
+from hearthline.node.interfaces import Engine, Panel
+from hearthline.node.ledger import SlotLedger
+from hearthline.node.links import LinkManager
+from hearthline.node.power import LEASE_DURATION_S, PowerLease
+from hearthline.protocol.errors import ProtocolError
+from hearthline.protocol.link import Link, Network
+from hearthline.protocol.messages import (
+    MIN_PROTOCOL_VERSION,
+    PROTOCOL_VERSION,
+    Adopt,
+    Cancel,
+    Confirm,
+    GpuInfo,
+    Grant,
+    Hello,
+    Message,
+    Ping,
+    Priority,
+    Release,
+    Report,
+    Reserve,
+    Stopped,
+    StopReason,
+)
+from hearthline.runtime import Runtime
+
+CANCEL_LEAD_S = 0.25
+"""Work is cancelled this long before its lease ends, so that the engine has stopped by then."""
+
+_SWEEP_INTERVAL_S = 1.0
+_MIN_TIMER_DELAY_S = 0.001
+_STOP_POLL_INTERVAL_S = 0.01
+_logger = logging.getLogger(__name__)
+
+
+class Agent:
+    """`engines` are in the order of `config.engines`."""
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        runtime: Runtime,
+        network: Network,
+        panel: Panel,
+        engines: Sequence[Engine],
+    ) -> None:
+        self.config = config
+        self.lease = PowerLease(LEASE_DURATION_S - CANCEL_LEAD_S)
+        self.ledger = SlotLedger(config.engines, self.lease)
+        self.links = LinkManager(config, runtime, network, self)
+        self._attempts = AttemptTable(config.engines)
+        self._runtime = runtime
+        self._panel = panel
+        self._engines = engines
+        self._tasks: list[asyncio.Task[None]] = []
+        self._budget_watts = 0.0
+        self._reported_slots = [0] * len(engines)
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = math.inf
+        self._sweep_at = 0.0
+        self._is_stopping = False
+
+    def start(self) -> None:
+        spawn_task = self._runtime.spawn_task
+        self._tasks.append(spawn_task(self._panel.watch_budget(self._handle_confirmation)))
+        for gpu, engine in zip(self.ledger.gpus, self._engines, strict=True):
+            handle_health = functools.partial(self._handle_health, gpu)
+            self._tasks.append(spawn_task(engine.watch_health(handle_health)))
+        self.links.start()
+        self._handle_timer()
+
+    async def stop(self) -> None:
+        """Stop all work as in a reclaim without notice, tell the routers, and close the links."""
+        self._is_stopping = True
+        for task in self._tasks:
+            task.cancel()
+        if self._timer:
+            self._timer.cancel()
+        for gpu in self.ledger.gpus:
+            gpu.is_healthy = False
+        self._attempts.enforce_power(0.0, 0.0)
+        self._publish_changes(self._runtime.get_time())
+        for _ in range(round(STOP_TIMEOUT_S / _STOP_POLL_INTERVAL_S) + 1):
+            if not any(gpu.used_slots for gpu in self.ledger.gpus):
+                break
+            await asyncio.sleep(_STOP_POLL_INTERVAL_S)
+        self.links.stop()
+
+    def handle_link_open(self, link: Link) -> None:
+        gpus = [GpuInfo(e.model, e.context_tokens, e.slots) for e in self.config.engines]
+        states = self.ledger.get_states(self._runtime.get_time())
+        link.send(Hello(MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, gpus, states))
+
+    def handle_link_message(self, link: Link, message: Message) -> None:
+        now = self._runtime.get_time()
+        match message:
+            case Ping():
+                link.send(Report(message.ping_id, self.ledger.get_states(now)))
+            case Reserve():
+                self._handle_reserve(link, message, now)
+            case Release():
+                self.ledger.release_reservation((link, message.handle))
+                self._pull_queued(now)
+            case Grant():
+                self._handle_grant(link, message, now)
+            case Confirm():
+                self._attempts.confirm_attempt((message.request_id, message.attempt))
+                if not self.ledger.has_buffer_space:
+                    self._publish_changes(now)
+            case Adopt() | Cancel():
+                self._attempts.claim_attempt(link, message, now)
+            case _:
+                raise ProtocolError(f"a node does not accept {type(message).__name__}")
+
+    def handle_link_close(self, link: Link, last_heard_at: float) -> None:
+        self.ledger.release_link(link)
+        self._attempts.release_link(link, last_heard_at)
+        self._pull_queued(self._runtime.get_time())
+
+    def _handle_reserve(self, link: Link, message: Reserve, now: float) -> None:
+        priority = message.priority
+        if priority is Priority.NEW and link.peer.metro != self.config.metro:
+            priority = Priority.SURPLUS
+        self._pull_queued(now)
+        link.send(self.ledger.reserve_slot(link, message, priority, now))
+        self._schedule_timer(self.ledger.get_next_pull_time(), now)
+
+    def _handle_grant(self, link: Link, grant: Grant, now: float) -> None:
+        reservation = self.ledger.consume_pull((link, grant.handle), now)
+        if self._attempts.is_known((grant.request_id, grant.attempt)):
+            link.send(Stopped(grant.handle, StopReason.REJECTED, "the attempt is already known"))
+        elif reservation is None:
+            link.send(Stopped(grant.handle, StopReason.REJECTED, "no slot meets the deadline"))
+        else:
+            engine = self._engines[reservation.gpu.index]
+            coalesce_s = self.config.coalesce_ms / 1000
+            self._attempts.add_attempt(
+                Attempt(grant, reservation, engine, coalesce_s, self._runtime, self._handle_change)
+            )
+        self._publish_changes(now)
+
+    def _handle_change(self, attempt: Attempt) -> None:
+        now = self._runtime.get_time()
+        if not attempt.is_charged:
+            self._attempts.retire_attempt(attempt, now)
+        self._publish_changes(now)
+
+    def _handle_health(self, gpu: Gpu, is_healthy: bool) -> None:
+        if is_healthy != gpu.is_healthy and not self._is_stopping:
+            gpu.is_healthy = is_healthy
+            details = {"node": self.config.node_id, "gpu": gpu.index, "is_healthy": is_healthy}
+            _logger.info("engine health changed", extra=details)
+            self._publish_changes(self._runtime.get_time())
+
+    def _handle_confirmation(self, budget_watts: float, asked_at: float) -> None:
+        now = self._runtime.get_time()
+        self.lease.confirm_budget(budget_watts, asked_at)
+        if self.lease.get_newest_watts(now) != self._budget_watts:
+            self._apply_lease(now)
+
+    def _apply_lease(self, now: float) -> None:
+        budget_watts = self.lease.get_newest_watts(now)
+        if budget_watts < self._budget_watts:
+            self.ledger.drop_holds()
+        self._budget_watts = budget_watts
+        self._attempts.enforce_power(budget_watts, self.lease.get_running_watts(now))
+        self._publish_changes(now)
+        self._schedule_timer(self.lease.get_next_expiry(now), now)
+
+    def _publish_changes(self, now: float) -> None:
+        """Tell the routers about a change of `allowed_slots`, and use any slot that is free."""
+        self.ledger.has_buffer_space = self._attempts.has_buffer_space()
+        allowed_slots = self.ledger.get_allowed_slots(now)
+        if allowed_slots != self._reported_slots:
+            self._reported_slots = allowed_slots
+            self.links.broadcast_message(Report(0, self.ledger.get_states(now)))
+        self._pull_queued(now)
+
+    def _pull_queued(self, now: float) -> None:
+        for link, pull in self.ledger.pull_queued(now):
+            link.send(pull)
+        self._schedule_timer(self.ledger.get_next_pull_time(), now)
+
+    def _schedule_timer(self, due_at: float, now: float) -> None:
+        """Make the agent's single timer fire by `due_at`."""
+        if due_at < self._timer_at and not self._is_stopping:
+            if self._timer:
+                self._timer.cancel()
+            delay_s = max(due_at - now, _MIN_TIMER_DELAY_S)
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer)
+            self._timer_at = due_at
+
+    def _handle_timer(self) -> None:
+        now = self._runtime.get_time()
+        self._timer, self._timer_at = None, math.inf
+        is_sweep_due = now + _MIN_TIMER_DELAY_S >= self._sweep_at
+        if is_sweep_due:
+            self._sweep_at = now + _SWEEP_INTERVAL_S
+        self._schedule_timer(self._sweep_at, now)
+        # The lease comes first: after a pause, its lapse is the cause and not a stalled engine.
+        self._apply_lease(now)
+        if is_sweep_due:
+            self.links.close_silent_links(now)
+            self.ledger.remove_expired(now)
+            self._attempts.enforce_timeouts(now)

@@ -1,0 +1,214 @@
+"""One engine call, and the delivery of its events to the router that holds it.
+
+Invariants:
+- The slot is charged from the start until the engine closes the call, whatever the state.
+- A holder receives consecutive events from number 0, then at most one `Finish` or `Stopped`.
+"""
+
+import asyncio
+import enum
+from collections.abc import Callable
+
+from hearthline.node.interfaces import Engine, JsonObject
+from hearthline.node.ledger import Reservation, Route
+from hearthline.node.output import Output, OutputTooLargeError
+from hearthline.node.usage import build_usage
+from hearthline.protocol.link import Link
+from hearthline.protocol.messages import Events, Finish, Grant, Stopped, StopReason
+from hearthline.runtime import Runtime
+
+STOP_TIMEOUT_S = 1.0
+"""After this long the router hears `Stopped` although the engine has not closed the call."""
+
+_BACKGROUND_COALESCE_S = 1.0
+_MAX_MESSAGE_LENGTH = 500
+_MIN_DECODE_SAMPLE_TOKENS = 16
+
+
+class State(enum.Enum):
+    RUNNING = enum.auto()
+    FINISHED = enum.auto()
+    STOPPING = enum.auto()
+    STOPPED = enum.auto()
+
+
+class Attempt:
+    """The `EngineListener` of one grant. `handle_change` follows each change of the GPU's load."""
+
+    def __init__(
+        self,
+        grant: Grant,
+        reservation: Reservation,
+        engine: Engine,
+        coalesce_s: float,
+        runtime: Runtime,
+        handle_change: Callable[["Attempt"], None],
+    ) -> None:
+        now = runtime.get_time()
+        self.key = (grant.request_id, grant.attempt)
+        self.gpu = gpu = reservation.gpu
+        self.state = State.RUNNING
+        self.route: Route | None = reservation.route
+        self.revision = 0
+        self.output = Output()
+        self.token_count = 0
+        self.last_output_at = now
+        self.unclaimed_since = now
+        """When the last holder was heard from. Meaningful only while `route` is None."""
+        self.is_charged = True
+        self.stop_reason = StopReason.UNKNOWN
+        self.stop_message = ""
+        self._is_streaming = grant.is_streaming
+        self._coalesce_s = coalesce_s if grant.is_streaming else _BACKGROUND_COALESCE_S
+        self._prefill = reservation.prefill
+        self._get_time = runtime.get_time
+        self._handle_change = handle_change
+        self._sent_count = 0
+        self._usage = b""
+        self._first_output_at = now
+        self._timer: asyncio.TimerHandle | None = None
+        gpu.used_slots += 1
+        gpu.started_count += 1
+        # While `gpu.started_count` has this value, the attempt has had the GPU to itself.
+        self._exclusive_start_count = gpu.started_count if gpu.used_slots == 1 else 0
+        gpu.predictor.start_prefill(self._prefill, now)
+        self._call = engine.start_call(grant.body, self)
+
+    def is_visible(self) -> bool:
+        """Return whether a client may have seen some of the output."""
+        return self._is_streaming and self.token_count > 0
+
+    def is_held_by(self, link: Link) -> bool:
+        return self.route is not None and self.route[0] is link
+
+    def transfer_to(self, route: Route, revision: int) -> None:
+        """Make `route` the holder, which has received nothing yet."""
+        if self.route is not None and self.route != route:
+            link, handle = self.route
+            link.send(Stopped(handle, StopReason.SUPERSEDED))
+        self.route, self.revision, self._sent_count = route, revision, 0
+
+    def send_updates(self) -> None:
+        """Send the holder whatever it has not received."""
+        if self.route is None or self.state is State.STOPPING:
+            return
+        link, handle = self.route
+        sequence, events = self._sent_count, self.output.events[self._sent_count :]
+        self._sent_count += len(events)
+        if self.state is State.STOPPED:
+            link.send(Stopped(handle, self.stop_reason, self.stop_message))
+        elif self.state is State.FINISHED:
+            link.send(Finish(handle, sequence, events, self._usage))
+        elif events:
+            link.send(Events(handle, sequence, events))
+
+    def stop(self, reason: StopReason, message: str = "") -> None:
+        """Discard the output and cancel the engine call. `Stopped` follows once it has closed."""
+        self.stop_reason, self.stop_message = reason, message[:_MAX_MESSAGE_LENGTH]
+        self.output = Output()
+        if self.state is State.RUNNING:
+            self._leave_running_state(State.STOPPING)
+            self._timer = asyncio.get_running_loop().call_later(STOP_TIMEOUT_S, self._mark_overdue)
+            self._call.cancel()
+        elif self.state is not State.STOPPING:
+            self.state = State.STOPPED
+            self.send_updates()
+
+    def handle_text(self, text: str, token_count: int) -> None:
+        if self.state is State.RUNNING:
+            try:
+                self.output.add_text(text)
+            except OutputTooLargeError as error:
+                self.stop(StopReason.OUTPUT_TOO_LARGE, str(error))
+            else:
+                self._record_output(token_count)
+
+    def handle_chunk(self, chunk: JsonObject) -> None:
+        if self._try_add_chunk(chunk):
+            self._record_output(1)
+
+    def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
+        if not self._try_add_chunk(chunk):
+            return
+        gpu, now = self.gpu, self._get_time()
+        if not self.token_count:
+            gpu.predictor.finish_prefill(self._prefill, now)
+        counts = build_usage(usage, self._prefill.prompt_tokens, self.token_count)
+        self._usage = counts.json
+        self.last_output_at = now
+        self._leave_running_state(State.FINISHED)
+        self.send_updates()
+        gpu.record_success()
+        gpu.predictor.learn_prefill(self._prefill, counts.cached_share)
+        was_alone = self._exclusive_start_count == gpu.started_count
+        if was_alone and self.token_count >= _MIN_DECODE_SAMPLE_TOKENS:
+            step_count = max(counts.completion_tokens, self.token_count) - 1
+            gpu.predictor.decode_rate.add_sample(step_count, now - self._first_output_at)
+
+    def handle_failure(self, reason: StopReason, message: str) -> None:
+        if self.state is State.RUNNING:
+            if reason is StopReason.ENGINE_FAILED:
+                self.gpu.record_failure(self.key[0], self._get_time())
+            self.stop(reason, message)
+
+    def handle_close(self) -> None:
+        self.handle_failure(StopReason.ENGINE_FAILED, "the stream ended without a finish reason")
+        self.is_charged = False
+        self.gpu.used_slots -= 1
+        self.gpu.overdue_calls.discard(self)
+        if self.state is State.STOPPING:
+            self._report_stop()
+        self._handle_change(self)
+
+    def _try_add_chunk(self, chunk: JsonObject) -> bool:
+        if self.state is State.RUNNING:
+            try:
+                self.output.add_chunk(chunk)
+            except OutputTooLargeError as error:
+                self.stop(StopReason.OUTPUT_TOO_LARGE, str(error))
+        return self.state is State.RUNNING
+
+    def _record_output(self, token_count: int) -> None:
+        is_first = not self.token_count
+        self.token_count += token_count
+        self.last_output_at = now = self._get_time()
+        if is_first:
+            self._first_output_at = now
+            self.send_updates()
+            self.gpu.predictor.finish_prefill(self._prefill, now)
+            self._handle_change(self)
+        elif not self._coalesce_s:
+            self._flush_output()
+        elif self._timer is None:
+            self._timer = asyncio.get_running_loop().call_later(
+                self._coalesce_s, self._flush_output
+            )
+
+    def _flush_output(self) -> None:
+        self._timer = None
+        try:
+            self.output.seal_text()
+        except OutputTooLargeError as error:
+            self.stop(StopReason.OUTPUT_TOO_LARGE, str(error))
+        else:
+            self.send_updates()
+
+    def _leave_running_state(self, state: State) -> None:
+        self.state = state
+        self._cancel_timer()
+        self.gpu.predictor.remove_prefill(self._prefill, self._get_time())
+
+    def _mark_overdue(self) -> None:
+        self.gpu.overdue_calls.add(self)
+        self._report_stop()
+        self._handle_change(self)
+
+    def _report_stop(self) -> None:
+        self._cancel_timer()
+        self.state = State.STOPPED
+        self.send_updates()
+
+    def _cancel_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None

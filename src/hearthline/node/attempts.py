@@ -1,0 +1,153 @@
+"""The attempts of a node: fencing, tombstones, buffer limits and the order of a reclaim."""
+
+from collections import OrderedDict
+from collections.abc import Sequence
+from typing import NamedTuple, TypeAlias
+
+from hearthline.node.attempt import Attempt, State
+from hearthline.node.config import EngineConfig
+from hearthline.node.power import compute_spare_watts
+from hearthline.protocol.link import Link
+from hearthline.protocol.messages import Adopt, Cancel, Stopped, StopReason
+
+UNCLAIMED_TIMEOUT_S = 10.0
+RETENTION_S = 120.0
+"""How long a finished attempt waits for `Confirm`, and a tombstone lasts."""
+MAX_RETAINED_BYTES = 16 << 20
+"""While finished attempts hold more than this, the node takes no work. Nothing is evicted."""
+MAX_TOMBSTONE_COUNT = 10_000
+"""Beyond this the oldest is dropped."""
+
+_ATTEMPT_OVERHEAD_BYTES = 2048
+
+AttemptKey: TypeAlias = tuple[str, int]
+"""The request ID and the attempt number."""
+
+
+class _Tombstone(NamedTuple):
+    revision: int
+    reason: StopReason
+    message: str
+    expires_at: float
+
+
+class AttemptTable:
+    """A known attempt is in exactly one of three maps: charged, retained or tombstones."""
+
+    def __init__(self, engines: Sequence[EngineConfig]) -> None:
+        self._engines = engines
+        self._charged: dict[AttemptKey, Attempt] = {}
+        self._retained: dict[AttemptKey, Attempt] = {}
+        self._retained_bytes = 0
+        self._tombstones: OrderedDict[AttemptKey, _Tombstone] = OrderedDict()
+
+    def is_known(self, key: AttemptKey) -> bool:
+        return key in self._charged or key in self._retained or key in self._tombstones
+
+    def has_buffer_space(self) -> bool:
+        return self._retained_bytes < MAX_RETAINED_BYTES
+
+    def add_attempt(self, attempt: Attempt) -> None:
+        self._charged[attempt.key] = attempt
+
+    def retire_attempt(self, attempt: Attempt, now: float) -> None:
+        """Keep what a later `Adopt` needs of an attempt whose engine call has closed."""
+        del self._charged[attempt.key]
+        if attempt.state is State.FINISHED:
+            self._retained[attempt.key] = attempt
+            self._retained_bytes += _estimate_memory_bytes(attempt)
+        else:
+            reason, message = attempt.stop_reason, attempt.stop_message
+            self._add_tombstone(attempt.key, attempt.revision, reason, message, now)
+
+    def claim_attempt(self, link: Link, message: Adopt | Cancel, now: float) -> None:
+        """Obey `message` unless a higher revision has claimed the attempt."""
+        key = (message.request_id, message.attempt)
+        attempt = self._charged.get(key) or self._retained.get(key)
+        holder = attempt or self._tombstones.get(key)
+        if holder and message.revision < holder.revision:
+            link.send(Stopped(message.handle, StopReason.SUPERSEDED))
+        elif attempt is None:
+            link.send(self._claim_tombstone(key, message, now))
+        else:
+            attempt.transfer_to((link, message.handle), message.revision)
+            if isinstance(message, Adopt):
+                attempt.send_updates()
+                return
+            if self._drop_retained(key):
+                self._add_tombstone(key, message.revision, StopReason.CANCELLED, "", now)
+            attempt.stop(StopReason.CANCELLED)
+
+    def confirm_attempt(self, key: AttemptKey) -> None:
+        """Drop an attempt whose request has its outcome, and stop it if it still runs."""
+        self._drop_retained(key)
+        if attempt := self._charged.get(key):
+            if attempt.state is State.FINISHED:
+                attempt.route = None
+            if attempt.state in (State.RUNNING, State.FINISHED):
+                attempt.stop(StopReason.CANCELLED)
+
+    def release_link(self, link: Link, last_heard_at: float) -> None:
+        for attempt in (*self._charged.values(), *self._retained.values()):
+            if attempt.is_held_by(link):
+                attempt.route, attempt.unclaimed_since = None, last_heard_at
+
+    def enforce_power(self, newest_watts: float, running_watts: float) -> None:
+        """Stop no more attempts than the leases require, those with the least output first.
+
+        Unseen work that exceeds the newest lease moves at once, at no cost to its client. A
+        visible stream may finish under any unexpired lease.
+        """
+        running = self._get_running()
+        slot_counts = [0] * len(self._engines)
+        for attempt in running:
+            slot_counts[attempt.gpu.index] += 1
+        running.sort(key=lambda attempt: (attempt.is_visible(), attempt.token_count))
+        for attempt in running:
+            budget_watts = running_watts if attempt.is_visible() else newest_watts
+            if compute_spare_watts(self._engines, slot_counts, budget_watts) >= 0:
+                return
+            slot_counts[attempt.gpu.index] -= 1
+            attempt.stop(StopReason.RECLAIMED, "the home's power budget was cut")
+
+    def enforce_timeouts(self, now: float) -> None:
+        # Stopping a prefill restarts the others' stall timeouts, so all are judged beforehand.
+        for attempt in [a for a in self._get_running() if a.gpu.is_stalled(a.last_output_at, now)]:
+            attempt.handle_failure(StopReason.ENGINE_FAILED, "the engine stalled")
+        for attempt in self._get_running():
+            if attempt.route is None and now - attempt.unclaimed_since >= UNCLAIMED_TIMEOUT_S:
+                attempt.stop(StopReason.UNKNOWN, f"unclaimed for {UNCLAIMED_TIMEOUT_S} s")
+        for key, attempt in list(self._retained.items()):
+            if now - attempt.last_output_at >= RETENTION_S:
+                self._drop_retained(key)
+        while self._tombstones and next(iter(self._tombstones.values())).expires_at <= now:
+            self._tombstones.popitem(last=False)
+
+    def _get_running(self) -> list[Attempt]:
+        return [attempt for attempt in self._charged.values() if attempt.state is State.RUNNING]
+
+    def _claim_tombstone(self, key: AttemptKey, message: Adopt | Cancel, now: float) -> Stopped:
+        reason, text = StopReason.UNKNOWN, ""
+        if isinstance(message, Cancel):
+            reason = StopReason.CANCELLED
+        elif (tombstone := self._tombstones.get(key)) and tombstone.reason != StopReason.CANCELLED:
+            reason, text = tombstone.reason, tombstone.message
+        self._add_tombstone(key, message.revision, reason, text, now)
+        return Stopped(message.handle, reason, text)
+
+    def _add_tombstone(
+        self, key: AttemptKey, revision: int, reason: StopReason, message: str, now: float
+    ) -> None:
+        self._tombstones[key] = _Tombstone(revision, reason, message, now + RETENTION_S)
+        self._tombstones.move_to_end(key)
+        if len(self._tombstones) > MAX_TOMBSTONE_COUNT:
+            self._tombstones.popitem(last=False)
+
+    def _drop_retained(self, key: AttemptKey) -> bool:
+        if attempt := self._retained.pop(key, None):
+            self._retained_bytes -= _estimate_memory_bytes(attempt)
+        return attempt is not None
+
+
+def _estimate_memory_bytes(attempt: Attempt) -> int:
+    return _ATTEMPT_OVERHEAD_BYTES + attempt.output.estimate_memory_bytes()

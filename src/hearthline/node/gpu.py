@@ -1,0 +1,48 @@
+"""The slots of one GPU, and whether its engine may be given work."""
+
+from hearthline.node.config import EngineConfig
+from hearthline.node.prediction import Predictor
+
+_MAX_FAILED_REQUESTS = 3
+_SUSPENSION_S = 2.0
+_UNHEALTHY_STALL_TIMEOUT_S = 2.0
+_PREFILL_STALL_FACTOR = 4.0
+
+
+class Gpu:
+    def __init__(self, index: int, config: EngineConfig) -> None:
+        self.index = index
+        self.config = config
+        self.predictor = Predictor(config)
+        self.is_healthy = False
+        self.used_slots = 0
+        """Engine calls that have not closed, whether or not they were cancelled."""
+        self.overdue_calls: set[object] = set()
+        """Cancelled calls that the engine has failed to stop in time."""
+        self.started_count = 0
+        self._failed_request_ids: set[str] = set()
+        self._suspended_until = 0.0
+
+    def is_available(self, now: float) -> bool:
+        return self.is_healthy and not self.overdue_calls and now >= self._suspended_until
+
+    def record_success(self) -> None:
+        self._failed_request_ids.clear()
+
+    def record_failure(self, request_id: str, now: float) -> None:
+        """Suspend an engine that passes its health check but fails request after request.
+
+        Only distinct requests count, so the attempts of one bad request suspend nothing.
+        """
+        self._failed_request_ids.add(request_id)
+        if len(self._failed_request_ids) >= _MAX_FAILED_REQUESTS:
+            self._failed_request_ids.clear()
+            self._suspended_until = now + _SUSPENSION_S
+
+    def is_stalled(self, last_output_at: float, now: float) -> bool:
+        """Return whether a call's silence is longer than any request's prefill explains."""
+        silence_s = now - max(last_output_at, self.predictor.backlog_changed_at)
+        timeout_s = self.config.stall_timeout_s if self.is_healthy else _UNHEALTHY_STALL_TIMEOUT_S
+        return (
+            silence_s > timeout_s + _PREFILL_STALL_FACTOR * self.predictor.get_current_prefill_s()
+        )

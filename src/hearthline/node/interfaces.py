@@ -1,0 +1,51 @@
+"""What the agent needs from a panel and an engine. HTTP clients and the simulator implement it."""
+
+from collections.abc import Callable
+from typing import Any, Protocol, TypeAlias
+
+from hearthline.protocol.messages import StopReason
+
+JsonObject: TypeAlias = dict[str, Any]
+
+
+class Panel(Protocol):
+    async def watch_budget(self, handle_confirmation: Callable[[float, float], None]) -> None:
+        """Call `handle_confirmation(budget_watts, asked_at)` for each answer, until cancelled.
+
+        `asked_at` is the `Runtime.get_time` at which the panel was asked.
+        """
+
+
+class EngineListener(Protocol):
+    """Receives one call's output, then a finish or a failure, then the close."""
+
+    def handle_text(self, text: str, token_count: int) -> None:
+        """Take `token_count` tokens of plain content."""
+
+    def handle_chunk(self, chunk: JsonObject) -> None:
+        """Take any other output: a chunk without `ENVELOPE_KEYS`, role or finish reason."""
+
+    def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
+        """Take the chunk that has the finish reason, and the engine's `usage` if it sent one."""
+
+    def handle_failure(self, reason: StopReason, message: str) -> None:
+        """The call cannot finish. The listener cancels it."""
+
+    def handle_close(self) -> None:
+        """The engine has stopped working on the call. Called exactly once, after a cancel too.
+
+        Without an earlier finish, failure or cancel, it means that the engine failed.
+        """
+
+
+class EngineCall(Protocol):
+    def cancel(self) -> None:
+        """Ask the engine to stop. Idempotent, and never calls the listener before it returns."""
+
+
+class Engine(Protocol):
+    def start_call(self, body: bytes, listener: EngineListener) -> EngineCall:
+        """Start one generation for `Grant.body`. Never calls `listener` before it returns."""
+
+    async def watch_health(self, handle_health: Callable[[bool], None]) -> None:
+        """Report whether the engine can take work, until cancelled. It starts as unhealthy."""

@@ -1,0 +1,236 @@
+"""The slot ledger: which reservations may pull, and which grants may start.
+
+Invariants:
+- On each GPU, used and held slots together never exceed its slots.
+- A hold or a start fits the newest power lease, together with all used and held slots of the home.
+- A reservation is pulled at most once, and a pull is granted at most once.
+"""
+
+import bisect
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import TypeAlias
+
+from hearthline.node.config import EngineConfig
+from hearthline.node.gpu import Gpu
+from hearthline.node.power import PowerLease, compute_spare_watts
+from hearthline.node.prediction import Prefill
+from hearthline.protocol.errors import ProtocolError
+from hearthline.protocol.link import Link
+from hearthline.protocol.messages import Decline, GpuState, Priority, Pull, Reserve
+
+MIN_HOLD_S = 0.02
+MAX_HOLD_S = 2.0
+MAX_QUEUE_LENGTH = 64
+"""Per GPU. When it is full, a reservation displaces only one of a lower priority."""
+LATE_GRANT_S = 10.0
+"""How long after the end of its hold a pull can still be granted."""
+
+_GRANT_TOLERANCE_S = 0.1
+"""A rejection costs the router about this long, so a smaller overrun is accepted."""
+_SURPLUS_HEADROOM_SHARE = 0.25
+_SURPLUS_MAX_BACKLOG_S = 0.2
+_MAX_COUNT = 100_000_000
+
+Route: TypeAlias = tuple[Link, int]
+"""A link and a handle on it."""
+
+
+@dataclass(slots=True, eq=False)
+class Reservation:
+    route: Route
+    gpu: Gpu
+    priority: Priority
+    prefill: Prefill
+    hold_s: float
+    deadline_at: float
+    expires_at: float
+    """The end of its time in the queue or, once it has pulled, of its hold."""
+    pulled_at: float | None = None
+
+
+class SlotLedger:
+    def __init__(self, engines: Sequence[EngineConfig], lease: PowerLease) -> None:
+        self.gpus = [Gpu(index, engine) for index, engine in enumerate(engines)]
+        self.has_buffer_space = True
+        self._engines = engines
+        self._lease = lease
+        self._reservations: dict[Route, Reservation] = {}
+        self._holds: list[Reservation] = []
+        self._queue: list[Reservation] = []
+
+    def get_allowed_slots(self, now: float) -> list[int]:
+        """Return each GPU's limit, given what the other GPUs draw now."""
+        used_slots = [gpu.used_slots for gpu in self.gpus]
+        spare_watts = self._compute_spare_watts(used_slots, now)
+        allowed_slots = []
+        for gpu in self.gpus:
+            powered_slots = gpu.used_slots + int(spare_watts // gpu.config.watts_per_slot)
+            is_open = self.has_buffer_space and gpu.is_available(now) and powered_slots > 0
+            allowed_slots.append(min(gpu.config.slots, powered_slots) if is_open else 0)
+        return allowed_slots
+
+    def get_states(self, now: float) -> list[GpuState]:
+        return [
+            GpuState(
+                gpu.used_slots,
+                allowed_slots,
+                _convert_to_ms(gpu.predictor.predict_backlog_s(now)),
+                gpu.predictor.prefill_rate.get_tokens_per_s(),
+                gpu.predictor.decode_rate.get_tokens_per_s(),
+            )
+            for gpu, allowed_slots in zip(self.gpus, self.get_allowed_slots(now), strict=True)
+        ]
+
+    def reserve_slot(
+        self, link: Link, message: Reserve, priority: Priority, now: float
+    ) -> Pull | Decline:
+        """Answer a reservation. Call `pull_queued` first, so that it cannot pass the queue."""
+        route = (link, message.handle)
+        if not 0 <= message.gpu_index < len(self.gpus):
+            raise ProtocolError(f"gpu_index {message.gpu_index} is not below {len(self.gpus)}")
+        if route in self._reservations:
+            raise ProtocolError(f"handle {message.handle} is already reserved")
+        gpu = self.gpus[message.gpu_index]
+        reservation = Reservation(
+            route,
+            gpu,
+            priority,
+            gpu.predictor.estimate_prefill(max(0, message.prompt_tokens), message.prefixes),
+            hold_s=min(max(message.hold_ms / 1000, MIN_HOLD_S), MAX_HOLD_S),
+            deadline_at=now + message.time_left_ms / 1000,
+            expires_at=now + message.queue_ms / 1000,
+        )
+        self._expire_holds(now)
+        if pull := self._try_pull(reservation, now):
+            return pull
+        states = self.get_states(now)
+        is_queued = states[gpu.index].allowed_slots > 0 and self._try_enqueue(reservation, now)
+        return Decline(message.handle, is_queued, states)
+
+    def pull_queued(self, now: float) -> list[tuple[Link, Pull]]:
+        """Hold slots for the queued reservations that now fit, and return their pulls."""
+        if not self._queue:
+            return []
+        self._expire_holds(now)
+        pulls = []
+        for reservation in list(self._queue):
+            if not _can_wait(reservation, now):
+                self._remove_reservation(reservation)
+            elif pull := self._try_pull(reservation, now):
+                self._queue.remove(reservation)
+                pulls.append((reservation.route[0], pull))
+        return pulls
+
+    def get_next_pull_time(self) -> float:
+        """Return when a hold's expiry could let a queued reservation pull, or infinity."""
+        if not self._queue:
+            return math.inf
+        return min((hold.expires_at for hold in self._holds), default=math.inf)
+
+    def consume_pull(self, route: Route, now: float) -> Reservation | None:
+        """Return the reservation if its grant may start now. The pull is spent either way."""
+        self._expire_holds(now)
+        reservation = self._reservations.get(route)
+        if reservation is None:
+            return None
+        self._remove_reservation(reservation)
+        if reservation.pulled_at is None or not self._count_free_slots(reservation.gpu, now):
+            return None
+        # The router has allowed for a round trip within the hold; only time beyond it is lost.
+        lost_s = max(0.0, now - reservation.expires_at)
+        limit_s = reservation.deadline_at - reservation.pulled_at - lost_s + _GRANT_TOLERANCE_S
+        predicted_s = reservation.gpu.predictor.predict_first_token_s(reservation.prefill, 0, now)
+        return reservation if predicted_s <= limit_s else None
+
+    def release_reservation(self, route: Route) -> None:
+        if reservation := self._reservations.get(route):
+            self._remove_reservation(reservation)
+
+    def release_link(self, link: Link) -> None:
+        for route in [route for route in self._reservations if route[0] is link]:
+            self.release_reservation(route)
+
+    def drop_holds(self) -> None:
+        """Free every held slot. Grants for those pulls are checked afresh."""
+        self._holds.clear()
+
+    def remove_expired(self, now: float) -> None:
+        self._expire_holds(now)
+        for reservation in list(self._reservations.values()):
+            if now > reservation.expires_at + LATE_GRANT_S:
+                self._remove_reservation(reservation)
+
+    def _try_pull(self, reservation: Reservation, now: float) -> Pull | None:
+        gpu, prefill = reservation.gpu, reservation.prefill
+        free_slots = self._count_free_slots(gpu, now)
+        if not free_slots:
+            return None
+        if reservation.priority is Priority.SURPLUS and not self._has_headroom(
+            gpu, free_slots, now
+        ):
+            return None
+        held_s = sum(hold.prefill.predicted_s for hold in self._holds if hold.gpu is gpu)
+        first_token_s = gpu.predictor.predict_first_token_s(prefill, held_s, now)
+        if now + first_token_s > reservation.deadline_at:
+            return None
+        reservation.pulled_at = now
+        reservation.expires_at = now + reservation.hold_s
+        self._reservations[reservation.route] = reservation
+        self._holds.append(reservation)
+        cached_tokens = min(prefill.cached_tokens, _MAX_COUNT)
+        return Pull(
+            reservation.route[1], _convert_to_ms(first_token_s), cached_tokens, self.get_states(now)
+        )
+
+    def _try_enqueue(self, reservation: Reservation, now: float) -> bool:
+        if not _can_wait(reservation, now):
+            return False
+        queued = [other for other in self._queue if other.gpu is reservation.gpu]
+        if len(queued) >= MAX_QUEUE_LENGTH:
+            if queued[-1].priority <= reservation.priority:
+                return False
+            self._remove_reservation(queued[-1])
+        bisect.insort(self._queue, reservation, key=lambda other: other.priority)
+        self._reservations[reservation.route] = reservation
+        return True
+
+    def _count_free_slots(self, gpu: Gpu, now: float) -> int:
+        if not (self.has_buffer_space and gpu.is_available(now)):
+            return 0
+        taken_slots = [other.used_slots for other in self.gpus]
+        for hold in self._holds:
+            taken_slots[hold.gpu.index] += 1
+        powered_slots = int(
+            self._compute_spare_watts(taken_slots, now) // gpu.config.watts_per_slot
+        )
+        return max(0, min(gpu.config.slots - taken_slots[gpu.index], powered_slots))
+
+    def _has_headroom(self, gpu: Gpu, free_slots: int, now: float) -> bool:
+        return (
+            free_slots > math.ceil(self.get_allowed_slots(now)[gpu.index] * _SURPLUS_HEADROOM_SHARE)
+            and gpu.predictor.predict_backlog_s(now) <= _SURPLUS_MAX_BACKLOG_S
+        )
+
+    def _compute_spare_watts(self, slot_counts: list[int], now: float) -> float:
+        return compute_spare_watts(self._engines, slot_counts, self._lease.get_newest_watts(now))
+
+    def _expire_holds(self, now: float) -> None:
+        if self._holds:
+            self._holds = [hold for hold in self._holds if now < hold.expires_at]
+
+    def _remove_reservation(self, reservation: Reservation) -> None:
+        del self._reservations[reservation.route]
+        container = self._queue if reservation.pulled_at is None else self._holds
+        if reservation in container:
+            container.remove(reservation)
+
+
+def _can_wait(reservation: Reservation, now: float) -> bool:
+    latest_start_at = reservation.deadline_at - reservation.prefill.predicted_s
+    return now < min(reservation.expires_at, latest_start_at)
+
+
+def _convert_to_ms(duration_s: float) -> int:
+    return min(int(duration_s * 1000), _MAX_COUNT)
