@@ -1,0 +1,1 @@
+"""The replica supervisor, which decides every start of an etcd member."""

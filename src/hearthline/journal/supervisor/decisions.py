@@ -1,0 +1,120 @@
+"""When a stopped replica may vote again. No I/O.
+
+A disk that was rolled back looks valid to its own replica, so a replica normally rejoins as a new
+learner. Only a group without a leader starts replicas from their disks, under one invariant:
+
+    The started voters that lack an acknowledged write never form a majority.
+
+Raft then elects a replica that has every such write. An acknowledged write is in a majority of
+the logs, so a majority can lack it only if it includes a bad disk. To keep that true while
+members are replaced, the voters never number fewer than the replicas less one.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+
+class LogPosition(NamedTuple):
+    """The last entry of a Raft log. The order is that of Raft's elections."""
+
+    term: int
+    entry_index: int
+
+
+class DiskReport(msgspec.Struct, frozen=True):
+    name: str
+    position: LogPosition | None
+    """None for an empty disk, and for a learner, whose acknowledgements never counted."""
+    has_marker: bool = False
+    """Whether the log contains the marker of the routers' testimony."""
+    is_started: bool = False
+    """Whether etcd runs, or is about to."""
+    is_serving: bool = False
+    """Whether etcd responds, as a voter."""
+
+
+class Member(msgspec.Struct, frozen=True):
+    """An entry of etcd's membership."""
+
+    member_id: int = msgspec.field(name="ID")
+    peer_urls: Sequence[str] = msgspec.field(name="peerURLs")
+    name: str = ""
+    """Empty until the member has started."""
+    is_learner: bool = msgspec.field(name="isLearner", default=False)
+
+
+def count_majority(replica_count: int) -> int:
+    return replica_count // 2 + 1
+
+
+def find_start_obstacle(
+    own: DiskReport, others: Sequence[DiskReport], replica_count: int, has_testimony: bool
+) -> str | None:
+    """Return why `own` must not start from its disk, or None if it may.
+
+    `others` are the reports of the supervisors that responded. `has_testimony` means that every
+    router testified.
+    """
+    if own.position is None:
+        return "this replica has no voter's log, so it needs a leader (or a first bootstrap)"
+    if sum(other.is_serving for other in others) >= count_majority(replica_count):
+        return "a majority of the replicas is running and should elect a leader"
+    if has_testimony:
+        return _check_testimony(own, own.position, others, count_majority(replica_count))
+    return _check_ranking(own.position, others, replica_count)
+
+
+def _check_testimony(
+    own: DiskReport, position: LogPosition, others: Sequence[DiskReport], majority: int
+) -> str | None:
+    logs = [report for report in (own, *others) if report.position]
+    if len(logs) < majority:
+        return f"{len(logs)} replicas with a log are reachable, and a majority is {majority}"
+    if not any(report.has_marker for report in logs):
+        return "no reachable replica has the last write that the routers saw commit"
+    preferred_count = sum(
+        other.is_started or (other.position, other.name) > (position, own.name)
+        for other in others
+        if other.position and not other.has_marker
+    )
+    if own.has_marker or preferred_count < majority - 1:
+        return None
+    return "this replica lacks the last committed write, and more advanced replicas start first"
+
+
+def _check_ranking(
+    position: LogPosition, others: Sequence[DiskReport], replica_count: int
+) -> str | None:
+    """Apply the rule without testimony, which assumes at most one bad disk."""
+    required_count = min(replica_count, replica_count - count_majority(replica_count) + 2)
+    if len(others) + 1 < required_count:
+        return (
+            f"{len(others) + 1} of {replica_count} replicas are reachable; recovery needs "
+            f"{required_count}, or a majority and the testimony of every router"
+        )
+    is_most_advanced = all(not other.position or other.position <= position for other in others)
+    # If this log lacks a write, so does a lower one, and that replica stays out of the election.
+    is_lower_excluded = any(
+        not other.position or (other.position < position and not other.is_started)
+        for other in others
+    )
+    if is_most_advanced or is_lower_excluded:
+        return None
+    return "this replica is the least advanced of the stopped ones, and will rejoin as a learner"
+
+
+def find_rejoin_obstacle(
+    own: Member | None, members: Sequence[Member], replica_count: int
+) -> str | None:
+    """Return why a stopped replica, whose entry is `own`, must not become a learner yet."""
+    voter_count = sum(not member.is_learner for member in members)
+    if own and not own.is_learner and voter_count < replica_count:
+        return (
+            f"the group has {voter_count} of {replica_count} voters: another replica rejoins first"
+        )
+    for member in members:
+        if member.is_learner and member != own:
+            return f"the learner at {member.peer_urls[0]} must be promoted first"
+    return None

@@ -1,0 +1,81 @@
+"""A replica's data directory. A crash between any two steps leaves a state that reads safely.
+
+etcd/       etcd's data
+learner     exists while `etcd/` cannot have counted towards a commit
+replaced/   the previous `etcd/`, kept for the operator until the learner is promoted
+lock        held by the supervisor
+"""
+
+import contextlib
+import fcntl
+import os
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+from hearthline.config import ConfigError
+from hearthline.journal.supervisor.decisions import LogPosition
+from hearthline.journal.supervisor.raft_log import read_log_tail
+
+
+class ReplicaDisk:
+    """Every method blocks."""
+
+    def __init__(self, data_directory: Path) -> None:
+        self._data_directory = data_directory
+        self.etcd_directory = data_directory / "etcd"
+        self._learner_path = data_directory / "learner"
+        self._replaced_directory = data_directory / "replaced"
+
+    @contextlib.contextmanager
+    def hold_lock(self) -> Iterator[None]:
+        """Create the directory if needed, and keep other supervisors out of it."""
+        with contextlib.ExitStack() as stack:
+            try:
+                self._data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+                lock_file = stack.enter_context((self._data_directory / "lock").open("w"))
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except OSError as error:
+                cause = "in use by another supervisor" if type(error) is BlockingIOError else error
+                raise ConfigError(f"data_directory {self._data_directory}: {cause}") from error
+            yield
+
+    def is_empty(self) -> bool:
+        return not (self.etcd_directory.exists() or self._replaced_directory.exists())
+
+    def read_voter_log(self, marker: bytes = b"") -> tuple[LogPosition | None, bool]:
+        """Return the log's position and whether it contains `marker`."""
+        try:
+            tail = read_log_tail(self.etcd_directory, marker)
+        except FileNotFoundError:  # A rejoin has just moved the directory.
+            tail = None
+        if tail is None or self._learner_path.exists():
+            return None, False
+        return tail.position, tail.has_marker
+
+    def prepare_learner(self) -> None:
+        """Make room for a learner's data. The old member must have been removed by now."""
+        if self.etcd_directory.exists():
+            if self._learner_path.exists():
+                shutil.rmtree(self.etcd_directory)
+            else:
+                self.delete_replaced_data()
+                self.etcd_directory.rename(self._replaced_directory)
+        self._learner_path.touch()
+        self._sync_directory()
+
+    def mark_as_voter(self) -> None:
+        """Call this before requesting promotion, which may succeed without a response."""
+        self._learner_path.unlink(missing_ok=True)
+        self._sync_directory()
+
+    def delete_replaced_data(self) -> None:
+        if self._replaced_directory.exists():
+            shutil.rmtree(self._replaced_directory)
+
+    def _sync_directory(self) -> None:
+        descriptor = os.open(self._data_directory, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)

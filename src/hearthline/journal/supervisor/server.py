@@ -1,0 +1,91 @@
+"""A replica process: the supervisor and its HTTP endpoint for peers and operators."""
+
+import contextlib
+from collections.abc import AsyncIterator
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from hearthline.config import ConfigError
+from hearthline.journal.etcd.security import JOURNAL_HOSTNAME
+from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.disk import ReplicaDisk
+from hearthline.journal.supervisor.etcd_process import find_etcd
+from hearthline.journal.supervisor.group import Group
+from hearthline.journal.supervisor.supervisor import CommandRefusedError, Supervisor
+from hearthline.protocol.credentials import create_server_context
+from hearthline.protocol.link import split_address
+
+_MAX_BODY_BYTES = 1024
+_SHUTDOWN_TIMEOUT_S = 0.1
+
+
+async def serve_replica(config: SupervisorConfig) -> None:
+    """Run until cancelled, or until a signal from elsewhere ends etcd."""
+    find_etcd(config)
+    disk = ReplicaDisk(config.data_directory)
+    with disk.hold_lock():
+        async with Group(config) as group:
+            supervisor = Supervisor(config, disk, group)
+            async with _serve_endpoint(config, supervisor):
+                await supervisor.run()
+
+
+@contextlib.asynccontextmanager
+async def _serve_endpoint(config: SupervisorConfig, supervisor: Supervisor) -> AsyncIterator[None]:
+    runner = web.AppRunner(
+        _create_application(supervisor), access_log=None, shutdown_timeout=_SHUTDOWN_TIMEOUT_S
+    )
+    await runner.setup()
+    address, directory = config.own_replica.supervisor_address, config.credentials_directory
+    ssl_context = create_server_context(directory) if directory else None
+    try:
+        try:
+            await web.TCPSite(runner, *split_address(address), ssl_context=ssl_context).start()
+        except OSError as error:
+            raise ConfigError(f"supervisor_address {address}: {error}") from error
+        yield
+    finally:
+        await runner.cleanup()
+
+
+def _create_application(supervisor: Supervisor) -> web.Application:
+    async def send_status(_: web.Request) -> web.Response:
+        return web.json_response(body=msgspec.json.encode(supervisor.get_status()))
+
+    async def send_disk_report(request: web.Request) -> web.Response:
+        report = await supervisor.report_disk(bytes.fromhex(request.query.get("marker", "")))
+        return web.json_response(body=msgspec.json.encode(report))
+
+    async def accept_bootstrap(request: web.Request) -> web.Response:
+        supervisor.request_bootstrap(msgspec.json.decode(await request.read(), type=str))
+        return web.Response()
+
+    async def accept_forced_recovery(_: web.Request) -> web.Response:
+        await supervisor.request_forced_recovery()
+        return web.Response()
+
+    application = web.Application(middlewares=[_guard_request], client_max_size=_MAX_BODY_BYTES)
+    application.router.add_get("/status", send_status)
+    application.router.add_get("/disk", send_disk_report)
+    application.router.add_post("/bootstrap", accept_bootstrap)
+    application.router.add_post("/force-recovery", accept_forced_recovery)
+    return application
+
+
+@web.middleware
+async def _guard_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if request.secure:
+        names = (request.get_extra_info("peercert") or {}).get("subjectAltName", ())
+        if ("DNS", JOURNAL_HOSTNAME) not in names:
+            raise web.HTTPForbidden(text="the client certificate is not a journal credential")
+    # A web page cannot send this content type to a loopback port without a preflight.
+    if request.method == "POST" and request.content_type != "application/json":
+        raise web.HTTPUnsupportedMediaType(text="expected Content-Type: application/json")
+    try:
+        return await handler(request)
+    except CommandRefusedError as error:
+        raise web.HTTPConflict(text=str(error)) from error
+    except (ValueError, msgspec.DecodeError) as error:
+        raise web.HTTPBadRequest(text=str(error)) from error
