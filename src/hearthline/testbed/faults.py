@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import Literal, Protocol, TypeAlias
 
-from hearthline.testbed.history import FaultRecord, ProcessAction, TargetRole
+from hearthline.testbed.history import FaultRecord, LinkAction, ProcessAction, TargetRole
 from hearthline.testbed.plan import Fault, LinkState, Plan
 from hearthline.testbed.scenario import Event, RestartDisk
 
@@ -128,9 +128,9 @@ class FaultRunner:
         )
         started_at = self._get_wall_time()
         await self._injector.set_link(target_id, link)
-        action: Literal["partition", "set_link"] = (
-            "partition" if link.is_partitioned or link.loss == 1 else "set_link"
-        )
+        action: LinkAction = "degrade_link" if degradations else "heal_link"
+        if link.is_partitioned or link.loss == 1:
+            action = "partition"
         self.records.append(FaultRecord(action, role, target_id, started_at, self._get_wall_time()))
 
     def _degrade_link(self, link: LinkState, event: Event) -> LinkState:

@@ -15,6 +15,7 @@ from hearthline.testbed.scenario import RestartDisk
 
 TargetRole: TypeAlias = Literal["node", "agent", "router", "journal"]
 ProcessAction: TypeAlias = Literal["kill", "restart", "pause", "resume"]
+LinkAction: TypeAlias = Literal["partition", "degrade_link", "heal_link"]
 CallKind: TypeAlias = Literal["submit", "resume", "fetch", "check"]
 CallResult: TypeAlias = Literal["completed", "error", "broken", "unreachable"]
 
@@ -112,7 +113,7 @@ class BudgetChange(Record):
 class FaultRecord(Record):
     """An operation of the harness, which took effect between `started_at` and `finished_at`."""
 
-    action: ProcessAction | Literal["set_budget", "set_link", "partition"]
+    action: ProcessAction | LinkAction | Literal["set_budget"]
     role: TargetRole
     target_id: str
     started_at: float

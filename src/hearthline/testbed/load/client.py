@@ -224,6 +224,7 @@ class CarefulClient:
         """Run `send` until it returns, fails, or its response is silent for too long."""
         loop = asyncio.get_running_loop()
         recorder = CallRecorder(record, call, self._runtime.get_wall_time)
+        timer: asyncio.TimerHandle
 
         def check_silence() -> None:
             nonlocal timer

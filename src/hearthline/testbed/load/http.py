@@ -98,9 +98,7 @@ class _Response:
         self._buffer += data
         if self._is_stream:
             *lines, self._buffer = self._buffer.split(b"\n")
-            self._record_payloads(
-                [line[5:] for line in lines if line.startswith((b"data: {", b"data:{"))]
-            )
+            self._record_payloads([line[5:] for line in lines if line.startswith(b"data:")])
         if len(self._buffer) > _MAX_BUFFER_BYTES:
             raise ValueError(f"a body or an SSE line has more than {_MAX_BUFFER_BYTES} bytes")
 
@@ -126,7 +124,11 @@ class _Response:
             try:
                 payload = _decode_payload(document)
             except msgspec.DecodeError:
-                text += "<invalid-json> "
+                # A stream that is resumed after its last event has only the terminator.
+                if document.strip() == b"[DONE]":
+                    self._is_finished = True
+                else:
+                    text += "<invalid-json> "
                 continue
             if payload.error:
                 self._record_error(payload.error)

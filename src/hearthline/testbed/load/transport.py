@@ -105,7 +105,7 @@ class CallRecorder:
             call.text.append(span)
 
     def record_completion(self) -> None:
-        """Note a clean end: a finish reason, and then the end of the body."""
+        """Note a clean end: a finish reason or `[DONE]`, and then the end of the body."""
         self._call.result = "completed"
 
     def record_error(

@@ -1,0 +1,65 @@
+"""P4: a request is refused at once or started in time, and is never queued past its deadline."""
+
+from collections.abc import Iterator, Sequence
+from http import HTTPStatus
+
+from hearthline.testbed.checker.outages import Outages
+from hearthline.testbed.checker.violation import Violation, create_violation
+from hearthline.testbed.history import Call, EngineRun, RequestRecord
+from hearthline.testbed.outcomes import compute_deadline_ms
+from hearthline.testbed.plan import Plan
+
+_SLACK_S = 0.25
+"""For the time that the client's and the engine's own processes add."""
+_UPLOAD_ROUND_TRIPS = 4
+_RECOVERY_S = 1.0
+_MIN_UNANSWERED_S = 3.0
+"""Beyond the deadline. A journal election may delay an acknowledgement, but not by this much."""
+
+
+def check_admission(
+    record: RequestRecord, runs: Sequence[EngineRun], plan: Plan, outages: Outages
+) -> Iterator[Violation]:
+    deadline_s = (record.deadline_ms or compute_deadline_ms(record.prompt_tokens)) / 1000
+    for call in record.calls:
+        if call.kind != "submit":
+            return
+        duration_s = call.ended_at - call.started_at
+        start, end = call.started_at - _RECOVERY_S, call.ended_at
+        is_excused = outages.is_disturbed(call.router_id, start, end)
+        if call.http_status == HTTPStatus.TOO_MANY_REQUESTS:
+            if record.request_id is not None or (runs and len(record.calls) == 1):
+                finding = "was refused as busy, but the request has an ID or reached an engine"
+                yield create_violation("P4", "busy_but_accepted", record, call, finding)
+            if duration_s > deadline_s + _SLACK_S and not is_excused:
+                finding = f"was refused after {duration_s:.3f} s, its deadline is {deadline_s:g} s"
+                yield create_violation("P4", "late_busy", record, call, finding)
+        elif is_excused:
+            continue
+        elif call.http_status == 0 and call.result == "broken" and record.is_streaming:
+            if duration_s > deadline_s + _MIN_UNANSWERED_S - _SLACK_S:
+                finding = f"was neither acknowledged nor refused within {duration_s:.1f} s"
+                yield create_violation("P4", "no_reply", record, call, finding)
+        elif run := _find_first_attempt(record, call, runs):
+            link = plan.homes[run.node_id].link
+            delay_s = run.started_at - call.started_at
+            limit_s = deadline_s + _SLACK_S + _UPLOAD_ROUND_TRIPS * link.rtt_ms / 1000
+            # A lossy link may delay a grant for any time, which is not queueing.
+            if delay_s > limit_s and not (
+                link.loss or outages.is_disturbed(run.node_id, start, run.started_at)
+            ):
+                finding = (
+                    f"reached an engine of {run.node_id} after {delay_s:.3f} s, "
+                    f"its deadline is {deadline_s:g} s"
+                )
+                yield create_violation("P4", "late_start", record, call, finding)
+
+
+def _find_first_attempt(
+    record: RequestRecord, call: Call, runs: Sequence[EngineRun]
+) -> EngineRun | None:
+    """Return the run that `call` shows as attempt 1. Moved work has another deadline."""
+    if not call.text:
+        return None
+    is_first = call.events[0].attempt == 1 if call.events else record.request_id is None
+    return next((run for run in runs if is_first and run.run == call.text[0].run), None)

@@ -1,0 +1,43 @@
+"""Generations that computed the same request at the same time. No promise forbids them."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from hearthline.testbed.checker.outages import Outages
+from hearthline.testbed.history import EngineRun
+from hearthline.testbed.plan import Plan
+
+
+@dataclass(frozen=True, slots=True)
+class Duplicate:
+    label: str
+    overlap_s: float
+    was_reachable: bool
+    """The earlier run's home had a healthy link and agent, so it could have been stopped."""
+
+
+def find_duplicates(plan: Plan, runs: Iterable[EngineRun], outages: Outages) -> Iterator[Duplicate]:
+    """Yield one `Duplicate` for each run that overlaps an earlier run of its submission."""
+    runs_by_label: defaultdict[str, list[EngineRun]] = defaultdict(list)
+    for run in runs:
+        runs_by_label[run.label].append(run)
+    for label, same_runs in runs_by_label.items():
+        if len(same_runs) == 1 or not label:
+            continue
+        same_runs.sort(key=lambda run: run.started_at)
+        for index, run in enumerate(same_runs[1:], start=1):
+            earlier = max(same_runs[:index], key=lambda other: _compute_overlap_s(run, other))
+            if overlap_s := _compute_overlap_s(run, earlier):
+                is_impaired = plan.homes[earlier.node_id].is_gray or outages.is_disturbed(
+                    earlier.node_id, earlier.started_at, run.started_at + overlap_s
+                )
+                yield Duplicate(label.partition("/")[0], overlap_s, not is_impaired)
+
+
+def _compute_overlap_s(first: EngineRun, second: EngineRun) -> float:
+    return sum(
+        max(0.0, min(first_end, second_end) - max(first_start, second_start))
+        for first_start, first_end in first.intervals
+        for second_start, second_end in second.intervals
+    )

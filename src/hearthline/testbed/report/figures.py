@@ -1,0 +1,139 @@
+"""The JSON report of a run. docs/testbed.md defines its keys."""
+
+import bisect
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, TypeAlias, TypeVar
+
+import msgspec
+
+from hearthline.testbed.checker import Violation, check_history
+from hearthline.testbed.checker.duplicates import find_duplicates
+from hearthline.testbed.checker.outages import Outages
+from hearthline.testbed.history import History
+from hearthline.testbed.plan import Plan
+from hearthline.testbed.report.samples import Sample, create_sample, divide, summarize_samples
+
+Report: TypeAlias = dict[str, Any]
+
+MAX_LAG_P99_MS = 50.0
+MAX_LISTED_VIOLATIONS = 25
+"""For each kind. `violation_counts` has the totals."""
+
+_DISTRIBUTION_BOUNDS_MS = (*range(0, 2000, 20), *range(2000, 10_001, 200))
+_K = TypeVar("_K")
+
+
+def build_report(
+    plan: Plan,
+    history: History,
+    run_details: Mapping[str, Any] | None = None,
+    invalid_reasons: Iterable[str] = (),
+) -> Report:
+    """Check `history` and compute its figures. `run_details` become top-level keys."""
+    scenario = plan.scenario
+    scored_s = scenario.duration_s - scenario.warmup_s
+    samples = [s for s in _create_samples(plan, history) if s.arrival_s >= scenario.warmup_s]
+    figures = summarize_samples(samples, scored_s)
+    invalid_reasons = list(invalid_reasons)
+    if not samples:
+        invalid_reasons.append("no request arrived after the warm-up")
+    elif (lag_ms := figures["load_generator_lag_p99_ms"]) > MAX_LAG_P99_MS:
+        invalid_reasons.append(
+            f"the load generator's p99 lag is {lag_ms:g} ms, the limit is {MAX_LAG_P99_MS:g} ms"
+        )
+    cpu_s = history.router_cpu_s
+    by_second = _group_samples(samples, lambda sample: int(sample.arrival_s))
+
+    def summarize_groups(get_name: Callable[[Sample], str]) -> dict[str, Any]:
+        groups = sorted(_group_samples(samples, get_name).items())
+        return {name: summarize_samples(group, scored_s) for name, group in groups}
+
+    return {
+        "scenario": scenario.name,
+        "seed": scenario.seed,
+        "duration_s": scenario.duration_s,
+        "warmup_s": scenario.warmup_s,
+        **(run_details or {}),
+        "valid": not invalid_reasons,
+        "invalid_reasons": invalid_reasons,
+        **figures,
+        "router_cpu_ms_per_request": None if cpu_s is None else divide(cpu_s * 1000, len(samples)),
+        "failure_codes": dict(Counter(s.failure_code for s in samples if s.failure_code)),
+        **_list_violations(check_history(plan, history), history.started_at),
+        "events": [
+            {
+                key: value
+                for key, value in msgspec.structs.asdict(event).items()
+                if value is not None
+            }
+            for event in scenario.events
+        ],
+        "per_tenant": summarize_groups(lambda sample: sample.tenant),
+        "per_metro": summarize_groups(lambda sample: sample.metro),
+        "per_second": [
+            {"second": second, **summarize_samples(by_second[second], 1)}
+            for second in range(int(scenario.warmup_s), math.ceil(scenario.duration_s))
+        ],
+        "ttft_distribution": _compute_distribution(samples),
+    }
+
+
+def _create_samples(plan: Plan, history: History) -> list[Sample]:
+    start_counts = Counter(run.label.partition("/")[0] for run in history.engine_runs)
+    duplicates = list(find_duplicates(plan, history.engine_runs, Outages(plan, history.faults)))
+    all_counts = Counter(duplicate.label for duplicate in duplicates)
+    reachable_counts = Counter(each.label for each in duplicates if each.was_reachable)
+    best_prefill_tokens_per_s = plan.scenario.engines.speed_factor * max(
+        gpu.prefill_tokens_per_s for home in plan.homes.values() for gpu in home.gpus
+    )
+    return [
+        create_sample(
+            record,
+            history.started_at,
+            best_prefill_tokens_per_s,
+            start_counts.get(record.label, 0),
+            (all_counts.get(record.label, 0), reachable_counts.get(record.label, 0)),
+        )
+        for record in history.requests
+    ]
+
+
+def _group_samples(
+    samples: Iterable[Sample], get_key: Callable[[Sample], _K]
+) -> defaultdict[_K, list[Sample]]:
+    groups: defaultdict[_K, list[Sample]] = defaultdict(list)
+    for sample in samples:
+        groups[get_key(sample)].append(sample)
+    return groups
+
+
+def _list_violations(violations: Sequence[Violation], started_at: float) -> dict[str, Any]:
+    counts: Counter[str] = Counter()
+    listed = []
+    for violation in violations:
+        key = f"{violation.promise} {violation.kind}"
+        counts[key] += 1
+        if counts[key] <= MAX_LISTED_VIOLATIONS:
+            listed.append(
+                {
+                    "promise": violation.promise,
+                    "kind": violation.kind,
+                    "at_s": round(violation.observed_at - started_at, 3),
+                    "evidence": violation.evidence,
+                    "node_id": violation.node_id,
+                    "request": msgspec.to_builtins(violation.request),
+                }
+            )
+    return {"violation_counts": dict(counts), "violations": listed}
+
+
+def _compute_distribution(samples: Sequence[Sample]) -> list[tuple[int, float | None]]:
+    """Return, for each bound, the share of streams that began within it and completed."""
+    streams = [sample for sample in samples if sample.is_streaming]
+    ttfts_ms = sorted(sample.ttft_ms for sample in streams if sample.status == "completed")
+    return [
+        (bound_ms, divide(bisect.bisect(ttfts_ms, bound_ms), len(streams)))
+        for bound_ms in _DISTRIBUTION_BOUNDS_MS
+    ]

@@ -1,0 +1,53 @@
+"""Live progress and the summary, for a terminal."""
+
+import sys
+
+import click
+
+from hearthline.testbed.load.generator import Progress
+from hearthline.testbed.report.figures import Report
+from hearthline.testbed.report.labels import describe_run, format_figure, list_figures
+from hearthline.testbed.report.samples import divide
+
+_PLAIN_PROGRESS_INTERVAL_S = 5
+_MAX_PRINTED_VIOLATIONS = 10
+_CLEAR_LINE = "\r\x1b[K"
+
+
+def print_progress(progress: Progress) -> None:
+    """Update one line of a terminal, or add a line to a log every few seconds."""
+    counts = progress.counts
+    running_count = progress.offered - counts.completed - counts.failed - counts.busy
+    share = format_figure("ttft_800_share", divide(counts.streams_within_target, counts.streams))
+    line = (
+        f"{max(0, progress.elapsed_s):.0f}/{progress.duration_s:.0f} s: {running_count} running, "
+        f"{counts.completed} done, {counts.busy} busy, {counts.failed} failed, {share} in 800 ms"
+    )
+    if sys.stderr.isatty():
+        click.echo(f"{_CLEAR_LINE}{line}\r", err=True, nl=False)
+    elif int(progress.elapsed_s) % _PLAIN_PROGRESS_INTERVAL_S == 0:
+        click.echo(line, err=True)
+
+
+def print_summary(report: Report) -> None:
+    if sys.stderr.isatty():
+        click.echo(_CLEAR_LINE, err=True, nl=False)
+    click.secho(_escape_controls(describe_run(report)), bold=True)
+    for label, value in list_figures(report):
+        click.echo(f"  {label:<36}{value:>12}")
+    for code, count in report["failure_codes"].items():
+        click.echo(f"  {'Failed with ' + _escape_controls(code):<36}{count:>12,}")
+    for reason in report["invalid_reasons"]:
+        click.secho(f"Invalid run: {_escape_controls(reason)}", fg="yellow")
+    if not report["violations"]:
+        click.secho("No violation of P1 to P4.", fg="green")
+        return
+    counts = ", ".join(f"{kind}: {count:,}" for kind, count in report["violation_counts"].items())
+    click.secho(f"Violations ({counts})", fg="red", bold=True)
+    for violation in report["violations"][:_MAX_PRINTED_VIOLATIONS]:
+        evidence = _escape_controls(violation["evidence"])
+        click.echo(f"  {violation['promise']} at {violation['at_s']:.1f} s, {evidence}")
+
+
+def _escape_controls(text: str) -> str:
+    return text if text.isprintable() else repr(text)
