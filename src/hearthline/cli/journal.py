@@ -23,7 +23,7 @@ _DIRECTORY = click.Path(file_okay=False, resolve_path=True, path_type=Path)
 @click.option("--name", help="Which of the file's replicas this is.")
 @click.option("--data-directory", type=_DIRECTORY, help="Where this replica keeps its data.")
 @click.pass_context
-def command(context: click.Context, config_path: Path | None, **overrides: object) -> None:
+def command(context: click.Context, /, config_path: Path | None, **overrides: object) -> None:
     """Run one journal replica: etcd under its supervisor."""
     context.obj = lambda: load_config(config_path, SupervisorConfig, overrides)
     if context.invoked_subcommand is None:

@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import sys
+import sysconfig
 from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
 
@@ -24,11 +25,13 @@ _INHERITED_VARIABLES = ("GOMAXPROCS", "GOGC", "GOMEMLIMIT", "ETCD_UNSUPPORTED_AR
 """Any other `ETCD_` variable could override the supervisor's decisions."""
 
 
-def find_etcd(config: SupervisorConfig) -> str:
+def find_etcd(etcd_command: str = "etcd") -> str:
+    """Return the path of etcd, from PATH or this Python environment's programs."""
     if sys.platform != "linux":
         raise ConfigError("journal replicas need Linux; use the SQLite journal on this system")
-    if not (path := shutil.which(config.etcd_command)):
-        raise ConfigError(f"etcd_command {config.etcd_command!r} not found; install etcd-server")
+    search_path = os.pathsep.join([*os.get_exec_path(), sysconfig.get_path("scripts")])
+    if not (path := shutil.which(etcd_command, path=search_path)):
+        raise ConfigError(f"{etcd_command} not found; install etcd 3.4 or later (etcd-server)")
     return path
 
 
@@ -51,7 +54,7 @@ async def run_etcd(
             os._exit(1)
 
     process = await asyncio.create_subprocess_exec(
-        find_etcd(config),
+        find_etcd(config.etcd_command),
         *await asyncio.to_thread(_format_flags, config, etcd_directory),
         *extra_flags,
         env={name: os.environ[name] for name in _INHERITED_VARIABLES if name in os.environ},

@@ -23,7 +23,7 @@ _SHUTDOWN_TIMEOUT_S = 0.1
 
 async def serve_replica(config: SupervisorConfig) -> None:
     """Run until cancelled, or until a signal from elsewhere ends etcd."""
-    find_etcd(config)
+    find_etcd(config.etcd_command)
     disk = ReplicaDisk(config.data_directory)
     with disk.hold_lock():
         async with Group(config) as group:

@@ -158,7 +158,7 @@ class Supervisor:
                 self._etcd_pid = None
 
     async def _advance_to_voter(self) -> None:
-        # etcd answers clients only once it has applied a proposal of its own, made after it started.
+        # etcd responds only once it has applied a proposal that it made after starting.
         if not (status := await self._fetch_own_status()):
             return
         if status.is_learner:
