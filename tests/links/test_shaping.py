@@ -25,6 +25,7 @@ from tests.support.links import (
     connect_tcp,
     count_delivered,
     create_socket,
+    get_endpoint,
     measure_rtt_ms,
     requires_links,
 )
@@ -37,10 +38,10 @@ INTER_METRO_RTT_MS = 60
 
 @pytest.fixture(scope="module")
 def shared_links() -> Iterator[Links]:
-    # More than 100 homes need a second shard, and every home has an RTT of its own.
+    # The homes span three shards, and every home has an RTT of its own.
     homes = {f"home-{index}": LinkProfile(20 + index, 20) for index in range(102)}
     metros = [
-        MetroTopology(homes | {"home": HEALTHY}, ["router", "replica"]),
+        MetroTopology(homes | {"home": HEALTHY}, ["router", "replica", "shaped"], ["shaped"]),
         MetroTopology({"remote-home": HEALTHY}, ["remote-router"]),
     ]
     with open_links(None, metros, INTER_METRO_RTT_MS) as links:
@@ -78,6 +79,13 @@ def test_a_new_profile_affects_only_its_home(links):
     links.set_profile("home", LinkProfile(rtt_ms=100, uplink_mbit=20))
     assert 100 <= measure_rtt_ms(links, "home", "router") < 115
     assert measure_rtt_ms(links, "home-0", "router") < 35
+
+
+def test_the_link_of_a_shaped_server_can_be_degraded(links):
+    assert measure_rtt_ms(links, "replica", "shaped") < 15
+    links.set_profile("shaped", LinkProfile(rtt_ms=30))
+    for peer, expected_ms in (("replica", 30), (HARNESS, 30), ("home", 70)):
+        assert expected_ms <= measure_rtt_ms(links, peer, "shaped") < expected_ms + 15
 
 
 @pytest.mark.parametrize(("source", "destination"), [("home", "router"), ("router", "home")])
@@ -166,6 +174,16 @@ def test_a_partitioned_home_still_reaches_itself_and_the_harness(links):
     assert count_delivered(links, "home-0", "router", 3) == 3
     assert count_delivered(links, "home", "home", 3) == 3
     assert measure_rtt_ms(links, HARNESS, "home") < 15
+
+
+@pytest.mark.parametrize(
+    ("source", "destination"), [(HARNESS, "home"), (HARNESS, "router"), ("router", "home")]
+)
+def test_the_harness_and_servers_need_no_source_address(links, source, destination):
+    with get_endpoint(links, source).entered(), socket.socket() as client:
+        client.settimeout(30)
+        error_number = client.connect_ex((links.get_endpoint(destination).host, 80))
+    assert error_number == errno.ECONNREFUSED
 
 
 def test_a_home_without_a_source_address_cannot_bypass_its_link(links):

@@ -19,8 +19,12 @@ requires_links = pytest.mark.skipif(
 )
 
 
+def get_endpoint(links: Links, name: str) -> Endpoint:
+    return Endpoint("10.0.0.1") if name == HARNESS else links.get_endpoint(name)
+
+
 def create_socket(links: Links, name: str, kind: int = socket.SOCK_DGRAM) -> socket.socket:
-    endpoint = Endpoint("10.0.0.1") if name == HARNESS else links.get_endpoint(name)
+    endpoint = get_endpoint(links, name)
     with endpoint.entered():
         result = socket.socket(socket.AF_INET, kind)
     result.bind((endpoint.host, 0))

@@ -54,8 +54,8 @@ class _ShapedLinks:
     def get_endpoint(self, name: str) -> Endpoint:
         return self._topology.endpoints[name]
 
-    def set_profile(self, home: str, profile: LinkProfile) -> None:
-        shaper, index = self._topology.home_links[home]
+    def set_profile(self, name: str, profile: LinkProfile) -> None:
+        shaper, index = self._topology.shaped_links[name]
         shaper.set_profile(index, profile)
 
     def set_partitioned(self, name: str, is_partitioned: bool) -> None:
@@ -81,8 +81,8 @@ class _LoopbackLinks:
     def get_endpoint(self, name: str) -> Endpoint:
         return Endpoint("127.0.0.1")
 
-    def set_profile(self, home: str, profile: LinkProfile) -> None:
-        raise LinkError(f"`--links none` cannot change the link of {home}")
+    def set_profile(self, name: str, profile: LinkProfile) -> None:
+        raise LinkError(f"`--links none` cannot change the link of {name}")
 
     def set_partitioned(self, name: str, is_partitioned: bool) -> None:
         raise LinkError(f"`--links none` cannot partition {name}")

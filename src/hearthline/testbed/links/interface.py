@@ -1,6 +1,6 @@
 """What the harness sees of the emulated network, whichever backend provides it."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from typing import Literal, Protocol
@@ -9,27 +9,32 @@ from hearthline.testbed.links.namespaces import LinkError, Namespace
 
 Backend = Literal["netem", "tun", "none"]
 
+_MAX_MBIT = 10_000.0
+_MIN_DOWNLINK_MBIT = 200.0
+
 
 @dataclass(frozen=True, slots=True)
 class LinkProfile:
     """The condition of one link. Half of `rtt_ms`, and all of `loss`, apply in each direction."""
 
-    rtt_ms: float
-    uplink_mbit: float
+    rtt_ms: float = 0.0
+    uplink_mbit: float | None = None
+    """None leaves both directions unlimited."""
     loss: float = 0.0
-    downlink_mbit: float = 200.0
 
     def __post_init__(self) -> None:
-        rates_mbit = (self.uplink_mbit, self.downlink_mbit)
-        if not (
-            0 <= self.rtt_ms <= 60_000
-            and 0 <= self.loss <= 1
-            and all(0.01 <= rate_mbit <= 100_000 for rate_mbit in rates_mbit)
-        ):
+        uplink_mbit, _ = self.rates_mbit
+        if not (0 <= self.rtt_ms <= 60_000 and 0 <= self.loss <= 1 and uplink_mbit >= 0.01):
             raise LinkError(
                 f"{self}: expected rtt_ms from 0 to 60000, loss from 0 to 1, "
-                "and rates from 0.01 to 100000 Mbit/s"
+                "and uplink_mbit of at least 0.01"
             )
+
+    @property
+    def rates_mbit(self) -> tuple[float, float]:
+        """The rates of the uplink and the downlink."""
+        uplink_mbit = _MAX_MBIT if self.uplink_mbit is None else min(self.uplink_mbit, _MAX_MBIT)
+        return uplink_mbit, max(uplink_mbit, _MIN_DOWNLINK_MBIT)
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,6 +44,8 @@ class MetroTopology:
     homes: Mapping[str, LinkProfile]
     servers: Sequence[str]
     """Routers and journal replicas."""
+    shaped_servers: Collection[str] = ()
+    """The servers whose profile may be set. On TUN, that ability adds about 1 ms to their RTT."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,7 +94,8 @@ class Links(Protocol):
 
     def get_endpoint(self, name: str) -> Endpoint: ...
 
-    def set_profile(self, home: str, profile: LinkProfile) -> None: ...
+    def set_profile(self, name: str, profile: LinkProfile) -> None:
+        """Change the link of a home or of one of the `shaped_servers`."""
 
     def set_partitioned(self, name: str, is_partitioned: bool) -> None:
         """Silently drop all packets to and from a home or server, or stop doing so.

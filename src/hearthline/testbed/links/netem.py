@@ -83,7 +83,7 @@ def _build_classifier(device: str, link_count: int, address_offset: int) -> Iter
 
 
 def _describe_qdiscs(index: int, profile: LinkProfile, is_uplink: bool) -> Iterator[str]:
-    rate_mbit = profile.uplink_mbit if is_uplink else profile.downlink_mbit
+    rate_mbit = profile.rates_mbit[0 if is_uplink else 1]
     netem_handle = f"{_NETEM_HANDLE_BASE + index:x}:"
     # With any `rate`, netem keeps packets in order when the delay decreases.
     yield (

@@ -21,13 +21,12 @@ from hearthline.testbed.links.namespaces import LinkError, Namespace, create_nam
 CONGESTION_CONTROL = "cubic"
 """Set on every route, so that results do not depend on the machine's default."""
 
-_HOMES_PER_SHARD = 100
+_HOMES_PER_SHARD = 50
 _MAX_SHARD_COUNT = 8
 _MAX_METRO_COUNT = 255
 _MAX_SERVER_COUNT = 1000
 _ALL_HOSTS = "10.0.0.0/8"
 _CONTROL_HOST = "10.0.0.1"
-_BACKBONE_MBIT = 10_000
 # No host has this address. Routing through it costs a device one neighbour entry in all, where the
 # kernel's default limit is 1,024 entries for the whole machine.
 _NEXT_HOP = "10.0.0.2"
@@ -44,19 +43,20 @@ class Topology:
         self.endpoints: dict[str, Endpoint] = {}
         self.gateways: dict[str, Namespace] = {}
         """By the name of a home or server."""
-        self.home_links: dict[str, tuple[Shaper, int]] = {}
+        self.shaped_links: dict[str, tuple[Shaper, int]] = {}
+        """The shaper and the link index, by the name of a home or shaped server."""
         self.shapers: dict[DevicePair, Shaper] = {}
 
     def build_metros(self, metros: Sequence[MetroTopology], inter_metro_rtt_ms: float) -> None:
         _check_limits(metros)
         backbone = self._add_forwarding_namespace() if len(metros) > 1 else None
         # A path between metros crosses the backbone links of both.
-        backbone_profile = LinkProfile(inter_metro_rtt_ms / 2, _BACKBONE_MBIT, 0, _BACKBONE_MBIT)
+        backbone_profile = LinkProfile(rtt_ms=inter_metro_rtt_ms / 2)
         for number, metro in enumerate(metros, start=1):
             prefix = f"10.{number}.0.0/16"
             gateway = self._add_forwarding_namespace()
-            self._add_veth(DevicePair(f"metro{number}", gateway, self.control), prefix)
-            self._add_servers(number, gateway, metro.servers)
+            self._connect_to_control(f"metro{number}", gateway, prefix)
+            self._add_servers(number, gateway, metro)
             self._add_homes(number, gateway, metro)
             if backbone:
                 pair = DevicePair(f"backbone{number}", gateway, backbone)
@@ -65,18 +65,23 @@ class Topology:
         for namespace, commands in self._ip_commands.items():
             namespace.run_batch("ip", commands)
 
-    def _add_servers(self, metro_number: int, gateway: Namespace, names: Sequence[str]) -> None:
-        for index, name in enumerate(names):
+    def _add_servers(self, metro_number: int, gateway: Namespace, metro: MetroTopology) -> None:
+        for index, name in enumerate(metro.servers):
             host = str(IPv4Address(f"10.{metro_number}.0.1") + index)
             namespace = self._add_namespace(f"address add {host}/32 dev lo")
-            self._add_veth(DevicePair(f"server{index}", namespace, gateway), host, _ALL_HOSTS)
+            pair = DevicePair(f"server{index}", namespace, gateway)
+            if name in metro.shaped_servers:
+                self.shaped_links[name] = (self._add_shaper(pair, [LinkProfile()]), 0)
+            else:
+                pair.create_veth()
+            self._add_routes(pair, host, _ALL_HOSTS)
             self.endpoints[name] = Endpoint(host, namespace)
             self.gateways[name] = gateway
 
     def _add_homes(self, metro_number: int, gateway: Namespace, metro: MetroTopology) -> None:
         prefix = IPv4Network(f"10.{metro_number}.128.0/17")
         namespace = self._add_namespace(f"route add local {prefix} dev lo")
-        self._add_veth(DevicePair(f"homes{metro_number}", namespace, self.control), str(prefix))
+        self._connect_to_control(f"homes{metro_number}", namespace, str(prefix))
         names = list(metro.homes)
         shard_count = min(math.ceil(len(names) / _HOMES_PER_SHARD), _MAX_SHARD_COUNT)
         for shard in range(shard_count):
@@ -93,7 +98,7 @@ class Topology:
             for index, name in enumerate(shard_names):
                 self.endpoints[name] = Endpoint(str(first_host + index), namespace)
                 self.gateways[name] = gateway
-                self.home_links[name] = (shaper, index)
+                self.shaped_links[name] = (shaper, index)
         self._ip_commands[namespace].append(f"rule add to {_CONTROL_HOST} table main")
 
     def _add_namespace(self, *ip_commands: str) -> Namespace:
@@ -111,11 +116,10 @@ class Topology:
         self.shapers[pair] = self._stack.enter_context(self._open_shaper(pair, profiles))
         return self.shapers[pair]
 
-    def _add_veth(
-        self, pair: DevicePair, inner_prefix: str, outer_prefix: str = _CONTROL_HOST
-    ) -> None:
+    def _connect_to_control(self, name: str, namespace: Namespace, prefix: str) -> None:
+        pair = DevicePair(name, namespace, self.control)
         pair.create_veth()
-        self._add_routes(pair, inner_prefix, outer_prefix)
+        self._add_routes(pair, prefix, _CONTROL_HOST)
 
     def _add_routes(self, pair: DevicePair, inner_prefix: str, outer_prefix: str) -> None:
         # Metric 1 leaves precedence to the blackhole route of a partition.

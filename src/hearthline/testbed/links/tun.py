@@ -60,8 +60,9 @@ class _DelayLine:
         record = self._shared.profiles[index]
         record.delay_us = round(profile.rtt_ms * 500)
         record.loss_ppm = round(profile.loss * 1e6)
-        record.uplink_kbit = round(profile.uplink_mbit * 1000)
-        record.downlink_kbit = round(profile.downlink_mbit * 1000)
+        record.uplink_kbit, record.downlink_kbit = (
+            round(rate_mbit * 1000) for rate_mbit in profile.rates_mbit
+        )
 
     def read_counters(self) -> ShaperCounters:
         histogram = {
@@ -127,7 +128,7 @@ def _open_device(namespace: Namespace, name: str) -> Iterator[int]:
 def _compile_delay_line() -> int:
     """Return a descriptor of the executable, which is kept in memory and so is never stale."""
     command = [
-        find_tool("cc", "a C compiler (gcc and libc6-dev on Debian)"),
+        find_tool(os.environ.get("CC", "cc"), "a C compiler (gcc and libc6-dev on Debian)"),
         "-O2",
         f"-DMAX_LINK_COUNT={MAX_LINK_COUNT}",
         f"-DQUEUE_LIMIT_MS={QUEUE_LIMIT_MS}",
