@@ -120,7 +120,7 @@ def _apportion_gpus(gpu_classes: Sequence[GpuClass], gpu_count: int) -> list[Gpu
 
 
 def _draw_link(links: Links, is_gray: bool, rng: random.Random) -> LinkState:
-    def draw_value(value: float | tuple[float, float]) -> float:
+    def draw_value(value: float | tuple[float, ...]) -> float:
         return rng.uniform(*value) if isinstance(value, tuple) else value
 
     rtt_ms = draw_value(links.rtt_ms)

@@ -20,6 +20,8 @@ EventAction: TypeAlias = Literal["reclaim", "degrade_link", "kill", "pause", "pa
 EventRole: TypeAlias = Literal["node", "agent", "router", "journal", "journal_leader"]
 RestartDisk: TypeAlias = Literal["intact", "empty", "old"]
 
+# msgspec 0.23 crashes on a union of a constrained float and a fixed-length tuple.
+_PAIR = msgspec.Meta(min_length=2, max_length=2)
 _SHARE_SUM_TOLERANCE = 0.021
 _ACTION_OF_OPTION = {
     "budget_fraction": "reclaim",
@@ -51,8 +53,8 @@ class Metro(Config, frozen=True):
 class Links(Config, frozen=True):
     """Home links. A pair is the range from which each home draws its value uniformly."""
 
-    rtt_ms: NonNegative | tuple[NonNegative, NonNegative] = 0.0
-    uplink_mbit: Positive | tuple[Positive, Positive] | None = None
+    rtt_ms: NonNegative | Annotated[tuple[NonNegative, ...], _PAIR] = 0.0
+    uplink_mbit: Positive | Annotated[tuple[Positive, ...], _PAIR] | None = None
     """None is unlimited."""
     gray_share: Share = 0.0
     gray_rtt_ms: NonNegative = 300.0

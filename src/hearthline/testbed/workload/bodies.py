@@ -68,6 +68,8 @@ def build_body(request: Request, model: str, label: str) -> bytes:
             "max_tokens": MAX_OUTPUT_TOKENS,
             "fake_output_tokens": row.output_tokens,
             "user": label,
+            # sglang-router drops the two fields above, but forwards `metadata`.
+            "metadata": {"user": label, "fake_output_tokens": str(row.output_tokens)},
         }
     )
 
