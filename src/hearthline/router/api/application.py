@@ -7,18 +7,16 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.router import failures
 from hearthline.router.api.chat import ChatEndpoints
 from hearthline.router.api.endpoints import authenticate
-from hearthline.router.api.errors import INTERNAL_FAILURE, create_error_response
+from hearthline.router.api.errors import INTERNAL_ERROR, NOT_READY, create_error_response
 from hearthline.router.api.event_stream import WRITE_BUFFER_BYTES, write_body_end
 from hearthline.router.api.inputs import MAX_BODY_BYTES
 from hearthline.router.api.responses.endpoints import ResponsesEndpoints
 from hearthline.router.service import RequestService
 from hearthline.runtime import Runtime
 
-_NOT_READY = Failure(
-    503, "not_ready", "The router is draining, or has no journal session or no node."
-)
 _logger = logging.getLogger(__name__)
 
 
@@ -52,9 +50,9 @@ class _StatusEndpoints:
     async def _handle_retrieve_model(self, request: web.Request) -> web.Response:
         authenticate(self._service, request)
         model = request.match_info["model"]
-        if model not in self._service.list_models():
-            message = f"No node serves the model {model!r}."
-            raise RequestError(Failure(404, "model_not_found", message, "model"))
+        models = self._service.list_models()
+        if model not in models:
+            raise RequestError(failures.describe_unknown_model(model, models))
         return web.json_response(self._render_model(model))
 
     async def _handle_liveness(self, request: web.Request) -> web.Response:
@@ -62,7 +60,7 @@ class _StatusEndpoints:
 
     async def _handle_readiness(self, request: web.Request) -> web.Response:
         if not self._service.is_ready:
-            raise RequestError(_NOT_READY)
+            raise RequestError(NOT_READY)
         return web.json_response({"status": "ready"})
 
     def _render_model(self, model: str) -> dict[str, Any]:
@@ -93,4 +91,4 @@ async def _send_response(request: web.Request, handler: Handler) -> web.StreamRe
         return web.Response(status=499)
     except Exception:
         _logger.exception("request handler failed")
-        return create_error_response(INTERNAL_FAILURE)
+        return create_error_response(INTERNAL_ERROR, may_retry=request.method != "POST")

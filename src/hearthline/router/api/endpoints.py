@@ -12,15 +12,15 @@ from aiohttp import web
 
 from hearthline.journal.records import Mode, Outcome, RequestInfo
 from hearthline.protocol.errors import RequestError
+from hearthline.router import failures
 from hearthline.router.api import inputs
-from hearthline.router.api.errors import INTERNAL_FAILURE, attribute_failure, create_error_response
+from hearthline.router.api.errors import INTERNAL_ERROR, attribute_failure, create_error_response
 from hearthline.router.api.event_stream import EventStream, Renderer
 from hearthline.router.api.prompts import build_prompt
 from hearthline.router.service import Cursor, RequestService, Submission
 from hearthline.runtime import Runtime
 
 _REQUEST_ID_PATTERN = "{request_id:[A-Za-z0-9._~-]{1,200}}"
-_CANCELLED_CODE = "request_cancelled"
 _logger = logging.getLogger(__name__)
 
 
@@ -119,13 +119,7 @@ class Endpoints(abc.ABC):
         if not query.stream:
             return await self._fetch(tenant, request_id, query.wait)
         cursor = self._create_cursor(query)
-        try:
-            info = await self._service.describe(tenant, request_id, cursor)
-        except RequestError as error:
-            # A stored failure may have any status, and only a transient one has a retry delay.
-            return create_error_response(
-                error.failure, may_retry=error.failure.retry_after_ms is not None
-            )
+        info = await self._service.describe(tenant, request_id, cursor)
         return await self._serve_stream(request, info, cursor, query.starting_after)
 
     async def _handle_cancel(self, request: web.Request) -> web.Response:
@@ -188,7 +182,7 @@ class Endpoints(abc.ABC):
             failure = attribute_failure(error.failure, info.request_id, cursor.attempt)
         except Exception:
             _logger.exception("stream failed", extra={"request_id": info.request_id})
-            failure = attribute_failure(INTERNAL_FAILURE, info.request_id, cursor.attempt)
+            failure = attribute_failure(INTERNAL_ERROR, info.request_id, cursor.attempt)
         await stream.flush()
         return renderer.render_failure(failure, is_final=is_final)
 
@@ -197,7 +191,7 @@ class Endpoints(abc.ABC):
         if outcome.failure is None:
             return _create_json_response(outcome.info, self._encode_completion(outcome))
         failure = attribute_failure(outcome.failure, outcome.info.request_id, outcome.attempt)
-        return create_error_response(failure, may_retry=False)
+        return create_error_response(failure)
 
     def _create_state_response(self, state: RequestInfo | Outcome) -> web.Response:
         info = state.info if isinstance(state, Outcome) else state
@@ -210,7 +204,7 @@ def authenticate(service: RequestService, request: web.Request) -> str:
 
 def get_failure_status(code: str) -> str:
     """Return the `status` of a request whose outcome is a failure with `code`."""
-    return "cancelled" if code == _CANCELLED_CODE else "failed"
+    return "cancelled" if code == failures.CANCELLED.code else "failed"
 
 
 def _get_acknowledgement(info: RequestInfo) -> dict[str, str]:

@@ -6,9 +6,29 @@ import msgspec
 from aiohttp import web
 
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.router import failures
 
-INTERNAL_FAILURE = Failure(500, "internal_error", "The router failed to handle the request.")
+INTERNAL_ERROR = Failure(500, "internal_error", "The router failed to handle the request.")
+NOT_READY = Failure(
+    503, "not_ready", "The router is draining, or has no journal session or no node."
+)
+BODY_TIMED_OUT = Failure(408, "request_body_timeout", "The request body did not arrive in time.")
 
+# The status does not decide this: a stored outcome can be a 503, and never changes.
+_TRANSIENT_CODES = frozenset(
+    failure.code
+    for failure in (
+        BODY_TIMED_OUT,
+        INTERNAL_ERROR,
+        NOT_READY,
+        failures.DRAINING,
+        failures.FLEET_BUSY,
+        failures.JOURNAL_UNAVAILABLE,
+        failures.METRO_UNAVAILABLE,
+        failures.PENDING,
+        failures.RATE_LIMITED,
+    )
+)
 _ERROR_TYPES = {401: "authentication_error", 429: "rate_limit_error"}
 
 
@@ -33,6 +53,7 @@ def render_error(failure: Failure) -> dict[str, Any]:
         "message": failure.message,
         "type": _ERROR_TYPES.get(failure.status, default_type),
         "param": failure.param,
+        "is_transient": failure.code in _TRANSIENT_CODES,
     }
     if failure.request_id:
         error["request_id"] = failure.request_id
@@ -46,8 +67,7 @@ def create_error_response(failure: Failure, *, may_retry: bool = True) -> web.Re
 
     With `may_retry` false the SDKs are told not to repeat the call even if the cause is transient.
     """
-    is_transient = failure.status in (408, 429, 503) or failure.code == "request_pending"
-    should_retry = may_retry and is_transient
+    should_retry = may_retry and failure.code in _TRANSIENT_CODES
     headers = {"x-should-retry": "true" if should_retry else "false"}
     if should_retry and failure.retry_after_ms is not None:
         headers["retry-after-ms"] = str(failure.retry_after_ms)

@@ -9,7 +9,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from hearthline.protocol.errors import Failure, RequestError
-from hearthline.router.api.errors import create_invalid_request_error
+from hearthline.router.api.errors import BODY_TIMED_OUT, create_invalid_request_error
 
 MAX_BODY_BYTES = 1 << 20
 """Applies after decompression."""
@@ -20,9 +20,6 @@ MAX_WAIT_S = 600
 _MAX_MESSAGE_LENGTH = 300
 _BODY_TOO_LARGE = Failure(
     413, "request_too_large", f"The request body exceeds the limit of {MAX_BODY_BYTES} bytes."
-)
-_BODY_TIMED_OUT = Failure(
-    408, "request_timeout", f"The request body did not arrive within {BODY_TIMEOUT_S:g} s."
 )
 _MISSING_API_KEY = Failure(
     401, "invalid_api_key", "Send an ASCII API key in the header `Authorization: Bearer KEY`."
@@ -80,7 +77,7 @@ async def read_body(request: web.Request) -> bytes:
     except web.HTTPRequestEntityTooLarge:
         raise RequestError(_BODY_TOO_LARGE) from None
     except TimeoutError:
-        raise RequestError(_BODY_TIMED_OUT) from None
+        raise RequestError(BODY_TIMED_OUT) from None
     except (web.RequestPayloadError, HttpProcessingError):
         raise create_invalid_request_error(
             "The request body does not match its Content-Encoding or Transfer-Encoding."

@@ -7,6 +7,7 @@ from aiohttp import web
 
 from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import RequestError
+from hearthline.router import failures
 from hearthline.router.api.endpoints import Endpoints, ParsedRequest
 from hearthline.router.api.inputs import RetrieveQuery
 from hearthline.router.api.responses.rendering import (
@@ -44,7 +45,7 @@ class ResponsesEndpoints(Endpoints):
         try:
             outcome = await self._service.fetch(tenant, request_id, wait_s or 0)
         except RequestError as error:
-            if error.failure.code != "request_pending":
+            if error.failure.code != failures.PENDING.code:
                 raise
             return self._create_state_response(await self._service.describe(tenant, request_id))
         return self._create_state_response(outcome)
