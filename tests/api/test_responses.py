@@ -1,0 +1,198 @@
+"""The Responses API on the wire, against a scripted service."""
+
+import json
+
+import openai
+import pydantic
+import pytest
+from openai.types.responses import Response, ResponseStreamEvent
+
+from hearthline.journal.records import Mode
+from hearthline.protocol.errors import RequestError
+from hearthline.router import failures
+from tests.support.api import (
+    MODEL,
+    REQUEST_ID,
+    build_chunk,
+    build_text_events,
+    build_tool_call_deltas,
+    parse_sse,
+)
+
+RESPONSES = "/v1/responses"
+REQUEST = {"model": MODEL, "input": "Hello"}
+TOOL = {"type": "function", "name": "get_weather", "parameters": {"type": "object"}, "strict": True}
+MIXED_EVENTS = [
+    build_chunk({"role": "assistant", "reasoning_content": "Think."}),
+    "Let me ",
+    "look.",
+    *map(build_chunk, build_tool_call_deltas()),
+    build_chunk({}, "tool_calls"),
+]
+
+
+class City(pydantic.BaseModel):
+    name: str
+
+
+def get_engine_request(service):
+    return json.loads(service.submissions[-1].prompt.body)
+
+
+async def read_stream(http):
+    return parse_sse(await (await http.post(RESPONSES, json=REQUEST | {"stream": True})).read())
+
+
+async def test_request_is_translated_and_unknown_fields_pass_through(sdk, service):
+    call = {"type": "function_call", "call_id": "c", "name": "get_weather", "arguments": "{}"}
+    await sdk.responses.create(
+        model=MODEL,
+        instructions="Be brief.",
+        input=[
+            {"role": "developer", "content": "Use Celsius."},
+            {"role": "user", "content": [{"type": "input_text", "text": "Weather?"}]},
+            {"type": "reasoning", "id": "rs_1", "summary": []},
+            call,
+            {"type": "function_call_output", "call_id": "c", "output": "9"},
+        ],
+        tools=[TOOL],
+        tool_choice={"type": "function", "name": "get_weather"},
+        max_output_tokens=50,
+        temperature=0.5,
+        metadata={"order": "7"},
+        store=False,
+        extra_body={"top_k": 20},
+    )
+    function = {"name": "get_weather", "arguments": "{}"}
+    assert get_engine_request(service) == {
+        "model": MODEL,
+        "messages": [
+            {"role": "system", "content": "Be brief."},
+            {"role": "system", "content": "Use Celsius."},
+            {"role": "user", "content": "Weather?"},
+            {
+                "role": "assistant",
+                "content": None,
+                "tool_calls": [{"id": "c", "type": "function", "function": function}],
+            },
+            {"role": "tool", "tool_call_id": "c", "content": "9"},
+        ],
+        "tools": [
+            {
+                "type": "function",
+                "function": {key: TOOL[key] for key in ("name", "parameters", "strict")},
+            }
+        ],
+        "tool_choice": {"type": "function", "function": {"name": "get_weather"}},
+        "max_tokens": 50,
+        "temperature": 0.5,
+        "top_k": 20,
+    }
+
+
+async def test_structured_output_is_requested_and_parsed(sdk, service):
+    service.events = build_text_events('{"name":', '"Oslo"}')
+    response = await sdk.responses.parse(**REQUEST, text_format=City)
+    assert response.output_parsed == City(name="Oslo")
+    schema = get_engine_request(service)["response_format"]["json_schema"]
+    assert (schema["name"], schema["schema"]["required"]) == ("City", ["name"])
+
+
+@pytest.mark.parametrize(
+    ("fields", "param"),
+    [
+        ({"previous_response_id": "req_0"}, "previous_response_id"),
+        ({"conversation": "conv_1"}, "conversation"),
+        ({"truncation": "auto"}, "truncation"),
+        ({"include": ["message.output_text.logprobs"]}, "include"),
+        ({"tools": [{"type": "web_search"}]}, "tools[0].type"),
+        ({"tools": [{"type": "function"}]}, "tools[0].name"),
+        ({"text": {"format": {"type": "json_schema", "name": "s"}}}, "text.format.schema"),
+        ({"input": [{"type": "item_reference", "id": "x"}]}, "input[0].type"),
+        (
+            {"input": [{"role": "user", "content": [{"type": "input_file"}]}]},
+            "input[0].content[0].type",
+        ),
+        ({"input": [{"type": "reasoning"}]}, "input"),
+        ({"input": None}, "input"),
+        ({"n": 2}, "n"),
+    ],
+)
+async def test_unsupported_field_is_named_in_a_400(http, service, fields, param):
+    response = await http.post(RESPONSES, json=REQUEST | fields)
+    assert (response.status, (await response.json())["error"]["param"]) == (400, param)
+    assert not service.submissions
+
+
+async def test_stream_helper_and_retrieval_give_the_same_items(sdk, service):
+    service.events = MIXED_EVENTS
+    async with sdk.responses.stream(**REQUEST, metadata={"order": "7"}) as stream:
+        streamed = await stream.get_final_response()
+    retrieved = await sdk.responses.retrieve(REQUEST_ID)
+    assert [item.id for item in streamed.output] == [item.id for item in retrieved.output]
+    for response in (streamed, retrieved):
+        reasoning, _, *calls = response.output
+        assert (reasoning.content[0].text, response.output_text) == ("Think.", "Let me look.")
+        assert [(call.call_id, call.name, call.arguments) for call in calls] == [
+            ("call_0", "get_weather", '{"c":"Oslo"}'),
+            ("call_1", "get_weather", '{"c":"Rome"}'),
+        ]
+        assert (response.usage.total_tokens, response.metadata) == (12, {"order": "7"})
+
+
+async def test_events_and_objects_match_the_sdk_schema(http, service):
+    service.events = MIXED_EVENTS
+    events = await read_stream(http)
+    pydantic.TypeAdapter(list[ResponseStreamEvent]).validate_python(events)
+    retrieved = await (await http.get(f"{RESPONSES}/{REQUEST_ID}")).json()
+    Response.model_validate(retrieved)
+    assert events[-1]["response"] == retrieved
+
+
+async def test_resume_at_every_position_gives_the_rest_of_the_original(http, service):
+    service.events = MIXED_EVENTS
+    original = await read_stream(http)
+    assert [event["sequence_number"] for event in original] == list(range(len(original)))
+    for number in range(len(original)):
+        response = await http.get(f"{RESPONSES}/{REQUEST_ID}?stream=true&starting_after={number}")
+        assert parse_sse(await response.read()) == original[number + 1 :]
+
+
+async def test_token_limit_gives_an_incomplete_response(http, service):
+    service.events = build_text_events("a", finish_reason="length")
+    last_event = (await read_stream(http))[-1]
+    assert last_event["type"] == "response.incomplete"
+    assert last_event["response"]["incomplete_details"] == {"reason": "max_output_tokens"}
+
+
+async def test_background_call_returns_before_the_outcome(sdk, service):
+    service.is_finished.clear()
+    created = await sdk.responses.create(**REQUEST, background=True)
+    assert (created.id, created.background) == (REQUEST_ID, True)
+    assert service.submissions[0].mode is Mode.BACKGROUND
+    assert (await sdk.responses.retrieve(REQUEST_ID)).status == "in_progress"
+    service.is_finished.set()
+    assert (await sdk.responses.retrieve(REQUEST_ID)).output_text == "Hello"
+
+
+async def test_final_failure_never_looks_like_an_answer(sdk, service):
+    service.failure = failures.NO_CAPACITY
+    with pytest.raises(openai.InternalServerError):
+        await sdk.responses.create(**REQUEST)
+    event_types = []
+    with pytest.raises(openai.APIError, match="no GPU"):
+        async for event in await sdk.responses.create(**REQUEST, stream=True):
+            event_types.append(event.type)
+    assert event_types[-2:] == ["response.output_text.delta", "response.failed"]
+    retrieved = await sdk.responses.retrieve(REQUEST_ID)
+    assert (retrieved.status, retrieved.output) == ("failed", [])
+    assert retrieved.error.code == "no_capacity"
+
+
+async def test_abandonment_is_an_error_even_before_the_resume_position(http, service):
+    await read_stream(http)
+    service.interruption = RequestError(failures.describe_abandonment(REQUEST_ID, 1, 2))
+    response = await http.get(f"{RESPONSES}/{REQUEST_ID}?stream=true&starting_after=99")
+    (event,) = parse_sse(await response.read())
+    assert (event["type"], event["sequence_number"]) == ("error", 100)
+    assert event["error"]["next_attempt"] == 2

@@ -1,0 +1,135 @@
+"""Helpers for tests of the HTTP API: chunk builders, SSE parsing and a scripted service."""
+
+import asyncio
+import json
+from dataclasses import dataclass, field
+from typing import Any
+
+from hearthline.journal.records import Outcome, RequestInfo
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.events import Chunk, Event
+from hearthline.router import failures
+from hearthline.router.readers import write_new_events
+from hearthline.router.service import Cursor, Sink, Submission
+
+API_KEY = "test-key"
+MODEL = "test-model"
+REQUEST_ID = "req_1"
+MESSAGES = [{"role": "user", "content": "Hello"}]
+USAGE = {
+    "prompt_tokens": 10,
+    "completion_tokens": 2,
+    "total_tokens": 12,
+    "prompt_tokens_details": {"cached_tokens": 0},
+}
+
+
+def build_chunk_fields(
+    delta: dict[str, Any], finish_reason: str | None = None, **choice_fields: Any
+) -> dict[str, Any]:
+    choice = {"index": 0, "delta": delta, "finish_reason": finish_reason, **choice_fields}
+    return {"choices": [choice]}
+
+
+def build_chunk(delta: dict[str, Any], finish_reason: str | None = None, **fields: Any) -> Chunk:
+    return Chunk(json.dumps(build_chunk_fields(delta, finish_reason, **fields)).encode())
+
+
+def build_text_events(*fragments: str, finish_reason: str = "stop") -> list[Event]:
+    first = build_chunk({"role": "assistant", "content": fragments[0]})
+    return [first, *fragments[1:], build_chunk({}, finish_reason)]
+
+
+def build_tool_call_deltas() -> list[dict[str, Any]]:
+    """Two interleaved calls, whose IDs and names appear only in their first fragments."""
+
+    def build_first(index: int, arguments: str) -> dict[str, Any]:
+        function = {"name": "get_weather", "arguments": arguments}
+        return {"index": index, "id": f"call_{index}", "type": "function", "function": function}
+
+    return [
+        {"role": "assistant", "tool_calls": [build_first(0, '{"c":')]},
+        {"tool_calls": [build_first(1, '{"c":"Rome"}')]},
+        {"tool_calls": [{"index": 0, "function": {"arguments": '"Oslo"}'}}]},
+    ]
+
+
+def parse_sse(body: bytes) -> list[Any]:
+    """Return each `data:` value, decoded. Splits lines as eagerly as any client does."""
+    values = [line[6:] for line in body.decode().splitlines() if line.startswith("data: ")]
+    return [value if value == "[DONE]" else json.loads(value) for value in values]
+
+
+@dataclass
+class ScriptedService:
+    """A `RequestService` with one request, whose events and ending the test sets."""
+
+    events: list[Event] = field(default_factory=lambda: build_text_events("Hel", "lo"))
+    attempt: int = 1
+    refusal: Failure | None = None
+    """Raised by `submit`."""
+    interruption: Exception | None = None
+    """Raised by `follow` and `fetch` in place of the outcome."""
+    failure: Failure | None = None
+    """The outcome, if it is not a completion."""
+    is_ready: bool = True
+    is_finished: asyncio.Event = field(default_factory=asyncio.Event)
+    is_waiting: asyncio.Event = field(default_factory=asyncio.Event)
+    is_abandoned: asyncio.Event = field(default_factory=asyncio.Event)
+    submissions: list[Submission] = field(default_factory=list)
+    sinks: list[Sink] = field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        self.is_finished.set()
+
+    def authenticate(self, api_key: str) -> str:
+        if api_key != API_KEY:
+            raise RequestError(failures.INVALID_API_KEY)
+        return "tenant"
+
+    def list_models(self) -> list[str]:
+        return [MODEL]
+
+    async def submit(self, submission: Submission) -> RequestInfo:
+        if self.refusal:
+            raise RequestError(self.refusal)
+        self.submissions.append(submission)
+        return await self.describe(submission.tenant, REQUEST_ID)
+
+    def abandon(self, request_id: str) -> None:
+        self.is_abandoned.set()
+
+    async def describe(
+        self, tenant: str, request_id: str, cursor: Cursor | None = None
+    ) -> RequestInfo:
+        submission = self.submissions[-1]
+        return RequestInfo(
+            request_id,
+            tenant,
+            submission.model,
+            1_700_000_000.5,
+            submission.deadline_ms or 800,
+            submission.mode,
+            submission.include_usage,
+            submission.api_context,
+            (submission.idempotency_key or "").encode(),
+        )
+
+    async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
+        self.sinks.append(sink)
+        write_new_events(cursor, sink, self.attempt, self.events[:-1])
+        outcome = await self.fetch(tenant, request_id, None)
+        write_new_events(cursor, sink, self.attempt, outcome.events)
+        return outcome
+
+    async def fetch(self, tenant: str, request_id: str, wait_s: float | None) -> Outcome:
+        if wait_s == 0 and not self.is_finished.is_set():
+            raise RequestError(failures.PENDING)
+        self.is_waiting.set()
+        await self.is_finished.wait()
+        if self.interruption:
+            raise self.interruption
+        common = (await self.describe(tenant, request_id), self.attempt, "node", 1_700_000_001.5)
+        if self.failure:
+            return Outcome(*common, failure=self.failure)
+        return Outcome(*common, events=self.events, usage=json.dumps(USAGE).encode())
