@@ -15,10 +15,11 @@ import httptools
 import msgspec
 
 from hearthline.config import ConfigError
+from hearthline.protocol.link import split_address
 
 MAX_REQUEST_BYTES = 8 << 20
 _LISTEN_BACKLOG = 4096
-_JSON_RESPONSE = b"HTTP/1.1 %d %b\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
+_RESPONSE = b"HTTP/1.1 %d %b\r\nContent-Type: %b\r\nContent-Length: %d\r\n\r\n%b"
 _STREAM_HEAD = (
     b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nTransfer-Encoding: chunked\r\n\r\n"
 )
@@ -53,10 +54,12 @@ class Connection(asyncio.Protocol):
         self._requests: list[Request] = []
         self._keep_alive = True
 
-    def send_json(self, status: HTTPStatus, content: object) -> None:
-        body = msgspec.json.encode(content)
-        self._write(_JSON_RESPONSE % (status, status.phrase.encode(), len(body), body))
+    def send_response(self, status: HTTPStatus, content_type: bytes, body: bytes) -> None:
+        self._write(_RESPONSE % (status, status.phrase.encode(), content_type, len(body), body))
         self._end_response()
+
+    def send_json(self, status: HTTPStatus, content: object) -> None:
+        self.send_response(status, b"application/json", msgspec.json.encode(content))
 
     def send_error(self, status: HTTPStatus, message: str, **fields: object) -> None:
         """Send an error in the format of llama-server. `fields` add or replace keys."""
@@ -146,19 +149,17 @@ class Connection(asyncio.Protocol):
 @contextlib.asynccontextmanager
 async def serve_http(address: str, handle_request: RequestHandler) -> AsyncIterator[str]:
     """Listen on `HOST:PORT` (0 picks a free port) and yield the base URL."""
-    host, _, port = address.rpartition(":")
     connections: set[Connection] = set()
     try:
         server = await asyncio.get_running_loop().create_server(
             lambda: Connection(handle_request, connections),
-            host.strip("[]"),
-            int(port),
+            *split_address(address),
             backlog=_LISTEN_BACKLOG,
         )
     except (OSError, OverflowError) as error:
         raise ConfigError(f"cannot listen on {address}: {error}") from error
     try:
-        yield f"http://{host}:{server.sockets[0].getsockname()[1]}"
+        yield f"http://{address.rpartition(':')[0]}:{server.sockets[0].getsockname()[1]}"
     finally:
         server.close()
         for connection in list(connections):

@@ -32,6 +32,13 @@ class _StreamOptions(msgspec.Struct):
     include_usage: bool | None = None
 
 
+class _Metadata(msgspec.Struct):
+    """Copies of two top-level fields that sglang-router drops. Values in `metadata` are strings."""
+
+    fake_output_tokens: Annotated[str, msgspec.Meta(pattern=r"^[1-9][0-9]{0,8}$")] | None = None
+    user: str | None = None
+
+
 class ChatRequest(msgspec.Struct):
     """The fields that the engine reads. It ignores all others."""
 
@@ -44,6 +51,12 @@ class ChatRequest(msgspec.Struct):
     user: str | None = None
     cache_salt: str | None = None
     """As in vLLM: requests with different salts share no cached prefix."""
+    metadata: _Metadata | None = None
+
+    def __post_init__(self) -> None:
+        if metadata := self.metadata:
+            self.fake_output_tokens = int(metadata.fake_output_tokens or self.fake_output_tokens)
+            self.user = metadata.user or self.user
 
     def build_prompt(self) -> Prompt:
         content = "".join(message.get_text() for message in self.messages)

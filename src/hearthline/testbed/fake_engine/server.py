@@ -19,6 +19,7 @@ from hearthline.testbed.http_server import Connection, Request, RequestHandler, 
 from hearthline.testbed.record_file import open_record_writer
 
 MAX_QUEUED_RUNS = 4096
+_METRICS_TEMPLATE = b"# TYPE fake_engine_active_requests gauge\nfake_engine_active_requests %d\n"
 
 
 class SlotLimit(Config, frozen=True):
@@ -42,6 +43,7 @@ class _Endpoints:
             ("GET", "/v1/models"): self._list_models,
             ("GET", "/health"): self._get_health,
             ("GET", "/stats"): self._get_stats,
+            ("GET", "/metrics"): self._get_metrics,
             ("PUT", "/slot-limit"): self._set_slot_limit,
         }
 
@@ -85,6 +87,10 @@ class _Endpoints:
 
     def _get_stats(self, request: Request, connection: Connection) -> None:
         connection.send_json(HTTPStatus.OK, self._engine.stats)
+
+    def _get_metrics(self, request: Request, connection: Connection) -> None:
+        body = _METRICS_TEMPLATE % self._engine.stats.active
+        connection.send_response(HTTPStatus.OK, b"text/plain; version=0.0.4", body)
 
     def _set_slot_limit(self, request: Request, connection: Connection) -> None:
         limit = msgspec.json.decode(request.body, type=SlotLimit)

@@ -1,0 +1,1 @@
+"""The routers against which Hearthline is measured."""

@@ -1,0 +1,120 @@
+"""The real proxies, in front of fake engines."""
+
+import asyncio
+import contextlib
+import shutil
+import subprocess
+import time
+
+import aiohttp
+import pytest
+
+from hearthline.config import ConfigError
+from hearthline.testbed.cluster.ports import PortReservations
+from hearthline.testbed.fake_engine.config import FakeEngineConfig
+from hearthline.testbed.fake_engine.run_log import read_runs
+from hearthline.testbed.fake_engine.server import serve_engine
+from hearthline.testbed.fake_panel import FakePanelConfig, get_panel_url, serve_panels
+from hearthline.testbed.peers.config import Backend, ProxyConfig
+from hearthline.testbed.peers.power import (
+    PeerEngine,
+    PeerHome,
+    compute_slot_limits,
+    enforce_budgets,
+)
+from hearthline.testbed.peers.proxies import (
+    check_proxy_installed,
+    prepare_proxy,
+    wait_until_proxy_ready,
+)
+from tests.support.fake_engine import CHAT_PATH, build_chat_body, call_json, get_stats
+
+ENDLESS_BODY = build_chat_body(stream=True, fake_output_tokens=30_000)
+
+
+@pytest.fixture
+async def stack():
+    async with contextlib.AsyncExitStack() as exit_stack:
+        yield exit_stack
+
+
+async def start_proxy(stack, directory, policy, prefill_rates):
+    """Start an engine for each rate and a proxy. Return its URL and the engines' URLs."""
+    backends = []
+    for index, rate in enumerate(prefill_rates):
+        engine = FakeEngineConfig(
+            listen="127.0.0.1:0", log_path=directory / f"{index}.jsonl", prefill_tokens_per_s=1e6
+        )
+        backends.append(Backend(await stack.enter_async_context(serve_engine(engine)), 8, rate))
+    ports = stack.enter_context(contextlib.closing(PortReservations()))
+    port, admin_port = ports.reserve_free_port(), ports.reserve_free_port()
+    config = ProxyConfig("127.0.0.1", port, admin_port, directory, backends)
+    process = stack.enter_context(subprocess.Popen(prepare_proxy(policy, config)))
+    stack.callback(process.kill)
+    await wait_until_proxy_ready(policy, config)
+    return f"http://127.0.0.1:{port}{CHAT_PATH}", [backend.url for backend in backends]
+
+
+async def test_haproxy_weights_idle_engines_by_prefill_rate(stack, tmp_path):
+    url, engine_urls = await start_proxy(stack, tmp_path, "haproxy", [1000, 3500, 3500])
+    session = await stack.enter_async_context(aiohttp.ClientSession())
+    active_counts = []
+    for _ in range(7):
+        await stack.enter_async_context(session.post(url, json=ENDLESS_BODY))
+        active_counts.append([(await get_stats(engine))["active"] for engine in engine_urls])
+    assert active_counts[-2:] == [[0, 3, 3], [1, 3, 3]]
+
+
+async def test_reclaim_behind_haproxy_diverts_requests_and_cuts_streams(stack, tmp_path):
+    url, engine_urls = await start_proxy(stack, tmp_path, "haproxy", [9000, 1000])
+    panels_url = await stack.enter_async_context(serve_panels(FakePanelConfig({"fast": 450})))
+    home = PeerHome(get_panel_url(panels_url, "fast"), [PeerEngine(engine_urls[0], 8, 50, 50)])
+    stack.callback(asyncio.create_task(enforce_budgets([home])).cancel)
+    short_body = build_chat_body(max_tokens=1)
+
+    async with aiohttp.request("POST", url, json=ENDLESS_BODY) as stream:
+        noticed_at = time.time()
+        await call_json("PUT", home.panel_url, {"budget_watts": 0})
+        with pytest.raises(aiohttp.ClientPayloadError):
+            await stream.read()
+    assert (await call_json("POST", url, short_body))[0] == 200
+    assert (await get_stats(engine_urls[1]))["started"] == 1
+    stop = read_runs(tmp_path / "0.jsonl")[0].stop
+    assert stop.reason == "aborted"
+    assert 2.49 <= stop.time_s - noticed_at <= 3.0
+
+    await call_json("PUT", home.panel_url, {"budget_watts": 450})
+    started_count = (await get_stats(engine_urls[0]))["started"]
+    while (await get_stats(engine_urls[0]))["started"] == started_count:
+        assert (await call_json("POST", url, short_body))[0] == 200
+
+
+async def test_haproxy_retries_a_refused_request_on_another_engine(stack, tmp_path):
+    url, engine_urls = await start_proxy(stack, tmp_path, "haproxy", [9000, 9000])
+    await call_json("PUT", f"{engine_urls[0]}/slot-limit", {"slots": 0})
+    body = build_chat_body(16_000, max_tokens=1)
+    assert [(await call_json("POST", url, body))[0] for _ in range(3)] == [200] * 3
+
+
+async def test_sglang_router_forwards_the_length_and_label_in_metadata(stack, tmp_path):
+    pytest.importorskip("sglang_router", reason="needs the extra `peers`")
+    url, _ = await start_proxy(stack, tmp_path, "sglang-router", [1000])
+    body = build_chat_body(metadata={"fake_output_tokens": "3", "user": "r1"})
+    _, completion = await call_json("POST", url, body)
+    assert completion["usage"]["completion_tokens"] == 3
+    assert read_runs(tmp_path / "0.jsonl")[0].start.user == "r1"
+
+
+def test_missing_program_says_how_to_install_it(monkeypatch):
+    monkeypatch.setattr(shutil, "which", lambda *args, **kwargs: None)
+    with pytest.raises(ConfigError, match="apt-get install haproxy"):
+        check_proxy_installed("haproxy")
+
+
+@pytest.mark.parametrize(
+    ("budget_watts", "expected"),
+    [(0, [0, 0]), (100, [0, 0]), (185, [2, 0]), (320, [4, 1]), (468, [4, 4]), (9000, [4, 4])],
+)
+def test_slot_limits_fit_the_budget(budget_watts, expected):
+    engines = [PeerEngine("", 4, 50, 42), PeerEngine("", 4, 50, 50)]
+    assert compute_slot_limits(engines, budget_watts) == expected
