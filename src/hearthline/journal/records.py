@@ -1,7 +1,7 @@
 """What the journal stores about a request, and its encoding.
 
-A request is `Record` plus prompt while unfinished, and `Outcome` afterwards. Every value is one
-version byte and a msgpack map, so a field with a default can be added without a migration.
+A request is a `Record` and its `Work` while unfinished, and an `Outcome` afterwards. Every value is
+one version byte and a msgpack map, so a field with a default can be added without a migration.
 """
 
 import enum
@@ -59,10 +59,16 @@ class Prompt(Stored, frozen=True):
     prefixes: list[Prefix]
 
 
-class Record(Stored, frozen=True):
-    """An unfinished request. No two versions of one record are equal."""
+class Work(Stored, frozen=True):
+    """The part of an unfinished request that never changes, and may be large."""
 
     info: RequestInfo
+    prompt: Prompt
+
+
+class Record(Stored, frozen=True):
+    """The state of an unfinished request. It is small, because a sweep reads every record."""
+
     owner: str
     """The session of the router that may change the record."""
     attempt: int
@@ -72,6 +78,8 @@ class Record(Stored, frozen=True):
     """Attempts that were granted, less those that the node rejected."""
     was_restarted: bool = False
     """Whether a client may have seen events of an earlier attempt."""
+    previous_node_id: str | None = None
+    """While the request is moving, the node that may still run the previous attempt."""
 
 
 class Outcome(Stored, frozen=True):
@@ -105,6 +113,12 @@ class UsageRecord(Stored, frozen=True):
     completion_tokens: int = 0
     is_estimated: bool = False
     """The node's counts were implausible, and these are the router's estimates."""
+
+
+class Receipt(Stored, frozen=True):
+    """What an outcome leaves for billing and expiry."""
+
+    usage: UsageRecord
     idempotency_hash: bytes = b""
 
 

@@ -1,0 +1,36 @@
+"""`hearthline router`."""
+
+import functools
+from pathlib import Path
+
+import click
+
+from hearthline.config import load_config
+from hearthline.process import run_process
+from hearthline.router.config import RouterConfig
+from hearthline.router.main import serve_router
+from hearthline.router.placement import Placer
+from hearthline.testbed.peers.sparrow import SparrowPlacer
+
+_PLACERS = {"hearthline": Placer, "sparrow": SparrowPlacer}
+
+
+@click.command()
+@click.option("--config", "config_path", type=Path, required=True, help="The router's TOML file.")
+@click.option("--router-id", help="Overrides router_id.")
+@click.option("--api-address", metavar="HOST:PORT", help="Overrides api_address.")
+@click.option("--admin-address", metavar="HOST:PORT", help="Overrides admin_address.")
+@click.option("--link-address", metavar="HOST:PORT", help="Overrides link_address.")
+@click.option(
+    "--policy",
+    type=click.Choice(list(_PLACERS)),
+    default="hearthline",
+    help="sparrow is the baseline for benchmarks, and has no deadlines.",
+)
+def command(config_path: Path, policy: str, **overrides: str | None) -> None:
+    """Run one router.
+
+    SIGTERM drains it, SIGINT hands its requests over at once, and SIGHUP reloads the file.
+    """
+    read_config = functools.partial(load_config, config_path, RouterConfig, overrides)
+    run_process(serve_router(read_config, _PLACERS[policy]))

@@ -1,0 +1,28 @@
+"""The key prefixes of the journal."""
+
+SESSION = b"session/"
+"""By session ID: a `Member`, rewritten by every heartbeat."""
+
+RECORD = b"record/"
+"""By request ID: the `Record` of an unfinished request."""
+
+WORK = b"work/"
+"""By request ID: the `Work` of an unfinished request."""
+
+OUTCOME = b"outcome/"
+"""By request ID: an `Outcome`."""
+
+IDEMPOTENCY = b"idempotency/"
+"""By `RequestInfo.idempotency_hash`: an `IdempotencyClaim`."""
+
+RECEIPT = b"receipt/"
+"""By request ID: a `Receipt` that is not yet in a batch."""
+
+USAGE_BATCH = b"usage/"
+"""By batch number: a list of `UsageRecord`."""
+
+EXPIRY_BATCH = b"expiry/"
+"""By batch number: the keys to delete when the batch's retention ends."""
+
+NEXT_BATCH = b"next-batch"
+"""One key: the number of the next batch."""

@@ -1,0 +1,160 @@
+"""Router sessions, which fence every write to a record.
+
+A router rewrites its session's key with each heartbeat. Another router deletes the key, by
+compare-and-swap, after watching it stay unchanged for `SESSION_TIMEOUT_S` on its own monotonic
+clock. Time during which the watcher could not reach the journal does not count, so an outage of
+the journal ends no session. An ended session is never resumed: its router starts a new one.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import Callable, Sequence
+
+from hearthline.journal import keys
+from hearthline.journal.records import Stored, decode_value, encode_value
+from hearthline.journal.store import (
+    PRESENT,
+    Entry,
+    Store,
+    StoreUnavailableError,
+    Transaction,
+    select_prefix,
+)
+from hearthline.runtime import Runtime
+
+SESSION_TIMEOUT_S = 2.0
+MAX_SESSION_COUNT = 1000
+
+_HEARTBEAT_INTERVAL_S = 0.3
+_RETRY_INTERVAL_S = 0.1
+_MAX_HEARTBEAT_GAP_S = 1.2
+# Only this many routers read the sessions with every heartbeat, so that the journal's work does
+# not grow with the square of the router count.
+_WATCHER_COUNT = 5
+_BYSTANDER_READ_INTERVAL_S = 3.0
+
+_logger = logging.getLogger(__name__)
+
+
+class Member(Stored, frozen=True):
+    router_id: str
+    link_address: str
+
+
+class Membership:
+    """Keeps this router's session alive, ends dead ones, and knows whether the journal answers."""
+
+    def __init__(
+        self,
+        store: Store,
+        runtime: Runtime,
+        member: Member,
+        handle_session_end: Callable[[], None],
+        handle_member_change: Callable[[], None],
+    ) -> None:
+        self.session_id: str | None = None
+        self.members: dict[str, Member] = {}
+        """Live sessions by ID, in sorted order."""
+        self.is_journal_available = False
+        self._store = store
+        self._runtime = runtime
+        self._member = member
+        self._handle_session_end = handle_session_end
+        self._handle_member_change = handle_member_change
+        self._renewed_at = -math.inf
+        self._read_at = -math.inf
+        self._unchanged_since: dict[tuple[bytes, int], float] = {}
+
+    @property
+    def is_session_certain(self) -> bool:
+        """Whether it is too soon after a heartbeat for another router to have ended the session."""
+        return self._runtime.get_time() - self._renewed_at < SESSION_TIMEOUT_S
+
+    def list_watchers(self) -> list[str]:
+        """Return the sessions that notice a dead router first, and share its requests."""
+        return list(self.members)[:_WATCHER_COUNT]
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self._send_heartbeat()
+                self._set_availability(True, "")
+            except StoreUnavailableError as error:
+                self._set_availability(False, str(error))
+            is_healthy = self.is_journal_available and self.session_id
+            retry_delay_s = self._runtime.add_jitter(_RETRY_INTERVAL_S)
+            await asyncio.sleep(_HEARTBEAT_INTERVAL_S if is_healthy else retry_delay_s)
+
+    async def resign(self) -> None:
+        """End the session now, so that other routers need not wait for its timeout."""
+        if session_id := self.session_id:
+            self._end_session()
+            with contextlib.suppress(StoreUnavailableError):
+                await self._store.transact(Transaction(deletes=[_get_key(session_id)]))
+
+    async def _send_heartbeat(self) -> None:
+        started_at = self._runtime.get_time()
+        known_id = self.session_id
+        session_id = (
+            known_id or f"{self._member.router_id}.{self._runtime.generate_secret(8).hex()}"
+        )
+        key = _get_key(session_id)
+        should_read = (
+            not known_id
+            or known_id in self.list_watchers()
+            or started_at - self._read_at > _BYSTANDER_READ_INTERVAL_S
+        )
+        result = await self._store.transact(
+            Transaction(
+                conditions=[(key, PRESENT)] if known_id else [],
+                puts=[(key, encode_value(self._member))],
+                reads=[select_prefix(keys.SESSION, MAX_SESSION_COUNT)] if should_read else [],
+            )
+        )
+        if self.session_id != known_id:
+            return
+        if not result.is_applied:
+            _logger.warning("session was ended by another router", extra={"session": session_id})
+            self._end_session()
+            return
+        if self._runtime.get_time() - self._renewed_at > _MAX_HEARTBEAT_GAP_S:
+            self._unchanged_since.clear()
+        self.session_id, self._renewed_at = session_id, started_at
+        if should_read:
+            self._read_at = started_at
+            self._review_sessions(result.entries, started_at)
+
+    def _review_sessions(self, entries: Sequence[Entry], read_started_at: float) -> None:
+        now = self._runtime.get_time()
+        versions = [(entry.key, entry.revision) for entry in entries]
+        self._unchanged_since = {v: self._unchanged_since.get(v, now) for v in versions}
+        live = {entry.key.removeprefix(keys.SESSION).decode(): entry.value for entry in entries}
+        if live.keys() != self.members.keys():
+            self.members = {name: decode_value(value, Member) for name, value in live.items()}
+            self._handle_member_change()
+        for version, since in self._unchanged_since.items():
+            if read_started_at - since >= SESSION_TIMEOUT_S:
+                self._runtime.spawn_task(self._expire_session(*version))
+
+    async def _expire_session(self, key: bytes, revision: int) -> None:
+        with contextlib.suppress(StoreUnavailableError):
+            result = await self._store.transact(Transaction([(key, revision)], deletes=[key]))
+            if result.is_applied:
+                _logger.warning("ended a silent session", extra={"session": key.decode()})
+
+    def _end_session(self) -> None:
+        self.session_id, self._renewed_at = None, -math.inf
+        self._handle_session_end()
+
+    def _set_availability(self, is_available: bool, cause: str) -> None:
+        if is_available and not self.is_journal_available:
+            _logger.info("journal is available")
+        elif self.is_journal_available and not is_available:
+            _logger.warning("journal is unavailable", extra={"cause": cause})
+        self.is_journal_available = is_available
+
+
+def _get_key(session_id: str) -> bytes:
+    return keys.SESSION + session_id.encode()

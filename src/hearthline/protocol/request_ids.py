@@ -1,0 +1,35 @@
+"""Request IDs, which name their metro and creation time and cannot be guessed.
+
+The form is `req_<metro>_<milliseconds><secret><tenant tag>`, in hexadecimal after the metro. The
+tag lets any router answer 404 for another tenant's ID even after the record has expired.
+"""
+
+import hashlib
+import re
+from typing import NamedTuple
+
+SECRET_BYTES = 16
+
+_PATTERN = re.compile(r"req_([\w.-]{1,63})_([0-9a-f]{11})([0-9a-f]{32})([0-9a-f]{8})", re.ASCII)
+
+
+class RequestOrigin(NamedTuple):
+    metro: str
+    created_at: float
+
+
+def format_request_id(metro: str, created_at: float, secret: bytes, tenant: str) -> str:
+    digits = secret.hex()
+    return f"req_{metro}_{int(created_at * 1000):011x}{digits}{_compute_tag(digits, tenant)}"
+
+
+def parse_request_id(request_id: str, tenant: str) -> RequestOrigin | None:
+    """Return None unless `request_id` is well formed and was made for `tenant`."""
+    match = _PATTERN.fullmatch(request_id)
+    if not match or match[4] != _compute_tag(match[3], tenant):
+        return None
+    return RequestOrigin(match[1], int(match[2], 16) / 1000)
+
+
+def _compute_tag(secret_digits: str, tenant: str) -> str:
+    return hashlib.blake2s(f"{secret_digits}{tenant}".encode(), digest_size=4).hexdigest()

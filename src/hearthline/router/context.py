@@ -1,0 +1,28 @@
+"""The parts of a router that its requests share."""
+
+from dataclasses import dataclass, field
+
+from hearthline.journal.requests import RequestJournal
+from hearthline.journal.sessions import Membership
+from hearthline.router.admission import HedgeBudget
+from hearthline.router.fleet import Fleet
+from hearthline.router.metrics import Metrics
+from hearthline.router.placement import Placer
+from hearthline.runtime import Runtime
+
+
+@dataclass(slots=True)
+class RouterContext:
+    metro: str
+    runtime: Runtime
+    journal: RequestJournal
+    membership: Membership
+    fleet: Fleet
+    placer: Placer
+    metrics: Metrics = field(default_factory=Metrics)
+    hedge_budget: HedgeBudget = field(default_factory=HedgeBudget)
+    has_journal_room: bool = True
+    is_draining: bool = False
+    """The router takes no new work."""
+    is_stopping: bool = False
+    """The router also ends the calls in progress."""

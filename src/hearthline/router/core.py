@@ -1,0 +1,132 @@
+"""A router without its sockets: the parts, wired together. The simulator runs this class."""
+
+import asyncio
+import logging
+
+from hearthline.journal.requests import RequestJournal
+from hearthline.journal.sessions import Member, Membership
+from hearthline.journal.store import Store
+from hearthline.protocol.link import Link, LinkHandler, Network, Role
+from hearthline.router.config import RouterConfig
+from hearthline.router.context import RouterContext
+from hearthline.router.fleet import Fleet
+from hearthline.router.front import RouterService
+from hearthline.router.intake import Intake
+from hearthline.router.node_link import TICK_INTERVAL_S
+from hearthline.router.ownership import OwnedRequests
+from hearthline.router.peers import Peers
+from hearthline.router.placement import Placer
+from hearthline.router.recovery import Recovery
+from hearthline.router.resolver import Resolver
+from hearthline.router.tenants import Tenants
+from hearthline.router.upkeep import run_upkeep
+from hearthline.runtime import Runtime
+
+_logger = logging.getLogger(__name__)
+
+
+class Router:
+    def __init__(
+        self,
+        config: RouterConfig,
+        runtime: Runtime,
+        store: Store,
+        network: Network,
+        create_placer: type[Placer] = Placer,
+    ) -> None:
+        self.config = config
+        self.store = store
+        self.requests = OwnedRequests(runtime)
+        self.tenants = Tenants()
+        member = Member(config.router_id, config.advertised_link_address or config.link_address)
+        membership = Membership(
+            store, runtime, member, self.requests.disown_requests, self._handle_member_change
+        )
+        fleet = Fleet(config.metro, runtime)
+        placer = create_placer(fleet, runtime)
+        self.context = context = RouterContext(
+            config.metro, runtime, RequestJournal(store), membership, fleet, placer
+        )
+        self._peers = Peers(network, runtime)
+        self._recovery = Recovery(context, self.requests)
+        self._resolver = Resolver(context, self.requests, self._peers, config.journal.retention_s)
+        intake = Intake(context, self.requests, self.tenants)
+        self.service = RouterService(context, self.tenants, intake, self._resolver)
+        self._loops: list[asyncio.Task[None]] = []
+        self.apply_config(config)
+
+    def apply_config(self, config: RouterConfig) -> None:
+        """Take over the keys that can change while the router runs: `tenants` and `metros`."""
+        self.config = config
+        self.tenants.replace_tenants(config.tenants)
+        self._resolver.metro_addresses = {m.name: m.link_addresses for m in config.metros}
+        self._publish_directory()
+
+    def start(self) -> None:
+        context = self.context
+        loops = (
+            context.membership.run(),
+            self._recovery.run(),
+            run_upkeep(context, self.store, self.config.journal.retention_s),
+            self._run_ticks(),
+        )
+        self._loops = [context.runtime.spawn_task(loop) for loop in loops]
+
+    async def wait_for_crash(self) -> None:
+        """Return when a background loop has ended, after which the router must not go on."""
+        await asyncio.wait(self._loops, return_when=asyncio.FIRST_COMPLETED)
+
+    def accept_link(self, link: Link) -> LinkHandler:
+        if link.peer.role is Role.ROUTER:
+            return self._peers.accept_link(link, self._resolver.answer_peer)
+        node = self.context.fleet.accept_link(link)
+        if link.peer.role is not Role.NODE:
+            link.close(f"a certificate with the role {link.peer.role} cannot open a link")
+        return node
+
+    async def drain(self) -> None:
+        """Refuse new requests, and wait up to `drain_timeout_s` for those in progress."""
+        self.context.is_draining = True
+        get_time = self.context.runtime.get_time
+        timeout_at = get_time() + self.config.drain_timeout_s
+        while (self.requests or self._resolver.active_count) and get_time() < timeout_at:
+            await asyncio.sleep(TICK_INTERVAL_S / 4)
+
+    async def stop(self) -> None:
+        """Hand the remaining requests to the other routers, and end their clients' calls."""
+        context = self.context
+        context.is_draining = context.is_stopping = True
+        for loop in self._loops:
+            loop.cancel()
+        self._peers.close_links("the router is stopping")
+        await context.membership.resign()
+        await context.runtime.cancel_tasks()
+        context.fleet.close_links("the router is stopping")
+
+    async def _run_ticks(self) -> None:
+        context = self.context
+        while True:
+            slept_at = context.runtime.get_time()
+            await asyncio.sleep(TICK_INTERVAL_S)
+            now = context.runtime.get_time()
+            if now - slept_at > 2 * TICK_INTERVAL_S:
+                continue  # The loop was blocked: read what arrived before judging anyone late.
+            was_mostly_silent = context.fleet.is_mostly_silent
+            context.fleet.handle_tick(now)
+            self._peers.handle_tick()
+            self.requests.handle_tick(now)
+            has_peers = len(context.membership.members) > 1
+            if context.fleet.is_mostly_silent and not was_mostly_silent and has_peers:
+                _logger.warning("most homes are silent, so other routers take over the requests")
+                context.runtime.spawn_task(context.membership.resign())
+
+    def _handle_member_change(self) -> None:
+        self._recovery.request_sweep()
+        self._publish_directory()
+
+    def _publish_directory(self) -> None:
+        members = self.context.membership.members.values()
+        self.context.fleet.publish_directory(
+            sorted({member.link_address for member in members}),
+            [metro.link_addresses for metro in self.config.metros if metro.is_neighbour],
+        )

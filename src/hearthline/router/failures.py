@@ -1,0 +1,72 @@
+"""The errors that the request lifecycle reports to clients."""
+
+from msgspec.structs import replace
+
+from hearthline.protocol.errors import Failure
+from hearthline.runtime import Runtime
+
+_RETRY_AFTER_S = 0.8
+
+INVALID_API_KEY = Failure(401, "invalid_api_key", "The API key is unknown or was revoked.")
+NOT_FOUND = Failure(404, "request_not_found", "No request of this tenant has this ID.")
+DELETED = Failure(410, "request_deleted", "The request was deleted.")
+EXPIRED = Failure(410, "request_expired", "The request is past the retention period.")
+PENDING = Failure(409, "request_pending", "The request is not finished. Fetch it again.")
+KEY_REUSED = Failure(
+    422, "idempotency_key_reused", "The Idempotency-Key was already used with another body."
+)
+JOURNAL_UNAVAILABLE = Failure(
+    503, "journal_unavailable", "This router cannot reach a majority of the journal's replicas."
+)
+JOURNAL_FULL = Failure(
+    503, "journal_unavailable", "The journal is near its quota and takes no new requests."
+)
+METRO_UNAVAILABLE = Failure(
+    503, "metro_unavailable", "No router of the metro that accepted this request is reachable."
+)
+DRAINING = Failure(503, "router_draining", "This router is stopping. Use another router.")
+FLEET_BUSY = Failure(429, "fleet_busy", "No GPU can start this request within its deadline.")
+RATE_LIMITED = Failure(429, "rate_limit_exceeded", "The tenant is above its request rate limit.")
+
+# The rest are final outcomes.
+CANCELLED = Failure(409, "request_cancelled", "The request was cancelled.")
+CLIENT_GONE = Failure(409, "request_cancelled", "The request was cancelled after its client left.")
+NEVER_ACKNOWLEDGED = Failure(
+    503, "request_not_acknowledged", "The journal committed the request after it was refused."
+)
+NO_CAPACITY = Failure(503, "no_capacity", "The request had to move, and no GPU took it in time.")
+TIMED_OUT = Failure(504, "request_timeout", "The request ran longer than the limit.")
+
+
+def add_retry_delay(failure: Failure, runtime: Runtime) -> Failure:
+    """Mark a refusal as transient. SDKs obey the delay exactly, so it carries the jitter."""
+    if failure.status not in (429, 503):
+        return failure
+    return replace(failure, retry_after_ms=round(1000 * runtime.add_jitter(_RETRY_AFTER_S)))
+
+
+def describe_abandonment(request_id: str, attempt: int | None, next_attempt: int) -> Failure:
+    message = (
+        f"An earlier attempt of request {request_id} was abandoned. Discard its output, then "
+        f"read attempt {next_attempt} or fetch the completion."
+    )
+    return Failure(409, "attempt_abandoned", message, None, request_id, attempt, next_attempt)
+
+
+def describe_unknown_attempt(attempt: int, current_attempt: int) -> Failure:
+    message = f"attempt is {attempt}, but the request is at attempt {current_attempt}."
+    return Failure(400, "unknown_attempt", message, "attempt")
+
+
+def describe_unknown_model(model: str, known_models: list[str]) -> Failure:
+    message = f"No node serves the model {model!r}. Available models: {', '.join(known_models)}."
+    return Failure(404, "model_not_found", message, "model")
+
+
+def describe_context_overflow(message: str) -> Failure:
+    return Failure(400, "context_length_exceeded", message, "messages")
+
+
+def describe_exhausted_attempts(started_count: int, last_cause: str) -> Failure:
+    message = f"All {started_count} attempts were lost. The last one ended with: {last_cause}"
+    return Failure(502, "attempts_exhausted", message)

@@ -1,0 +1,94 @@
+"""The `RequestService` of a router."""
+
+from msgspec.structs import replace
+
+from hearthline.journal.records import Outcome, RequestInfo
+from hearthline.protocol.errors import RequestError
+from hearthline.router.context import RouterContext
+from hearthline.router.intake import Intake
+from hearthline.router.queries import Operation, Query
+from hearthline.router.readers import find_cursor_conflict, write_new_events
+from hearthline.router.resolver import Resolver
+from hearthline.router.service import Cursor, Sink, Submission
+from hearthline.router.tenants import Tenants
+
+
+class RouterService:
+    def __init__(
+        self, context: RouterContext, tenants: Tenants, intake: Intake, resolver: Resolver
+    ) -> None:
+        self._context = context
+        self._tenants = tenants
+        self._intake = intake
+        self._resolver = resolver
+
+    @property
+    def is_ready(self) -> bool:
+        context = self._context
+        return (
+            not context.is_draining
+            and context.membership.session_id is not None
+            and context.membership.is_journal_available
+            and any(not node.health.is_unresponsive for node in context.fleet.nodes.values())
+        )
+
+    def authenticate(self, api_key: str) -> str:
+        return self._tenants.authenticate(api_key)
+
+    def list_models(self) -> list[str]:
+        return self._context.fleet.list_models()
+
+    async def submit(self, submission: Submission) -> RequestInfo:
+        accepted = await self._intake.submit(submission)
+        if isinstance(accepted, RequestInfo):
+            return accepted
+        return await self.describe(submission.tenant, accepted)
+
+    def abandon(self, request_id: str) -> None:
+        self._intake.abandon(request_id)
+
+    async def describe(
+        self, tenant: str, request_id: str, cursor: Cursor | None = None
+    ) -> RequestInfo:
+        query = Query(Operation.DESCRIBE, tenant, request_id, cursor)
+        answer = await self._resolver.resolve_query(query)
+        if cursor and answer.outcome:
+            if answer.outcome.failure:
+                raise RequestError(answer.outcome.failure)
+            _check_cursor(cursor, answer.outcome)
+        return answer.info
+
+    async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
+        try:
+            outcome = await self._get_outcome(
+                Query(Operation.FOLLOW, tenant, request_id, cursor), sink
+            )
+            if not outcome.failure:
+                _check_cursor(cursor, outcome)
+                write_new_events(cursor, sink, outcome.attempt, outcome.events)
+        except RequestError as error:
+            failure = replace(error.failure, request_id=request_id, attempt=cursor.attempt)
+            raise RequestError(failure) from None
+        return outcome
+
+    async def fetch(self, tenant: str, request_id: str, wait_s: float | None) -> Outcome:
+        return await self._get_outcome(Query(Operation.FETCH, tenant, request_id, wait_s=wait_s))
+
+    async def cancel(self, tenant: str, request_id: str) -> Outcome:
+        return await self._get_outcome(Query(Operation.CANCEL, tenant, request_id))
+
+    async def delete(self, tenant: str, request_id: str) -> None:
+        await self._resolver.resolve_query(Query(Operation.DELETE, tenant, request_id))
+
+    async def _get_outcome(self, query: Query, sink: Sink | None = None) -> Outcome:
+        answer = await self._resolver.resolve_query(query, sink)
+        assert answer.outcome, f"{query.operation.name} was answered without an outcome"
+        return answer.outcome
+
+
+def _check_cursor(cursor: Cursor, outcome: Outcome) -> None:
+    request_id, was_restarted = outcome.info.request_id, outcome.was_restarted
+    if failure := find_cursor_conflict(
+        cursor, request_id, outcome.attempt, was_restarted=was_restarted
+    ):
+        raise RequestError(failure)

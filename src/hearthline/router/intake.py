@@ -1,0 +1,174 @@
+"""From a client's submission to an acknowledged request. A refusal writes nothing."""
+
+import asyncio
+import hashlib
+
+from hearthline.journal.records import Mode, Record, RequestInfo, Work
+from hearthline.journal.requests import DuplicateKeyError, VersionedRecord
+from hearthline.journal.store import StoreUnavailableError
+from hearthline.protocol.errors import RequestError
+from hearthline.protocol.messages import Priority
+from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
+from hearthline.router import failures
+from hearthline.router.admission import OverloadControl
+from hearthline.router.context import RouterContext
+from hearthline.router.lifecycle import OwnedRequest
+from hearthline.router.ownership import OwnedRequests
+from hearthline.router.pools import Pool
+from hearthline.router.ranking import Demand, compute_deadline_s
+from hearthline.router.reservations import Reservation
+from hearthline.router.service import Submission
+from hearthline.router.tenants import Tenants
+
+MAX_REQUEST_COUNT = 20_000
+"""Limit on the requests that one router owns or is placing."""
+
+_CERTAIN_OVERFLOW_RATIO = 2
+"""A prompt estimated at this many contexts is refused at once. Below it, an engine decides."""
+
+
+class Intake:
+    def __init__(self, context: RouterContext, requests: OwnedRequests, tenants: Tenants) -> None:
+        self._context = context
+        self._requests = requests
+        self._tenants = tenants
+        self._overload_by_model: dict[str, OverloadControl] = {}
+        self._placing_count = 0
+
+    async def submit(self, submission: Submission) -> RequestInfo | str:
+        """Return the accepted request, or the ID of the first one with its idempotency key."""
+        idempotency_hash = _hash_idempotency_key(submission)
+        try:
+            offer, deadline_s = await self._place_request(submission)
+            return await self._accept_request(submission, offer, deadline_s, idempotency_hash)
+        except DuplicateKeyError:
+            # Reported only if the key has expired since.
+            failure = failures.FLEET_BUSY
+        except RequestError as error:
+            failure = error.failure
+        if idempotency_hash and failure is not failures.JOURNAL_UNAVAILABLE:
+            try:
+                claim = await self._context.journal.read_claim(idempotency_hash)
+            except StoreUnavailableError:
+                claim, failure = None, failures.JOURNAL_UNAVAILABLE
+            if claim and claim.body_hash == submission.body_hash:
+                return claim.request_id
+            failure = failures.KEY_REUSED if claim else failure
+        self._context.metrics.refusals.labels(failure.code).inc()
+        raise RequestError(failures.add_retry_delay(failure, self._context.runtime))
+
+    def abandon(self, request_id: str) -> None:
+        request = self._requests.get_request(request_id)
+        if request and not request.info.idempotency_hash:
+            request.fail(failures.CLIENT_GONE)
+
+    def _get_session_id(self) -> str:
+        """Return the session that would own a new request, or raise why there can be none."""
+        context = self._context
+        if context.is_draining:
+            raise RequestError(failures.DRAINING)
+        if not context.membership.session_id or not context.membership.is_journal_available:
+            raise RequestError(failures.JOURNAL_UNAVAILABLE)
+        if not context.has_journal_room:
+            raise RequestError(failures.JOURNAL_FULL)
+        return context.membership.session_id
+
+    def _find_pool(self, submission: Submission) -> Pool:
+        fleet = self._context.fleet
+        pool = fleet.get_pool(submission.model)
+        if not pool:
+            models = fleet.list_models()
+            if models and submission.model not in models:
+                raise RequestError(failures.describe_unknown_model(submission.model, models))
+            raise RequestError(failures.FLEET_BUSY)
+        token_count = submission.prompt.token_count
+        if token_count > _CERTAIN_OVERFLOW_RATIO * pool.max_context_tokens:
+            message = (
+                f"The prompt has about {token_count} tokens, and the largest context is "
+                f"{pool.max_context_tokens}."
+            )
+            raise RequestError(failures.describe_context_overflow(message))
+        return pool
+
+    def _admit_request(self, submission: Submission) -> OverloadControl:
+        context, tenant = self._context, submission.tenant
+        now = context.runtime.get_time()
+        if not self._tenants.take_rate_token(tenant, len(context.membership.members), now):
+            raise RequestError(failures.RATE_LIMITED)
+        overload = self._overload_by_model.get(submission.model)
+        if not overload:
+            overload = self._overload_by_model[submission.model] = OverloadControl(now)
+        is_admitted = overload.admit(tenant, self._tenants.get_weight(tenant), now)
+        is_full = len(self._requests) + self._placing_count >= MAX_REQUEST_COUNT
+        if is_full or (context.placer.sheds_load and not is_admitted):
+            raise RequestError(failures.FLEET_BUSY)
+        return overload
+
+    async def _place_request(self, submission: Submission) -> tuple[Reservation, float]:
+        self._get_session_id()
+        pool = self._find_pool(submission)
+        overload = self._admit_request(submission)
+        default_s = compute_deadline_s(pool, submission.prompt.token_count, submission.mode)
+        deadline_s = submission.deadline_ms / 1000 if submission.deadline_ms else default_s
+        demand = Demand(
+            submission.model,
+            submission.prompt,
+            submission.received_at,
+            submission.received_at + deadline_s,
+            Priority.NEW,
+            submission.mode is Mode.STREAMING,
+        )
+        self._placing_count += 1
+        try:
+            offer = await self._context.placer.find_offer(demand)
+        finally:
+            self._placing_count -= 1
+        # A client's own tight deadline says nothing about the fleet's load.
+        if offer or deadline_s >= default_s:
+            overload.record_placement(is_placed=bool(offer))
+        if not offer:
+            raise RequestError(failures.FLEET_BUSY)
+        return offer, deadline_s
+
+    async def _accept_request(
+        self, submission: Submission, offer: Reservation, deadline_s: float, idempotency_hash: bytes
+    ) -> RequestInfo:
+        context, runtime = self._context, self._context.runtime
+        try:
+            record = Record(self._get_session_id(), 1, offer.gpu.node.node_id)
+        except RequestError:
+            offer.release()
+            raise
+        created_at, secret = runtime.get_wall_time(), runtime.generate_secret(SECRET_BYTES)
+        request_id = format_request_id(context.metro, created_at, secret, submission.tenant)
+        info = RequestInfo(
+            request_id,
+            submission.tenant,
+            submission.model,
+            created_at,
+            round(1000 * deadline_s),
+            submission.mode,
+            submission.include_usage,
+            submission.api_context,
+            idempotency_hash,
+        )
+        work = Work(info, submission.prompt)
+        request = OwnedRequest(context, work, VersionedRecord(request_id, record, 0))
+        committed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        lifecycle = request.run_new(offer, submission.body_hash, submission.received_at, committed)
+        self._requests.start_request(request, lifecycle)
+        try:
+            await committed
+        except asyncio.CancelledError:
+            self.abandon(request_id)
+            raise
+        context.metrics.accepted.inc()
+        context.hedge_budget.record_acceptance()
+        return info
+
+
+def _hash_idempotency_key(submission: Submission) -> bytes:
+    if submission.idempotency_key is None:
+        return b""
+    scoped_key = f"{submission.tenant}\n{submission.idempotency_key}"
+    return hashlib.sha256(scoped_key.encode(errors="surrogatepass")).digest()

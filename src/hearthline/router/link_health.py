@@ -1,0 +1,104 @@
+"""What a router has learned about one home: its link's delay, and how far it can be trusted.
+
+Both are judged on the connection that carries requests and tokens.
+"""
+
+import math
+
+GRAY_RTT_S = 0.15
+UNRESPONSIVE_AFTER_S = 0.5
+"""A probe that is this much later than the usual round trip marks its link unresponsive."""
+
+_PROBE_INTERVAL_S = 1.0
+_GRAY_SAMPLE_COUNT = 2
+_HEALED_SAMPLE_COUNT = 3
+_RTT_SMOOTHING = 0.25
+_PENALTY_HALF_LIFE_S = 10.0
+_MAX_PENALTY_S = 8.0
+_TOLERATED_LATENESS_S = 0.15
+
+
+class LinkHealth:
+    """Round-trip times of one link. A probe is a ping or a reservation; one is timed at a time."""
+
+    __slots__ = (
+        "_contrary_count",
+        "_last_sample_s",
+        "_probe_sent_at",
+        "is_gray",
+        "is_unresponsive",
+        "next_probe_at",
+        "probe_handle",
+        "rtt_s",
+    )
+
+    def __init__(self) -> None:
+        self.rtt_s = 0.0
+        self.is_gray = False
+        self.is_unresponsive = True
+        """Also true until the first sample."""
+        self.probe_handle: int | None = None
+        self.next_probe_at = -math.inf
+        self._probe_sent_at = 0.0
+        self._last_sample_s = math.inf
+        self._contrary_count = 0
+
+    def start_probe(self, handle: int, now: float) -> None:
+        if self.probe_handle is None:
+            self.probe_handle, self._probe_sent_at = handle, now
+
+    def check_probe(self, now: float) -> None:
+        if now - self._probe_sent_at > self.rtt_s + UNRESPONSIVE_AFTER_S:
+            self.is_unresponsive = True
+
+    def finish_probe(self, now: float) -> None:
+        sample_s = now - self._probe_sent_at
+        is_first = self._last_sample_s == math.inf
+        # The lower of two samples ignores a single retransmission or scheduling delay.
+        filtered_s = min(sample_s, self._last_sample_s)
+        self._last_sample_s = sample_s
+        self.probe_handle, self.is_unresponsive = None, False
+        is_contrary = (sample_s > GRAY_RTT_S) != self.is_gray
+        self._contrary_count = self._contrary_count + 1 if is_contrary else 0
+        if self._contrary_count >= (_HEALED_SAMPLE_COUNT if self.is_gray else _GRAY_SAMPLE_COUNT):
+            self.is_gray, self._contrary_count, self.rtt_s = not self.is_gray, 0, filtered_s
+        elif is_first or filtered_s < self.rtt_s / 2:
+            self.rtt_s = filtered_s
+        else:
+            self.rtt_s += _RTT_SMOOTHING * (filtered_s - self.rtt_s)
+        needs_confirmation = is_first or self._contrary_count
+        self.next_probe_at = now if needs_confirmation else now + _PROBE_INTERVAL_S
+
+
+class Reputation:
+    """Seconds added to a node's predictions when it is ranked. It outlives the node's link.
+
+    The penalty decays with time, so a node needs no success to return.
+    """
+
+    __slots__ = ("_penalty_s", "_updated_at")
+
+    def __init__(self) -> None:
+        self._penalty_s = 0.0
+        self._updated_at = 0.0
+
+    def get_penalty_s(self, now: float) -> float:
+        if not self._penalty_s:
+            return 0.0
+        return self._penalty_s * math.exp2((self._updated_at - now) / _PENALTY_HALF_LIFE_S)
+
+    def record_first_token(self, lateness_s: float, now: float) -> None:
+        if lateness_s > _TOLERATED_LATENESS_S:
+            self._add_penalty((lateness_s - _TOLERATED_LATENESS_S) / 2, now)
+
+    def record_rejection(self, now: float) -> None:
+        """Count a refused grant. An honest node refuses one now and then, after a power cut."""
+        self._add_penalty(0.1 + self.get_penalty_s(now), now)
+
+    def record_fault(self, now: float) -> None:
+        """Count an attempt that the node pulled and did not serve. Repeats double the penalty."""
+        self._add_penalty(0.5 + self.get_penalty_s(now), now)
+
+    def _add_penalty(self, penalty_s: float, now: float) -> None:
+        self._penalty_s = min(self.get_penalty_s(now) + penalty_s, _MAX_PENALTY_S)
+        self._updated_at = now

@@ -1,0 +1,100 @@
+"""A router process: its three listeners, and its response to signals."""
+
+import asyncio
+import contextlib
+import logging
+import signal
+import ssl
+from collections.abc import Callable
+
+from aiohttp import web
+
+from hearthline.config import ConfigError
+from hearthline.journal.stores import open_store
+from hearthline.process import watch_stop_signals
+from hearthline.protocol.link import split_address
+from hearthline.protocol.tls_network import TlsNetwork
+from hearthline.router.admin import create_admin_application
+from hearthline.router.api import create_application
+from hearthline.router.config import RouterConfig
+from hearthline.router.core import Router
+from hearthline.router.placement import Placer
+from hearthline.runtime import Runtime
+
+_HTTP_SHUTDOWN_TIMEOUT_S = 1.5
+_LISTEN_BACKLOG = 4096
+
+_logger = logging.getLogger(__name__)
+
+
+async def serve_router(
+    read_config: Callable[[], RouterConfig], create_placer: type[Placer] = Placer
+) -> None:
+    """Serve until a signal. SIGTERM drains first, and SIGHUP calls `read_config` again."""
+    config, runtime = read_config(), Runtime()
+    stop_signals = watch_stop_signals()
+    async with contextlib.AsyncExitStack() as stack:
+        try:
+            network = TlsNetwork(config.credentials_directory)
+            store = await open_store(config.journal)
+            stack.push_async_callback(store.close)
+            router = Router(config, runtime, store, network, create_placer)
+            api = create_application(router.service, runtime)
+            await _serve_http(stack, api, config.api_address, _create_api_context(config))
+            await _serve_http(stack, create_admin_application(router), config.admin_address, None)
+            link_server = await network.listen(config.link_address, router.accept_link)
+        except OSError as error:
+            raise ConfigError(f"router {config.router_id} cannot start: {error}") from error
+        router.start()
+        stack.push_async_callback(router.stop)
+        stack.callback(link_server.close)
+        loop = asyncio.get_running_loop()
+        loop.add_signal_handler(signal.SIGHUP, _reload_config, router, read_config)
+        _logger.info("router started", extra={"router": config.router_id})
+        await _wait_for_stop(router, stop_signals)
+
+
+async def _wait_for_stop(router: Router, stop_signals: asyncio.Queue[signal.Signals]) -> None:
+    spawn_task = router.context.runtime.spawn_task
+    crash, first_signal = spawn_task(router.wait_for_crash()), spawn_task(stop_signals.get())
+    await asyncio.wait([crash, first_signal], return_when=asyncio.FIRST_COMPLETED)
+    if crash.done():
+        raise RuntimeError("a background loop of the router ended")
+    if first_signal.result() == signal.SIGTERM:
+        _logger.info("router is draining")
+        drain, second_signal = spawn_task(router.drain()), spawn_task(stop_signals.get())
+        await asyncio.wait([drain, second_signal], return_when=asyncio.FIRST_COMPLETED)
+
+
+def _reload_config(router: Router, read_config: Callable[[], RouterConfig]) -> None:
+    try:
+        router.apply_config(read_config())
+        _logger.info("configuration reloaded")
+    except ConfigError as error:
+        _logger.warning("configuration not reloaded", extra={"error": str(error)})
+
+
+def _create_api_context(config: RouterConfig) -> ssl.SSLContext | None:
+    if not config.api_certificate_path:
+        return None
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.load_cert_chain(config.api_certificate_path, config.api_key_path)
+    return context
+
+
+async def _serve_http(
+    stack: contextlib.AsyncExitStack,
+    application: web.Application,
+    address: str,
+    ssl_context: ssl.SSLContext | None,
+) -> None:
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        handler_cancellation=True,
+        shutdown_timeout=_HTTP_SHUTDOWN_TIMEOUT_S,
+    )
+    await runner.setup()
+    stack.push_async_callback(runner.cleanup)
+    host, port = split_address(address)
+    await web.TCPSite(runner, host, port, ssl_context=ssl_context, backlog=_LISTEN_BACKLOG).start()

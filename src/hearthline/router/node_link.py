@@ -1,0 +1,167 @@
+"""The router's end of a link to one node."""
+
+from collections.abc import Callable
+from typing import Protocol, TypeAlias
+
+from hearthline.protocol.errors import ProtocolError
+from hearthline.protocol.link import Link
+from hearthline.protocol.messages import (
+    LINK_TIMEOUT_S,
+    MIN_PROTOCOL_VERSION,
+    PROTOCOL_VERSION,
+    Decline,
+    Events,
+    Finish,
+    GpuInfo,
+    GpuState,
+    Hello,
+    Message,
+    Ping,
+    Pull,
+    Report,
+    Stopped,
+    Welcome,
+)
+from hearthline.router.link_health import LinkHealth, Reputation
+
+TICK_INTERVAL_S = 0.2
+"""Silence is counted in ticks, so that it grows only while the router's own loop runs."""
+
+_TIMEOUT_TICK_COUNT = round(LINK_TIMEOUT_S / TICK_INTERVAL_S)
+
+NodeReply: TypeAlias = Pull | Decline | Events | Finish | Stopped
+
+
+class Receiver(Protocol):
+    """A reservation or an attempt that waits for a node's replies on a handle."""
+
+    def handle_reply(self, reply: NodeReply) -> None: ...
+
+    def handle_link_close(self, reason: str) -> None: ...
+
+
+class FleetListener(Protocol):
+    def add_node(self, node: "NodeLink") -> None: ...
+
+    def remove_node(self, node: "NodeLink") -> None: ...
+
+    def invalidate_pools(self) -> None:
+        """Note that a GPU became usable or unusable."""
+
+
+class Gpu:
+    """The latest, and always stale, view of one GPU."""
+
+    __slots__ = ("class_used_slots", "index", "info", "node", "state", "state_at")
+
+    def __init__(self, node: "NodeLink", index: int, info: GpuInfo, state: GpuState) -> None:
+        self.node = node
+        self.index = index
+        self.info = info
+        self.state = state
+        self.state_at = 0.0
+        self.class_used_slots = 0.0
+        """The mean of `used_slots` over GPUs of similar speed."""
+
+
+class NodeLink:
+    """Passes each reply to the receiver of its handle. Replies for other handles are dropped."""
+
+    def __init__(
+        self,
+        link: Link,
+        fleet: FleetListener,
+        reputation: Reputation,
+        get_time: Callable[[], float],
+    ) -> None:
+        self.link = link
+        self.node_id = link.peer.name
+        self.reputation = reputation
+        self.health = LinkHealth()
+        self.gpus: list[Gpu] = []
+        self.receivers: dict[int, Receiver] = {}
+        self.is_open = True
+        self.silent_tick_count = 0
+        self._fleet = fleet
+        self._get_time = get_time
+        self._last_handle = 0
+
+    def allocate_handle(self) -> int:
+        self._last_handle += 1
+        return self._last_handle
+
+    def handle_tick(self, now: float) -> None:
+        self.silent_tick_count += 1
+        if self.silent_tick_count > _TIMEOUT_TICK_COUNT:
+            self.link.close(f"no message for {LINK_TIMEOUT_S:g} s")
+        elif self.health.probe_handle is not None:
+            self.health.check_probe(now)
+        elif now >= self.health.next_probe_at:
+            self.send_ping(now)
+
+    def send_ping(self, now: float) -> None:
+        """Measure the link, unless a probe is already on its way."""
+        if self.gpus and self.health.probe_handle is None:
+            ping_id = self.allocate_handle()
+            self.health.start_probe(ping_id, now)
+            self.link.send(Ping(ping_id))
+
+    def handle_message(self, message: Message) -> None:
+        self.silent_tick_count = 0
+        try:
+            if isinstance(message, (Events, Finish, Stopped)):
+                pass
+            elif isinstance(message, (Pull, Decline)):
+                self._record_states(message.handle, message.states)
+            else:
+                self._handle_link_message(message)
+                return
+            if receiver := self.receivers.get(message.handle):
+                receiver.handle_reply(message)
+        except ProtocolError:
+            self.reputation.record_fault(self._get_time())
+            raise
+
+    def handle_close(self, reason: str) -> None:
+        self.is_open = False
+        self.health.is_unresponsive = True
+        self._fleet.remove_node(self)
+        receivers, self.receivers = self.receivers, {}
+        for receiver in receivers.values():
+            receiver.handle_link_close(reason)
+
+    def _handle_link_message(self, message: Message) -> None:
+        if isinstance(message, Report):
+            self._record_states(message.ping_id, message.states)
+        elif isinstance(message, Hello) and not self.gpus:
+            self._greet_node(message)
+        else:
+            raise ProtocolError(f"unexpected {type(message).__name__} from a node")
+
+    def _greet_node(self, hello: Hello) -> None:
+        version = min(hello.max_version, PROTOCOL_VERSION)
+        if version < max(hello.min_version, MIN_PROTOCOL_VERSION):
+            raise ProtocolError(
+                f"the node supports protocol versions {hello.min_version} to {hello.max_version}, "
+                f"the router {MIN_PROTOCOL_VERSION} to {PROTOCOL_VERSION}"
+            )
+        if not hello.gpus or len(hello.gpus) != len(hello.states):
+            raise ProtocolError("Hello needs at least one GPU, and one state for each")
+        self.gpus = [Gpu(self, i, info, hello.states[i]) for i, info in enumerate(hello.gpus)]
+        self.link.send(Welcome(version))
+        self._fleet.add_node(self)
+        self.send_ping(self._get_time())
+
+    def _record_states(self, handle: int, states: list[GpuState]) -> None:
+        if len(states) != len(self.gpus):
+            raise ProtocolError(f"got {len(states)} GPU states, expected {len(self.gpus)}")
+        now, health = self._get_time(), self.health
+        if handle == health.probe_handle:
+            was_gray, was_unresponsive = health.is_gray, health.is_unresponsive
+            health.finish_probe(now)
+            if was_unresponsive or was_gray != health.is_gray:
+                self._fleet.invalidate_pools()
+        for gpu, state in zip(self.gpus, states, strict=True):
+            if state.allowed_slots and not gpu.state.allowed_slots:
+                self._fleet.invalidate_pools()
+            gpu.state, gpu.state_at = state, now

@@ -1,0 +1,56 @@
+"""From the end of a request to its outcome and its usage record."""
+
+import msgspec
+
+from hearthline.journal.records import Outcome, Record, UsageRecord, Work
+from hearthline.protocol.errors import Failure
+from hearthline.protocol.events import MAX_OUTPUT_BYTES
+from hearthline.protocol.messages import StopReason
+from hearthline.router import failures
+from hearthline.router.attempt import Completion, Loss
+
+_BYTES_PER_TOKEN = 4
+_TEMPLATE_TOKENS = 2048
+"""Allowance for what a chat template adds to a prompt."""
+_SPECIAL_TOKENS = 64
+"""Allowance for generated tokens that have no text."""
+
+
+def find_final_failure(loss: Loss) -> Failure | None:
+    """Return the failure that `loss` stands for, if another node would do no better."""
+    match loss.stop_reason:
+        case StopReason.INVALID_REQUEST:
+            return Failure(400, "invalid_request", f"The engine refused it: {loss.message}")
+        case StopReason.CONTEXT_OVERFLOW:
+            return failures.describe_context_overflow(f"The prompt is too long: {loss.message}")
+        case StopReason.OUTPUT_TOO_LARGE:
+            message = f"The output exceeds {MAX_OUTPUT_BYTES} bytes. Lower max_tokens."
+            return Failure(400, "output_too_large", message)
+        case _:
+            return None
+
+
+def build_outcome(
+    work: Work, record: Record, ending: Completion | Failure, finished_at: float
+) -> tuple[Outcome, UsageRecord]:
+    """Only a completion is billed, and only for the attempt that completed."""
+    info = work.info
+    common = (info, record.attempt, record.node_id, finished_at, record.was_restarted)
+    billed = (info.request_id, info.tenant, info.model, record.node_id, finished_at)
+    if isinstance(ending, Failure):
+        failure = msgspec.structs.replace(ending, request_id=info.request_id)
+        return Outcome(*common, failure=failure), UsageRecord(*billed, failure.code)
+    counts = ending.counts
+    # A token stands for at least one byte, so a home that claims more is inflating its pay.
+    is_plausible = (
+        counts.prompt_tokens <= len(work.prompt.body) + _TEMPLATE_TOKENS
+        and counts.completion_tokens <= ending.output_bytes + _SPECIAL_TOKENS
+    )
+    usage = UsageRecord(
+        *billed,
+        "completed",
+        counts.prompt_tokens if is_plausible else work.prompt.token_count,
+        counts.completion_tokens if is_plausible else ending.output_bytes // _BYTES_PER_TOKEN,
+        is_estimated=not is_plausible,
+    )
+    return Outcome(*common, ending.events, ending.usage), usage

@@ -1,0 +1,40 @@
+"""The tenants that a router serves."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from hearthline.protocol.credentials import hash_secret
+from hearthline.protocol.errors import RequestError
+from hearthline.router import failures
+from hearthline.router.admission import TokenBucket
+from hearthline.router.config import TenantConfig
+
+
+class Tenants:
+    def __init__(self) -> None:
+        self._by_name: dict[str, TenantConfig] = {}
+        self._names_by_key_hash: dict[str, str] = {}
+        self._buckets: defaultdict[str, TokenBucket] = defaultdict(TokenBucket)
+
+    def replace_tenants(self, tenants: Iterable[TenantConfig]) -> None:
+        self._by_name = {tenant.name: tenant for tenant in tenants}
+        self._names_by_key_hash = {
+            key_hash: name for name, t in self._by_name.items() for key_hash in t.key_hashes
+        }
+
+    def authenticate(self, api_key: str) -> str:
+        if name := self._names_by_key_hash.get(hash_secret(api_key)):
+            return name
+        raise RequestError(failures.INVALID_API_KEY)
+
+    def get_weight(self, name: str) -> float:
+        tenant = self._by_name.get(name)
+        return tenant.weight if tenant else 1.0
+
+    def take_rate_token(self, name: str, router_count: int, now: float) -> bool:
+        """Apply this router's equal part of the tenant's limit, with one second of burst."""
+        tenant = self._by_name.get(name)
+        if not tenant or not tenant.requests_per_s:
+            return True
+        rate_per_s = tenant.requests_per_s / router_count
+        return self._buckets[name].take_token(rate_per_s, 1 + rate_per_s, now)
