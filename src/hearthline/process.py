@@ -20,13 +20,17 @@ def run_process(main: Coroutine[Any, Any, _T]) -> _T:
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter("%(levelname)s %(name)s %(message)s", timestamp=True))
     logging.basicConfig(level=logging.INFO, handlers=[handler])
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    soft_limit = min(hard_limit, _MAX_FILE_DESCRIPTORS)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+    raise_descriptor_limit()
     # The default threshold causes collections of about 50 ms while streams ramp up.
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)
     return uvloop.run(main)
+
+
+def raise_descriptor_limit() -> None:
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    soft_limit = min(hard_limit, _MAX_FILE_DESCRIPTORS)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
 
 
 def watch_stop_signals() -> asyncio.Queue[signal.Signals]:

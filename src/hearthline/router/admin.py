@@ -3,6 +3,7 @@
 from aiohttp import web
 from prometheus_client.aiohttp import make_aiohttp_handler
 
+from hearthline.journal.stores import add_testimony_route
 from hearthline.router.core import Router
 
 
@@ -18,10 +19,13 @@ def create_admin_application(router: Router) -> web.Application:
                 "is_ready": router.service.is_ready,
                 "router_count": len(context.membership.members),
                 "node_count": sum(not node.health.is_unresponsive for node in nodes),
-                "gray_node_count": sum(node.health.is_gray for node in nodes),
-                "powered_node_count": sum(
-                    any(gpu.state.allowed_slots for gpu in node.gpus) for node in nodes
+                "local_node_count": sum(
+                    node.link.peer.metro == context.metro
+                    and not node.health.is_unresponsive
+                    and any(gpu.state.allowed_slots for gpu in node.gpus)
+                    for node in nodes
                 ),
+                "gray_node_count": sum(node.health.is_gray for node in nodes),
                 "request_count": len(router.requests),
             }
         )
@@ -29,4 +33,5 @@ def create_admin_application(router: Router) -> web.Application:
     application = web.Application()
     application.router.add_get("/status", get_status)
     application.router.add_get("/metrics", make_aiohttp_handler(context.metrics.registry))
+    add_testimony_route(application, router.store)
     return application

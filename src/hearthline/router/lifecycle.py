@@ -283,9 +283,8 @@ class OwnedRequest:
         return attempt
 
     def _start_attempt(self, node: NodeLink, handle: int, predicted_at: float) -> Attempt:
-        is_streaming = self.info.mode is Mode.STREAMING
         now = self._context.runtime.get_time()
-        self._stall_detector = StallDetector(node, now, predicted_at, is_streaming=is_streaming)
+        self._stall_detector = StallDetector(node, now, predicted_at)
         self._attempt = attempt = Attempt(node, handle, self._handle_events)
         if self._failure:
             attempt.end(self._failure)

@@ -38,7 +38,9 @@ def build_outcome(
     common = (info, record.attempt, record.node_id, finished_at, record.was_restarted)
     billed = (info.request_id, info.tenant, info.model, record.node_id, finished_at)
     if isinstance(ending, Failure):
-        failure = msgspec.structs.replace(ending, request_id=info.request_id)
+        failure = msgspec.structs.replace(
+            ending, request_id=info.request_id, attempt=record.attempt
+        )
         return Outcome(*common, failure=failure), UsageRecord(*billed, failure.code)
     counts = ending.counts
     # A token stands for at least one byte, so a home that claims more is inflating its pay.

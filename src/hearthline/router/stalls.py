@@ -22,16 +22,13 @@ class Verdict(enum.Enum):
 class StallDetector:
     __slots__ = ("_due_at", "_event_count", "_node", "_progress_at", "_suspect_at", "has_started")
 
-    def __init__(
-        self, node: NodeLink, now: float, predicted_at: float, *, is_streaming: bool
-    ) -> None:
+    def __init__(self, node: NodeLink, now: float, predicted_at: float) -> None:
         """`predicted_at` is infinite for an adopted attempt, whose prediction is unknown."""
         self.has_started = False
         self._node = node
         self._event_count = 0
         self._progress_at = predicted_at if predicted_at < math.inf else now
-        # A node may hold back the first event of a request that nobody streams.
-        self._due_at = predicted_at if is_streaming else math.inf
+        self._due_at = predicted_at
         self._suspect_at = self._due_at + _SUSPECT_LATENESS_S + (self._due_at - now)
 
     def record_first_event(self, now: float) -> None:
