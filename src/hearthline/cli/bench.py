@@ -1,0 +1,84 @@
+"""`hearthline bench`."""
+
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+from typing import get_args
+
+import click
+
+from hearthline.config import ConfigError
+from hearthline.testbed.bench.runner import Benchmark, run_benchmark
+from hearthline.testbed.links import Backend
+from hearthline.testbed.peers.proxies import PROXY_POLICIES
+from hearthline.testbed.report.output import publish_report
+from hearthline.testbed.scenario import load_scenario
+
+
+@click.command()
+@click.argument("scenario_path", metavar="SCENARIO", type=Path)
+@click.option(
+    "--policy",
+    type=click.Choice(["hearthline", "sparrow", *PROXY_POLICIES]),
+    default="hearthline",
+    show_default=True,
+)
+@click.option("--load-factor", default=1.0, show_default=True, help="Scales the arrival rate.")
+@click.option("--seed", type=int, help="Replaces the scenario's seed.")
+@click.option(
+    "--links",
+    "backend",
+    type=click.Choice(get_args(Backend)),
+    help="Link emulation.  [default: netem if the kernel has it, else tun]",
+)
+@click.option(
+    "--report",
+    "report_path",
+    type=click.Path(dir_okay=False, writable=True, path_type=Path),
+    help="JSON file. An HTML page is written beside it.",
+)
+@click.option(
+    "--homes-per-process",
+    type=click.IntRange(min=1),
+    default=1,
+    show_default=True,
+    help="Homes whose agents, and whose engines, share a process.",
+)
+@click.option(
+    "--state-dir",
+    "state_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="An empty directory in which to keep the logs and the history.",
+)
+def command(
+    scenario_path: Path,
+    policy: str,
+    load_factor: float,
+    seed: int | None,
+    backend: Backend | None,
+    report_path: Path | None,
+    homes_per_process: int,
+    state_directory: Path | None,
+) -> None:
+    """Run SCENARIO on real processes and check the promises.
+
+    Exits with 1 if a promise was violated, and with 2 if the run could not be made.
+    """
+    scenario = load_scenario(scenario_path, seed)
+    if backend == "none" and scenario.needs_link_emulation:
+        click.echo("`--links none` ignores the scenario's [links] table.", err=True)
+    if state_directory and any(state_directory.glob("*")):
+        raise ConfigError(f"--state-dir {state_directory} is not empty")
+    directory = state_directory or Path(tempfile.mkdtemp(prefix="hearthline-bench-"))
+    benchmark = Benchmark(scenario, policy, load_factor, backend, homes_per_process)
+    report = run_benchmark(benchmark, directory)
+    if report and (report["violations"] or report["unexpected_exits"]):
+        click.echo(f"The logs and the history are in {directory}", err=True)
+    elif not state_directory:
+        shutil.rmtree(directory)
+    if report is None:
+        click.echo("Interrupted.", err=True)
+        sys.exit(130)
+    publish_report(report, report_path)
+    sys.exit(1 if report["violations"] else 0)

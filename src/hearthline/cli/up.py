@@ -1,0 +1,90 @@
+"""`hearthline up`."""
+
+import json
+import shlex
+from pathlib import Path
+
+import click
+
+from hearthline.cli._options import state_directory_option
+from hearthline.testbed.cluster.allocation import DEFAULT_PORT
+from hearthline.testbed.cluster.description import DESCRIPTION_FILE, ClusterDescription
+from hearthline.testbed.cluster.entry_points import run_until_signal
+from hearthline.testbed.cluster.local import DEFAULT_SCENARIO, resize_scenario, run_local_cluster
+from hearthline.testbed.cluster.settings import ClusterSettings, JournalKind
+from hearthline.testbed.scenario import load_scenario
+
+_COUNT = click.IntRange(1, 4000)
+
+
+@click.command()
+@click.option("--nodes", type=_COUNT, help="Homes in each metro.  [default: 4]")
+@click.option("--routers", type=_COUNT, help="Routers in each metro.  [default: 2]")
+@click.option(
+    "--journal",
+    type=click.Choice(["sqlite", "etcd"]),
+    default="sqlite",
+    show_default=True,
+    help="sqlite is embedded. etcd is replicated, and needs the etcd program.",
+)
+@click.option("--scenario", "scenario_path", type=Path, help="Take metros and GPUs from this file.")
+@state_directory_option
+@click.option(
+    "--port",
+    type=click.IntRange(0, 65535),
+    help=f"The first router's API port; 0 picks free ports.  [default: {DEFAULT_PORT} if free]",
+)
+@click.option("--demo", is_flag=True, help="First show a stream that survives a power cut.")
+def command(
+    nodes: int | None,
+    routers: int | None,
+    journal: JournalKind,
+    scenario_path: Path | None,
+    state_directory: Path,
+    port: int | None,
+    demo: bool,
+) -> None:
+    """Run a local cluster with fake engines until SIGINT or SIGTERM."""
+    scenario = load_scenario(scenario_path) if scenario_path else DEFAULT_SCENARIO
+    scenario = resize_scenario(scenario, nodes, routers)
+
+    async def serve_cluster() -> None:
+        settings = ClusterSettings(journal=journal)
+        async with run_local_cluster(scenario, state_directory, settings, port) as started:
+            cluster, description = started
+            click.echo(
+                f"Hearthline is ready: {len(description.routers)} routers, "
+                f"{len(description.nodes)} homes, {journal} journal."
+            )
+            if demo:
+                from hearthline.testbed.demo import run_demo  # Needs the optional openai package.
+
+                await run_demo(description)
+            click.echo(_format_instructions(description, cluster.state.path))
+            async for message in cluster.watch_exits():
+                click.echo(message, err=True)
+
+    run_until_signal(serve_cluster)
+
+
+def _format_instructions(description: ClusterDescription, state_directory: Path) -> str:
+    body = {
+        "model": description.model,
+        "stream": True,
+        "messages": [{"role": "user", "content": "Hello"}],
+    }
+    return f"""
+Send a request:
+
+curl -N {description.routers[0].url}/v1/chat/completions \\
+  -H 'Authorization: Bearer {description.api_keys[0]}' \\
+  -H 'Content-Type: application/json' \\
+  -d {shlex.quote(json.dumps(body))}
+
+Cut a home's power:
+
+hearthline power set --state-dir {shlex.quote(str(state_directory))} \
+--node {description.nodes[0].id} --watts 0
+
+URLs, keys and process IDs are in {state_directory / DESCRIPTION_FILE}.
+Ctrl-C stops the cluster."""

@@ -1,0 +1,1 @@
+"""`hearthline bench`: a scenario on real processes."""

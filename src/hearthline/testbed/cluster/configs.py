@@ -1,0 +1,179 @@
+"""The configuration of each member of a layout."""
+
+import zlib
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+from hearthline.journal.config import JournalConfig
+from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
+from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.protocol.credentials import hash_secret
+from hearthline.protocol.link import split_address
+from hearthline.router.config import MetroConfig, RouterConfig, TenantConfig
+from hearthline.testbed.cluster.layout import (
+    HomeLayout,
+    Layout,
+    MetroLayout,
+    ReplicaLayout,
+    RouterLayout,
+    SiteLayout,
+)
+from hearthline.testbed.cluster.settings import MODEL, ClusterSettings
+from hearthline.testbed.cluster.state import StateDirectory
+from hearthline.testbed.fake_engine.config import FakeEngineConfig
+from hearthline.testbed.fake_panel import FakePanelConfig, get_panel_url
+from hearthline.testbed.peers.config import Backend, ProxyConfig
+from hearthline.testbed.peers.power import PeerEngine, PeerHome
+
+_T = TypeVar("_T")
+
+
+@dataclass(frozen=True, slots=True)
+class ConfigBuilder:
+    layout: Layout
+    state: StateDirectory
+    settings: ClusterSettings
+    api_keys: Sequence[str]
+
+    def build_router_config(self, metro: MetroLayout, router: RouterLayout) -> RouterConfig:
+        directory = self.state.path / router.router_id
+        if self.settings.uses_etcd:
+            journal = JournalConfig(
+                etcd_endpoints=tuple(f"https://{r.client_address}" for r in metro.replicas),
+                credentials_directory=directory / "journal-credentials",
+            )
+        else:
+            journal = JournalConfig(sqlite_path=self.state.path / f"{metro.plan.name}.sqlite")
+        config = RouterConfig(
+            router_id=router.router_id,
+            metro=metro.plan.name,
+            credentials_directory=directory / "credentials",
+            journal=journal,
+            api_address=router.api_address,
+            admin_address=router.admin_address,
+            link_address=router.link_address,
+            tenants=tuple(
+                TenantConfig(f"tenant-{number}", (hash_secret(key),))
+                for number, key in enumerate(self.api_keys, start=1)
+            ),
+            metros=tuple(
+                MetroConfig(name, _list_link_addresses(other), name in metro.plan.neighbours)
+                for name, other in self.layout.metros.items()
+                if other is not metro
+            ),
+            prefix_affinity=self.layout.plan.scenario.prefix_affinity,
+        )
+        return self._adjust_config(router.router_id, config)
+
+    def build_replica_config(self, metro: MetroLayout, replica: ReplicaLayout) -> SupervisorConfig:
+        config = SupervisorConfig(
+            name=replica.replica_id,
+            data_directory=self.state.get_data_directory(replica.replica_id),
+            credentials_directory=self.state.path / replica.replica_id / "credentials",
+            router_admin_urls=tuple(router.admin_url for router in metro.routers),
+            replicas=tuple(
+                ReplicaConfig(r.replica_id, r.client_address, r.peer_address, r.supervisor_address)
+                for r in metro.replicas
+            ),
+        )
+        return self._adjust_config(replica.replica_id, config)
+
+    def build_node_config(self, layout: HomeLayout, *, is_packed: bool) -> NodeConfig:
+        home, scenario = layout.home, self.layout.plan.scenario
+        engines = tuple(
+            EngineConfig(
+                url=f"http://{layout.engine_addresses[index]}",
+                model=MODEL,
+                slots=gpu.slots,
+                context_tokens=scenario.engines.context_tokens,
+                idle_watts=gpu.idle_watts,
+                watts_per_slot=gpu.watts_per_slot,
+                prefill_tokens_per_s=gpu.prefill_tokens_per_s,
+                decode_tokens_per_s=gpu.decode_tokens_per_s,
+                pid_path=None if is_packed else self._get_pid_path(home.node_id, index),
+                active_requests_metric="fake_engine_active_requests",
+            )
+            for index, gpu in enumerate(home.gpus)
+        )
+        config = NodeConfig(
+            node_id=home.node_id,
+            metro=home.metro,
+            credentials_directory=self.state.path / home.node_id / "credentials",
+            state_directory=self.state.get_data_directory(home.node_id),
+            routers=_list_link_addresses(self.layout.metros[home.metro]),
+            panel_url=get_home_panel_url(layout),
+            engines=engines,
+            source_host=layout.endpoint.host,
+            coalesce_ms=scenario.coalesce_ms,
+            watchdog="off" if is_packed else "external",
+        )
+        return self._adjust_config(home.node_id, config)
+
+    def build_engine_configs(
+        self, layout: HomeLayout, *, is_packed: bool
+    ) -> list[FakeEngineConfig]:
+        node_id, scenario = layout.home.node_id, self.layout.plan.scenario
+        configs = (
+            FakeEngineConfig(
+                listen=layout.engine_addresses[index],
+                model=MODEL,
+                slots=gpu.slots,
+                prefill_tokens_per_s=gpu.prefill_tokens_per_s,
+                decode_tokens_per_s=gpu.decode_tokens_per_s,
+                decode_slowdown_per_stream=gpu.decode_slowdown_per_stream,
+                context_tokens=scenario.engines.context_tokens,
+                log_path=self.state.get_engine_log_path(node_id, index),
+                pid_path=None if is_packed else self._get_pid_path(node_id, index),
+                speed_factor=scenario.engines.speed_factor,
+                speed_variation=scenario.engines.speed_variation,
+                seed=zlib.crc32(f"{scenario.seed}/{node_id}/{index}".encode()),
+            )
+            for index, gpu in enumerate(layout.home.gpus)
+        )
+        return [self._adjust_config(node_id, config) for config in configs]
+
+    def build_panel_config(self, site: SiteLayout) -> FakePanelConfig:
+        return FakePanelConfig(
+            budget_watts={home.home.node_id: home.home.full_draw_watts for home in site.homes},
+            listen=site.panel_address,
+            log_path=self.state.get_panel_log_path(site.panel_id),
+        )
+
+    def build_proxy_config(self, metro: MetroLayout, router: RouterLayout) -> ProxyConfig:
+        host, port = split_address(router.api_address)
+        return ProxyConfig(
+            host=host,
+            port=port,
+            admin_port=split_address(router.admin_address)[1],
+            directory=self.state.path / router.router_id,
+            backends=[
+                Backend(f"http://{address}", gpu.slots, gpu.prefill_tokens_per_s)
+                for home in metro.homes
+                for gpu, address in zip(home.home.gpus, home.engine_addresses, strict=True)
+            ],
+        )
+
+    def _get_pid_path(self, node_id: str, gpu_index: int) -> Path:
+        return self.state.path / node_id / f"engine-{gpu_index}.pid"
+
+    def _adjust_config(self, member_id: str, config: _T) -> _T:
+        adjusted: _T = self.settings.adjust_config(member_id, config)
+        return adjusted
+
+
+def build_peer_home(layout: HomeLayout) -> PeerHome:
+    engines = [
+        PeerEngine(f"http://{address}", gpu.slots, gpu.idle_watts, gpu.watts_per_slot)
+        for gpu, address in zip(layout.home.gpus, layout.engine_addresses, strict=True)
+    ]
+    return PeerHome(get_home_panel_url(layout), engines)
+
+
+def get_home_panel_url(layout: HomeLayout) -> str:
+    return get_panel_url(f"http://{layout.panel_address}", layout.home.node_id)
+
+
+def _list_link_addresses(metro: MetroLayout) -> tuple[str, ...]:
+    return tuple(router.link_address for router in metro.routers)

@@ -1,0 +1,167 @@
+"""Writes each member's configuration and credentials, and lists the processes that use them.
+
+Routers and replicas are new programs, so that their measured memory is their own. The homes'
+processes, of which there may be thousands, share the fork server's imports.
+"""
+
+from collections.abc import Iterator, Sequence
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import tomli_w
+
+from hearthline.config import Config
+from hearthline.journal.supervisor.etcd_process import find_etcd
+from hearthline.journal.supervisor.operations import issue_journal_credentials
+from hearthline.node.config import NodeConfig
+from hearthline.protocol.link import Identity, Role
+from hearthline.testbed.cluster.configs import ConfigBuilder, build_peer_home
+from hearthline.testbed.cluster.entry_points import (
+    HEARTHLINE_COMMAND,
+    execute_program,
+    run_subcommand,
+    run_until_signal,
+    serve_engines,
+    serve_nodes,
+)
+from hearthline.testbed.cluster.layout import (
+    HomeLayout,
+    MetroLayout,
+    ReplicaLayout,
+    RouterLayout,
+    SiteLayout,
+)
+from hearthline.testbed.cluster.processes import ProcessSpec
+from hearthline.testbed.peers.power import enforce_budgets
+from hearthline.testbed.peers.proxies import prepare_proxy
+
+
+class Deployment:
+    def __init__(self, configs: ConfigBuilder) -> None:
+        self._configs = configs
+        self._state = configs.state
+        self._authority = configs.state.authority
+        self._settings = configs.settings
+        self._signalled_ids = {
+            fault.target_id
+            for fault in configs.layout.plan.faults
+            if fault.event.action in ("kill", "pause")
+        }
+
+    def prepare_metro(self, metro: MetroLayout) -> Iterator[ProcessSpec]:
+        if self._settings.uses_etcd:
+            self._state.prepare_bootstrap(metro.plan.replica_ids)
+            yield from (self.prepare_replica(metro, replica) for replica in metro.replicas)
+        yield from (self.prepare_router(metro, router) for router in metro.routers)
+        for site in metro.sites:
+            yield from self.prepare_site(site)
+
+    def prepare_replica(self, metro: MetroLayout, replica: ReplicaLayout) -> ProcessSpec:
+        member_id, config = replica.replica_id, self._configs.build_replica_config(metro, replica)
+        path = self._write_config(member_id, "journal", config)
+        find_etcd(config.etcd_command)
+        if directory := config.credentials_directory:
+            hosts = [replica.endpoint.host]
+            issue_journal_credentials(self._authority, directory, member_id, metro.plan.name, hosts)
+        main = partial(execute_program, [*HEARTHLINE_COMMAND, "journal", "--config", str(path)])
+        log_path, addresses = path.with_suffix(".log"), (replica.supervisor_address,)
+        return ProcessSpec(member_id, "journal", replica.endpoint, main, log_path, addresses)
+
+    def prepare_router(self, metro: MetroLayout, router: RouterLayout) -> ProcessSpec:
+        member_id, policy = router.router_id, self._settings.policy
+        log_path = self._create_member_directory(member_id) / "router.log"
+        if self._settings.uses_proxies:
+            command = prepare_proxy(policy, self._configs.build_proxy_config(metro, router))
+        else:
+            config = self._configs.build_router_config(metro, router)
+            path = self._write_config(member_id, "router", config)
+            command = [*HEARTHLINE_COMMAND, "router", "--config", str(path), "--policy", policy]
+            identity = Identity(Role.ROUTER, member_id, config.metro)
+            self._authority.issue_credentials(config.credentials_directory, identity)
+            if directory := config.journal.credentials_directory:
+                issue_journal_credentials(self._authority, directory, member_id, config.metro, [])
+        main = partial(execute_program, command)
+        addresses = (router.api_address,)
+        return ProcessSpec(member_id, "router", router.endpoint, main, log_path, addresses)
+
+    def prepare_site(self, site: SiteLayout) -> Iterator[ProcessSpec]:
+        path = self._write_config(site.panel_id, "panel", self._configs.build_panel_config(site))
+        main = partial(run_subcommand, "fake-panel", "--config", str(path))
+        log_path, addresses = path.with_suffix(".log"), (site.panel_address,)
+        yield ProcessSpec(site.panel_id, "panel", site.endpoint, main, log_path, addresses)
+        if self._settings.uses_proxies:
+            main = partial(run_until_signal, enforce_budgets, [*map(build_peer_home, site.homes)])
+            log_path = path.with_name("budget-enforcer.log")
+            yield ProcessSpec(site.panel_id, "agent", site.endpoint, main, log_path)
+
+        pack_size, packed_homes = self._settings.homes_per_process, []
+        for home in site.homes:
+            self._create_member_directory(home.home.node_id)
+            if pack_size == 1 or home.home.node_id in self._signalled_ids:
+                yield from self._prepare_home(home)
+            else:
+                packed_homes.append(home)
+        for start in range(0, len(packed_homes), pack_size):
+            yield from self._prepare_pack(packed_homes[start : start + pack_size])
+
+    def _prepare_home(self, home: HomeLayout) -> Iterator[ProcessSpec]:
+        node_id = home.home.node_id
+        for index, config in enumerate(self._configs.build_engine_configs(home, is_packed=False)):
+            path = self._write_config(node_id, f"engine-{index}", config)
+            main = partial(run_subcommand, "fake-engine", "--config", str(path))
+            log_path = path.with_suffix(".log")
+            yield ProcessSpec(node_id, "engine", home.endpoint, main, log_path, (config.listen,))
+        if self._settings.uses_proxies:
+            return
+        node = self._prepare_node(home, is_packed=False)
+        path = self._write_config(node_id, "node", node)
+        if node.watchdog == "external":
+            main = partial(run_subcommand, "node", "watchdog", "--config", str(path))
+            log_path = path.with_name("watchdog.log")
+            yield ProcessSpec(node_id, "watchdog", home.endpoint, main, log_path)
+        main = partial(run_subcommand, "node", "--config", str(path))
+        yield ProcessSpec(node_id, "agent", home.endpoint, main, path.with_suffix(".log"))
+
+    def _prepare_pack(self, homes: Sequence[HomeLayout]) -> Iterator[ProcessSpec]:
+        pack_id, endpoint = f"{homes[0].home.node_id}-pack", homes[0].endpoint
+        directory = self._create_member_directory(pack_id)
+        engines = [
+            config
+            for home in homes
+            for config in self._configs.build_engine_configs(home, is_packed=True)
+        ]
+        main = partial(run_until_signal, serve_engines, engines)
+        addresses = tuple(config.listen for config in engines)
+        yield ProcessSpec(pack_id, "engine", endpoint, main, directory / "engines.log", addresses)
+        if not self._settings.uses_proxies:
+            nodes = [self._prepare_node(home, is_packed=True) for home in homes]
+            main = partial(run_until_signal, serve_nodes, nodes)
+            yield ProcessSpec(pack_id, "agent", endpoint, main, directory / "nodes.log")
+
+    def _prepare_node(self, home: HomeLayout, *, is_packed: bool) -> NodeConfig:
+        config = self._configs.build_node_config(home, is_packed=is_packed)
+        identity = Identity(Role.NODE, config.node_id, config.metro)
+        self._authority.issue_credentials(config.credentials_directory, identity)
+        return config
+
+    def _create_member_directory(self, member_id: str) -> Path:
+        directory = self._state.path / member_id
+        directory.mkdir(mode=0o700, exist_ok=True)
+        return directory
+
+    def _write_config(self, member_id: str, name: str, config: Config) -> Path:
+        path = self._create_member_directory(member_id) / f"{name}.toml"
+        table = _remove_nulls(msgspec.to_builtins(config, enc_hook=str))
+        path.write_text(tomli_w.dumps(table), encoding="utf-8")
+        return path
+
+
+def _remove_nulls(value: Any) -> Any:
+    """TOML has no null: an optional key is left out instead."""
+    if isinstance(value, dict):
+        return {key: _remove_nulls(item) for key, item in value.items() if item is not None}
+    if isinstance(value, list | tuple):
+        return [_remove_nulls(item) for item in value]
+    return value

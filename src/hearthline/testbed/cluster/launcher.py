@@ -1,0 +1,149 @@
+"""Starts and stops the processes of a layout on this machine."""
+
+import asyncio
+import contextlib
+import signal
+from collections.abc import AsyncIterator, Awaitable, Iterable, Sequence
+
+from hearthline.config import ConfigError
+from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.testbed.cluster import readiness
+from hearthline.testbed.cluster.configs import ConfigBuilder
+from hearthline.testbed.cluster.deployment import Deployment
+from hearthline.testbed.cluster.entry_points import PRELOADED_MODULES
+from hearthline.testbed.cluster.fork_server import ForkServer
+from hearthline.testbed.cluster.layout import Layout
+from hearthline.testbed.cluster.processes import ProcessRole, ProcessSpec, ProcessTable
+from hearthline.testbed.cluster.settings import ClusterSettings
+from hearthline.testbed.cluster.state import StateDirectory
+from hearthline.testbed.peers.proxies import wait_until_proxy_ready
+
+_START_TIMEOUT_S = 60.0
+_START_TIMEOUT_PER_PROCESS_S = 0.2
+_STOP_TIMEOUT_S = 2.0
+_REAP_INTERVAL_S = 0.1
+# Routers hand their requests over while the journal is still up.
+_STOP_ORDER: tuple[tuple[ProcessRole, ...], ...] = (
+    ("router", "agent", "watchdog"),
+    ("engine", "panel", "journal"),
+)
+
+
+class Cluster:
+    """The processes of `specs`, which may be any subset of a layout's."""
+
+    def __init__(
+        self, configs: ConfigBuilder, specs: Sequence[ProcessSpec], table: ProcessTable
+    ) -> None:
+        self.configs = configs
+        self.layout = configs.layout
+        self.state = configs.state
+        self.settings = configs.settings
+        self.specs = specs
+        self.table = table
+
+    def build_journal_config(self, metro_name: str) -> SupervisorConfig:
+        """Return a configuration with which to reach all replicas of a metro."""
+        metro = self.layout.metros[metro_name]
+        return self.configs.build_replica_config(metro, metro.replicas[0])
+
+    async def start(self) -> None:
+        """Return once the cluster serves, or raise `ConfigError` with the cause."""
+        # Agents start last, because one that finds no router waits before it dials again.
+        clients = [spec for spec in self.specs if spec.role in ("agent", "watchdog")]
+        servers = [spec for spec in self.specs if spec.role not in ("agent", "watchdog")]
+        await self._start_processes(servers)
+        addresses = [address for spec in servers for address in spec.listen_addresses]
+        await self._supervise_wait("listeners", readiness.wait_for_listeners(addresses))
+        await self._start_processes(clients)
+        await self.wait_until_ready()
+
+    async def wait_until_ready(self) -> None:
+        """Wait until every replica votes and every router knows its homes."""
+        if self.settings.uses_etcd:
+            await self._supervise_wait("journal replicas", self._wait_for_journals())
+        await self._supervise_wait("routers", self._wait_for_routers())
+
+    async def stop(self) -> None:
+        """Ask each process to stop, and wait for a bounded time."""
+        for roles in _STOP_ORDER:
+            processes = [process for process in self.table.processes if process.spec.role in roles]
+            for process in processes:
+                process.send_signal(signal.SIGINT)
+                process.send_signal(signal.SIGCONT)
+            await self.table.wait_for_exits(processes, _STOP_TIMEOUT_S)
+
+    async def watch_exits(self) -> AsyncIterator[str]:
+        """Yield a message for each process that ends unexpectedly."""
+        while True:
+            await asyncio.sleep(_REAP_INTERVAL_S)
+            self.table.reap_processes()
+            while self.table.unexpected_exits:
+                yield self.table.unexpected_exits.pop(0).describe_exit()
+
+    async def _start_processes(self, specs: Iterable[ProcessSpec]) -> None:
+        for spec in specs:
+            self.table.start_process(spec)
+            await asyncio.sleep(0)  # Lets a stop signal interrupt a long start.
+
+    async def _wait_for_journals(self) -> None:
+        configs = map(self.build_journal_config, self.layout.metros)
+        await asyncio.gather(*map(readiness.wait_for_journal, configs))
+
+    async def _wait_for_routers(self) -> None:
+        for metro in self.layout.metros.values():
+            if not self.settings.uses_proxies:
+                await readiness.wait_for_routers(metro)
+                continue
+            for router in metro.routers:
+                config = self.configs.build_proxy_config(metro, router)
+                await wait_until_proxy_ready(self.settings.policy, config)
+
+    async def _supervise_wait(self, subject: str, wait: Awaitable[None]) -> None:
+        """Await `wait`, unless a process ends or the start timeout passes first."""
+        loop, task = asyncio.get_running_loop(), asyncio.ensure_future(wait)
+        timeout_s = _START_TIMEOUT_S + _START_TIMEOUT_PER_PROCESS_S * len(self.specs)
+        deadline = loop.time() + timeout_s
+        try:
+            while not task.done():
+                await asyncio.wait([task], timeout=_REAP_INTERVAL_S)
+                self.table.reap_processes()
+                if self.table.unexpected_exits:
+                    process = self.table.unexpected_exits[0]
+                    raise ConfigError(f"{process.describe_exit()}:\n{process.read_log_tail()}")
+                if loop.time() > deadline:
+                    raise ConfigError(
+                        f"the {subject} are not ready after {timeout_s:.0f} s; "
+                        f"see the logs in {self.state.path}"
+                    )
+            task.result()
+        finally:
+            task.cancel()
+
+
+@contextlib.asynccontextmanager
+async def run_cluster(
+    layout: Layout, state: StateDirectory, settings: ClusterSettings
+) -> AsyncIterator[Cluster]:
+    """Run every member of `layout` while the context is open. No process outlives it."""
+    with contextlib.closing(ForkServer(PRELOADED_MODULES, state.lock_descriptor)) as fork_server:
+        api_keys = state.ensure_api_keys(settings.tenant_count)
+        state.check_replica_counts(
+            {
+                name: len(metro.replicas) * settings.uses_etcd
+                for name, metro in layout.metros.items()
+            }
+        )
+        configs = ConfigBuilder(layout, state, settings, api_keys)
+        deployment = Deployment(configs)
+        specs = [
+            spec for metro in layout.metros.values() for spec in deployment.prepare_metro(metro)
+        ]
+        state.save_state()
+        cluster = Cluster(configs, specs, ProcessTable(fork_server))
+        try:
+            await cluster.start()
+            state.finish_bootstrap()
+            yield cluster
+        finally:
+            await cluster.stop()

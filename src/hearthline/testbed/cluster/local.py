@@ -1,0 +1,128 @@
+"""A cluster on loopback that publishes `cluster.json`: what `hearthline up` and the tests run."""
+
+import contextlib
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from hearthline.testbed.cluster import description
+from hearthline.testbed.cluster.allocation import create_loopback_allocator
+from hearthline.testbed.cluster.configs import get_home_panel_url
+from hearthline.testbed.cluster.launcher import Cluster, run_cluster
+from hearthline.testbed.cluster.layout import HomeLayout, build_layout
+from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
+from hearthline.testbed.cluster.processes import ProcessRole
+from hearthline.testbed.cluster.readiness import wait_for_journal
+from hearthline.testbed.cluster.settings import MODEL, ClusterSettings
+from hearthline.testbed.cluster.state import open_state_directory
+from hearthline.testbed.links import Endpoint
+from hearthline.testbed.plan import build_plan
+from hearthline.testbed.scenario import GpuClass, Links, Metro, Scenario
+
+DEFAULT_SCENARIO = Scenario(
+    name="local",
+    duration_s=1,
+    gpu_classes=(
+        GpuClass(
+            name="rtx3090",
+            share=1.0,
+            slots=8,
+            prefill_tokens_per_s=3800,
+            decode_tokens_per_s=110,
+            decode_slowdown_per_stream=0.08,
+            idle_watts=65,
+            watts_per_slot=42,
+        ),
+    ),
+    metros=(Metro(name="local", nodes=4, routers=2),),
+)
+
+
+def resize_scenario(
+    scenario: Scenario, node_count: int | None, router_count: int | None
+) -> Scenario:
+    """Give every metro these counts, where not None. Only the fleet is kept, on perfect links."""
+    metros = tuple(
+        replace(metro, nodes=node_count or metro.nodes, routers=router_count or metro.routers)
+        for metro in scenario.metros
+    )
+    return replace(scenario, metros=metros, links=Links(), events=())
+
+
+@contextlib.asynccontextmanager
+async def run_local_cluster(
+    scenario: Scenario, state_directory: Path, settings: ClusterSettings, port: int | None
+) -> AsyncIterator[tuple[Cluster, description.ClusterDescription]]:
+    """`port` is as in `create_loopback_allocator`."""
+    plan = build_plan(scenario)
+    with (
+        open_state_directory(state_directory) as state,
+        contextlib.closing(PortReservations()) as reservations,
+    ):
+        replica_ports = state.saved.replica_ports if settings.uses_etcd else {}
+        allocate_port = create_loopback_allocator(plan, reservations, replica_ports, port)
+        layout = build_layout(plan, lambda member_id: Endpoint(LOOPBACK_HOST), allocate_port)
+        async with run_cluster(layout, state, settings) as cluster:
+            published = await describe_cluster(cluster)
+            state.publish_description(published)
+            try:
+                yield cluster, published
+            finally:
+                state.withdraw_description()
+
+
+async def describe_cluster(cluster: Cluster) -> description.ClusterDescription:
+    """Describe a ready cluster in which no home is packed."""
+    metros = cluster.layout.metros
+    routers = [
+        description.RouterDescription(
+            id=router.router_id,
+            metro=name,
+            url=router.url,
+            admin_url=router.admin_url,
+            link_address=router.link_address,
+            pid=_list_pids(cluster, router.router_id, "router")[0],
+        )
+        for name, metro in metros.items()
+        for router in metro.routers
+    ]
+    replicas = [
+        description.ReplicaDescription(
+            id=status.name,
+            metro=name,
+            pid=status.etcd_pid,
+            supervisor_pid=_list_pids(cluster, status.name, "journal")[0],
+            data_dir=str(cluster.state.get_data_directory(status.name)),
+        )
+        for name in (metros if cluster.settings.uses_etcd else ())
+        for status in await wait_for_journal(cluster.build_journal_config(name))
+        if status.etcd_pid
+    ]
+    nodes = [_describe_node(cluster, home) for home in cluster.layout.homes.values()]
+    return description.ClusterDescription(
+        MODEL, list(cluster.configs.api_keys), routers, replicas, nodes
+    )
+
+
+def _describe_node(cluster: Cluster, layout: HomeLayout) -> description.NodeDescription:
+    home = layout.home
+    engine_pids = _list_pids(cluster, home.node_id, "engine")
+    return description.NodeDescription(
+        id=home.node_id,
+        metro=home.metro,
+        pid=_list_pids(cluster, home.node_id, "agent")[0],
+        watchdog_pid=next(iter(_list_pids(cluster, home.node_id, "watchdog")), None),
+        panel_url=get_home_panel_url(layout),
+        full_draw_watts=home.full_draw_watts,
+        engines=[
+            description.EngineDescription(f"http://{address}", pid, gpu.slots)
+            for address, pid, gpu in zip(
+                layout.engine_addresses, engine_pids, home.gpus, strict=True
+            )
+        ],
+    )
+
+
+def _list_pids(cluster: Cluster, member_id: str, role: ProcessRole) -> list[int]:
+    return [process.pid for process in cluster.table.select_processes(member_id, role)]

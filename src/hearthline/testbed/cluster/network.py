@@ -1,0 +1,42 @@
+"""The emulated network of a plan."""
+
+from contextlib import AbstractContextManager
+
+from hearthline.config import ConfigError
+from hearthline.testbed.links import Backend, LinkProfile, Links, MetroTopology, open_links
+from hearthline.testbed.plan import LinkState, MetroPlan, Plan
+
+_LINK_ACTIONS = ("degrade_link", "partition")
+
+
+def open_plan_links(plan: Plan, backend: Backend | None) -> AbstractContextManager[Links]:
+    """Enter the result before any thread starts. Events that `backend` cannot apply are errors."""
+    for index, event in enumerate(plan.scenario.events):
+        if backend == "none" and event.action in _LINK_ACTIONS:
+            raise ConfigError(
+                f"events[{index}] ({event.action}) needs network namespaces, which "
+                "`--links none` does not create: pass `--links tun` or `--links netem`"
+            )
+    metros = [
+        MetroTopology(
+            homes={home.node_id: convert_link(home.link) for home in metro.homes},
+            servers=[*metro.router_ids, *metro.replica_ids],
+            shaped_servers=_list_degraded_servers(plan, metro),
+        )
+        for metro in plan.metros.values()
+    ]
+    return open_links(backend, metros, plan.scenario.links.inter_metro_rtt_ms)
+
+
+def convert_link(link: LinkState) -> LinkProfile:
+    return LinkProfile(link.rtt_ms, link.uplink_mbit, link.loss)
+
+
+def _list_degraded_servers(plan: Plan, metro: MetroPlan) -> set[str]:
+    return {
+        server_id
+        for fault in plan.faults
+        if fault.event.action == "degrade_link" and fault.metro == metro.name
+        for server_id in ([fault.target_id] if fault.target_id else metro.replica_ids)
+        if server_id not in plan.homes
+    }

@@ -1,0 +1,81 @@
+"""Waiting for the members of a cluster. The caller bounds each wait."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Iterable
+from typing import TypeVar
+
+import aiohttp
+
+from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
+from hearthline.journal.supervisor.group import Group, Phase, SupervisorStatus
+from hearthline.journal.supervisor.operations import bootstrap_group
+from hearthline.protocol.link import split_address
+from hearthline.testbed.cluster.layout import MetroLayout, RouterLayout
+
+_T = TypeVar("_T")
+_POLL_INTERVAL_S = 0.05
+_MAX_USABLE_LOSS = 0.1
+_MAX_USABLE_RTT_MS = 1000.0
+
+
+async def wait_for_each(subjects: Iterable[_T], is_ready: Callable[[_T], Awaitable[bool]]) -> None:
+    for subject in subjects:
+        while not await is_ready(subject):
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+
+async def wait_for_listeners(addresses: Iterable[str]) -> None:
+    await wait_for_each(addresses, _is_listening)
+
+
+async def wait_for_journal(config: SupervisorConfig) -> list[SupervisorStatus]:
+    """Bootstrap the replicas if every disk is empty, and wait until all of them vote."""
+    async with Group(config) as group:
+        statuses: dict[str, SupervisorStatus] = {}
+
+        async def is_reachable(replica: ReplicaConfig) -> bool:
+            if status := await group.fetch_supervisor_status(replica):
+                statuses[replica.name] = status
+            return status is not None
+
+        async def is_voter(replica: ReplicaConfig) -> bool:
+            return await is_reachable(replica) and statuses[replica.name].phase is Phase.VOTER
+
+        await wait_for_each(config.replicas, is_reachable)
+        if all(status.is_empty for status in statuses.values()):
+            await bootstrap_group(config)
+        await wait_for_each(config.replicas, is_voter)
+    return list(statuses.values())
+
+
+async def wait_for_routers(metro: MetroLayout) -> None:
+    """Wait until each router has a session and knows the other routers and the homes.
+
+    A home whose link is too bad for a timely handshake is not waited for.
+    """
+    home_count = sum(
+        home.link.loss <= _MAX_USABLE_LOSS and home.link.rtt_ms <= _MAX_USABLE_RTT_MS
+        for home in metro.plan.homes
+    )
+
+    async def is_ready(router: RouterLayout) -> bool:
+        with contextlib.suppress(aiohttp.ClientError):
+            async with aiohttp.request("GET", f"{router.admin_url}/status") as response:
+                status = await response.json()
+            has_members = status["router_count"] >= len(metro.routers)
+            return bool(
+                status["is_ready"] and has_members and status["local_node_count"] >= home_count
+            )
+        return False
+
+    await wait_for_each(metro.routers, is_ready)
+
+
+async def _is_listening(address: str) -> bool:
+    try:
+        _, writer = await asyncio.open_connection(*split_address(address))
+    except OSError:
+        return False
+    writer.close()
+    return True

@@ -1,0 +1,33 @@
+"""The choices about a cluster that its scenario leaves open."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Literal, TypeAlias
+
+from hearthline.testbed.peers.proxies import PROXY_POLICIES
+
+MODEL = "hearthline-8b"
+
+JournalKind: TypeAlias = Literal["sqlite", "etcd"]
+
+
+@dataclass(frozen=True, slots=True)
+class ClusterSettings:
+    journal: JournalKind = "sqlite"
+    policy: str = "hearthline"
+    tenant_count: int = 2
+    homes_per_process: int = 1
+    """Above 1, this many agents share a process, and so do their engines. That saves memory and
+    context switches in a large run. It is off by default because a shared process cannot be
+    signalled for one home, so those homes have no watchdog. See journal/testbed-launcher.md."""
+    adjust_config: Callable[[str, Any], Any] = lambda member_id, config: config
+    """Receives a member's ID and each of its configurations, and returns the one to use."""
+
+    @property
+    def uses_proxies(self) -> bool:
+        """Whether a peer's proxy replaces each router, with no agents and no journal."""
+        return self.policy in PROXY_POLICIES
+
+    @property
+    def uses_etcd(self) -> bool:
+        return self.journal == "etcd" and not self.uses_proxies

@@ -1,0 +1,32 @@
+"""Clusters of real processes. `tests.support.cluster` is imported only by tests that use them."""
+
+import contextlib
+
+import pytest
+
+
+@pytest.fixture
+def create_cluster(tmp_path):
+    """A function like `start_cluster`, for a test that injects faults or changes the settings."""
+    from tests.support.cluster import start_cluster
+
+    with contextlib.ExitStack() as stack:
+        yield lambda **options: stack.enter_context(start_cluster(tmp_path / "cluster", **options))
+
+
+@pytest.fixture(scope="module")
+def sqlite_cluster(tmp_path_factory):
+    """2 routers and 4 homes that a module's tests share, and must leave healthy."""
+    from tests.support.cluster import start_cluster
+
+    with start_cluster(tmp_path_factory.mktemp("sqlite-cluster")) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def etcd_cluster(tmp_path_factory):
+    """Like `sqlite_cluster`, on three etcd replicas."""
+    from tests.support.cluster import start_cluster
+
+    with start_cluster(tmp_path_factory.mktemp("etcd-cluster"), journal="etcd") as cluster:
+        yield cluster
