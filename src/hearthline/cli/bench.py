@@ -8,6 +8,7 @@ from typing import get_args
 
 import click
 
+from hearthline.cli._options import report_option, scenario_options
 from hearthline.config import ConfigError
 from hearthline.testbed.bench.runner import Benchmark, run_benchmark
 from hearthline.testbed.links import Backend
@@ -17,27 +18,20 @@ from hearthline.testbed.scenario import load_scenario
 
 
 @click.command()
-@click.argument("scenario_path", metavar="SCENARIO", type=Path)
+@scenario_options
 @click.option(
     "--policy",
     type=click.Choice(["hearthline", "sparrow", *PROXY_POLICIES]),
     default="hearthline",
     show_default=True,
 )
-@click.option("--load-factor", default=1.0, show_default=True, help="Scales the arrival rate.")
-@click.option("--seed", type=int, help="Replaces the scenario's seed.")
 @click.option(
     "--links",
     "backend",
     type=click.Choice(get_args(Backend)),
     help="Link emulation.  [default: netem if the kernel has it, else tun]",
 )
-@click.option(
-    "--report",
-    "report_path",
-    type=click.Path(dir_okay=False, writable=True, path_type=Path),
-    help="JSON file. An HTML page is written beside it.",
-)
+@report_option
 @click.option(
     "--homes-per-process",
     type=click.IntRange(min=1),
