@@ -30,7 +30,7 @@ def check_text(
             findings += _check_spans(text, call, record.output_tokens)
         if call.kind in ("submit", "resume") and (call.events or call.text):
             streamed = text
-        if call.error_code == ABANDONED_CODE and call.events:
+        if call.error_code == ABANDONED_CODE and (call.events or call.requested_sequence):
             abandoned_runs += [span.run for span in streamed]
 
         for span in call.text:

@@ -95,5 +95,5 @@ def _build_pool() -> str:
         + rng.choice("            ,.").rstrip()
         for rank in range(_VOCABULARY_SIZE)
     ]
-    weights = [1 / (rank + 2) ** 1.3 for rank in range(_VOCABULARY_SIZE)]
+    weights = [1 / (rank + 2) ** 1.15 for rank in range(_VOCABULARY_SIZE)]
     return " ".join(rng.choices(words, weights, k=_POOL_BYTES // 4))[:_POOL_BYTES]

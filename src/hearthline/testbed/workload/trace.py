@@ -93,14 +93,15 @@ def read_table(
         with path.open("rb") as raw_file:
             is_gzip = raw_file.read(2) == b"\x1f\x8b"
         with _open_text(path, "r", is_gzip=is_gzip) as file:
-            header_number, delimiter, indices = _find_header(file, columns)
+            header_number, delimiter, names = _find_header(file, columns)
+            indices = [names.index(column.lower()) for column in columns]
             reader = csv.reader(file, delimiter=delimiter, skipinitialspace=True, strict=True)
             for cells in reader:
                 if not "".join(cells).strip():
                     continue
                 try:
-                    if len(cells) <= max(indices):
-                        raise ValueError(f"has {len(cells)} cells, expected {max(indices) + 1}")
+                    if len(cells) <= max(indices) or "".join(cells[len(names) :]).strip():
+                        raise ValueError(f"has {len(cells)} cells, the header has {len(names)}")
                     parsed_rows.append(parse_row([cells[index].strip() for index in indices]))
                 except ValueError:
                     location = f"{path}: row {header_number + reader.line_num}"
@@ -117,8 +118,9 @@ def read_table(
 def parse_token_count(column: str, cell: str, maximum: int) -> int:
     """Parse an integer cell. Logs have requests with 0 tokens, which count as 1."""
     value = _parse_number(column, cell)
-    if not value.is_integer() or value > maximum:
-        raise ValueError(f"`{column}` is {cell!r}, expected an integer of at most {maximum}")
+    has_thousands_separator = len(cell.partition(".")[2]) == 3
+    if not value.is_integer() or value > maximum or has_thousands_separator:
+        raise ValueError(f"`{column}` is {cell!r}, expected a plain integer up to {maximum}")
     return max(1, int(value))
 
 
@@ -140,16 +142,15 @@ def _open_text(path: Path, mode: str, *, is_gzip: bool) -> TextIO:
     return io.TextIOWrapper(file, encoding="utf-8-sig" if mode == "r" else "utf-8", newline="")
 
 
-def _find_header(lines: Iterator[str], columns: Sequence[str]) -> tuple[int, str, list[int]]:
-    """Consume `lines` up to the header. Return its number, its delimiter and column indices."""
-    expected_names = [column.lower() for column in columns]
+def _find_header(lines: Iterator[str], columns: Sequence[str]) -> tuple[int, str, list[str]]:
+    """Consume `lines` up to the header. Return its number, delimiter and lower-case names."""
     for number, line in enumerate(lines, start=1):
         for delimiter in ",;\t":
             cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
             names = [cell.strip().lower() for cell in cells]
             missing = [column for column in columns if column.lower() not in names]
             if not missing:
-                return number, delimiter, [names.index(name) for name in expected_names]
+                return number, delimiter, names
             if len(missing) < len(columns) - 1:
                 raise ValueError(f"row {number}: the header lacks the columns {missing}")
     raise ValueError(f"has no header row with the columns {list(columns)}")
