@@ -9,10 +9,10 @@ import click
 from hearthline.config import ConfigError, load_config
 from hearthline.journal.supervisor import operations
 from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.credentials import issue_journal_credentials
 from hearthline.journal.supervisor.group import Phase
 from hearthline.journal.supervisor.server import serve_replica
 from hearthline.process import run_process, watch_stop_signals
-from hearthline.protocol.authority import AUTHORITY_KEY_FILE, Authority
 
 _ConfigLoader = Callable[[], SupervisorConfig]
 _DIRECTORY = click.Path(file_okay=False, resolve_path=True, path_type=Path)
@@ -87,9 +87,7 @@ def issue_credentials(
 ) -> None:
     """Issue the journal credential of a replica (with --host) or of a router."""
     try:
-        has_authority = (authority_directory / AUTHORITY_KEY_FILE).exists()
-        authority = (Authority.load if has_authority else Authority.create)(authority_directory)
-        operations.issue_journal_credentials(authority, output_directory, holder_name, metro, hosts)
+        issue_journal_credentials(authority_directory, output_directory, holder_name, metro, hosts)
     except (OSError, ValueError) as error:
         raise ConfigError(f"cannot issue credentials for {holder_name}: {error}") from error
     click.echo(f"Wrote {output_directory}")

@@ -8,9 +8,6 @@ from urllib.parse import urlsplit
 from hearthline.config import ConfigError
 from hearthline.protocol import credentials
 
-JOURNAL_HOSTNAME = "journal.hearthline.invalid"
-"""The name in every journal credential, and in no home's. Replicas require it of clients."""
-
 
 def check_url_security(url: str, credentials_directory: Path | None) -> None:
     """Raise `ValueError` unless `url` is HTTPS with a credential, or HTTP on loopback."""

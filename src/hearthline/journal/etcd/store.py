@@ -1,6 +1,7 @@
 """The store interface on an etcd cluster."""
 
 import asyncio
+import contextlib
 import math
 import secrets
 import ssl
@@ -26,6 +27,7 @@ STATUS_INTERVAL_S = 1.0
 COMPACTION_INTERVAL_S = 120.0
 """A compaction walks every retained key, so it runs more often only near the quota."""
 
+_RECLAIM_KEY = b"\0reclaim"
 _NEAR_QUOTA_SHARE = 0.7
 _TRY_TIMEOUT_GROWTH = 1.25
 _MIN_THROUGHPUT_BYTES_PER_S = 4e6
@@ -76,6 +78,10 @@ class EtcdStore:
         is_urgent = (
             status.has_space_alarm or status.db_size_in_use > _NEAR_QUOTA_SHARE * self._quota_bytes
         )
+        if is_urgent:
+            # etcd counts compacted pages as free only after later writes, which a full store lacks.
+            with contextlib.suppress(StoreFullError):
+                await self._queue.submit(Transaction(puts=[(_RECLAIM_KEY, b"")]))
         if is_urgent or self._loop.time() > self._compacted_at + COMPACTION_INTERVAL_S:
             await maintenance.compact_history(self._endpoints[0], status.header.revision, is_urgent)
             self._compacted_at = self._loop.time()

@@ -13,7 +13,6 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
 
 from hearthline.config import ConfigError
-from hearthline.journal.etcd.security import JOURNAL_HOSTNAME
 from hearthline.journal.store import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
@@ -99,8 +98,6 @@ def _format_flags(config: SupervisorConfig, etcd_directory: Path) -> list[str]:
             flags[f"{prefix}cert-file"] = flags[f"{prefix}key-file"] = directory / CREDENTIAL_FILE
             flags[f"{prefix}trusted-ca-file"] = directory / AUTHORITY_FILE
             flags[f"{prefix}client-cert-auth"] = "true"
-        flags["client-cert-allowed-hostname"] = JOURNAL_HOSTNAME
-        flags["peer-cert-allowed-hostname"] = JOURNAL_HOSTNAME
     return [f"--{name}={value}" for name, value in flags.items()]
 
 

@@ -2,27 +2,14 @@
 
 import asyncio
 import secrets
-from collections.abc import Iterable
-from pathlib import Path
 
 from hearthline.config import ConfigError
-from hearthline.journal.etcd.security import JOURNAL_HOSTNAME
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.decisions import DiskReport
 from hearthline.journal.supervisor.group import Group, SupervisorStatus
-from hearthline.protocol.authority import Authority
-from hearthline.protocol.link import Identity, Role
 
 BOOTSTRAP_TIMEOUT_S = 30.0
 _POLL_INTERVAL_S = 0.05
-
-
-def issue_journal_credentials(
-    authority: Authority, credentials_directory: Path, name: str, metro: str, hosts: Iterable[str]
-) -> None:
-    """Issue a credential for a replica that serves at `hosts`, or with none, for a router."""
-    identity = Identity(Role.JOURNAL, name, metro)
-    authority.issue_credentials(credentials_directory, identity, [JOURNAL_HOSTNAME, *hosts])
 
 
 async def bootstrap_group(config: SupervisorConfig) -> None:

@@ -8,8 +8,8 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from hearthline.config import ConfigError
-from hearthline.journal.etcd.security import JOURNAL_HOSTNAME
 from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.credentials import check_journal_credentials
 from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.etcd_process import find_etcd
 from hearthline.journal.supervisor.group import Group
@@ -24,6 +24,8 @@ _SHUTDOWN_TIMEOUT_S = 0.1
 async def serve_replica(config: SupervisorConfig) -> None:
     """Run until cancelled, or until a signal from elsewhere ends etcd."""
     find_etcd(config.etcd_command)
+    if config.credentials_directory:
+        check_journal_credentials(config.credentials_directory)
     disk = ReplicaDisk(config.data_directory)
     with disk.hold_lock():
         async with Group(config) as group:
@@ -76,10 +78,6 @@ def _create_application(supervisor: Supervisor) -> web.Application:
 
 @web.middleware
 async def _guard_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-    if request.secure:
-        names = (request.get_extra_info("peercert") or {}).get("subjectAltName", ())
-        if ("DNS", JOURNAL_HOSTNAME) not in names:
-            raise web.HTTPForbidden(text="the client certificate is not a journal credential")
     # A web page cannot send this content type to a loopback port without a preflight.
     if request.method == "POST" and request.content_type != "application/json":
         raise web.HTTPUnsupportedMediaType(text="expected Content-Type: application/json")

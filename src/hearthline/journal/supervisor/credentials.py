@@ -1,0 +1,53 @@
+"""Journal credentials, which each metro's own journal authority signs.
+
+etcd admits every certificate of the authority that it trusts (its name filters break its own
+JSON gateway), so that authority must never be the one that signs homes.
+"""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+from cryptography import x509
+
+from hearthline.config import ConfigError
+from hearthline.protocol.authority import AUTHORITY_KEY_FILE, Authority
+from hearthline.protocol.credentials import CREDENTIAL_FILE
+from hearthline.protocol.link import Identity, Role
+
+_JOURNAL_HOSTNAME = "journal.hearthline.invalid"
+"""Marks a certificate as issued here, and thus not by the homes' authority."""
+
+
+def issue_journal_credentials(
+    authority_directory: Path,
+    credentials_directory: Path,
+    name: str,
+    metro: str,
+    hosts: Iterable[str] = (),
+) -> None:
+    """Issue a credential for a replica that serves at `hosts`, or with none, for a router.
+
+    The metro's journal authority is created on first use, inside `authority_directory`.
+    """
+    directory = authority_directory / f"journal-{metro}"
+    has_authority = (directory / AUTHORITY_KEY_FILE).exists()
+    authority = Authority.load(directory) if has_authority else Authority.create(directory)
+    identity = Identity(Role.JOURNAL, name, metro)
+    authority.issue_credentials(credentials_directory, identity, [_JOURNAL_HOSTNAME, *hosts])
+
+
+def check_journal_credentials(credentials_directory: Path) -> None:
+    """Raise `ConfigError` unless the directory came from `issue_journal_credentials`."""
+    path = credentials_directory / CREDENTIAL_FILE
+    try:
+        extensions = x509.load_pem_x509_certificate(path.read_bytes()).extensions
+        names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        if x509.DNSName(_JOURNAL_HOSTNAME) in names:
+            return
+    except x509.ExtensionNotFound:
+        pass
+    except (OSError, ValueError) as error:
+        raise ConfigError(f"{path}: {error}") from error
+    raise ConfigError(
+        f"{path} is not a journal credential; use `hearthline journal issue-credentials`"
+    )

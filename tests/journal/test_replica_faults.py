@@ -1,0 +1,185 @@
+"""Real supervisors and etcd processes fail under write load. No acknowledged write may be lost."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+
+import psutil
+import pytest
+
+from hearthline.journal.store import StoreUnavailableError, Transaction
+from hearthline.journal.supervisor.group import Phase
+from tests.support.journal import ReplicaGroup, WriteLoad, wait_for_result
+
+
+@pytest.fixture
+async def start_group(tmp_path):
+    """Return an async function that starts a group and a write load on it."""
+    async with contextlib.AsyncExitStack() as stack:
+
+        async def start(replica_count=3, has_testimony=False, has_tls=False):
+            group = ReplicaGroup(tmp_path, replica_count, has_tls)
+            stack.callback(group.close)
+            await group.bootstrap()
+            load = WriteLoad(await group.open_store())
+            stack.push_async_callback(load.close)
+            if has_testimony:
+                await stack.enter_async_context(group.serve_testimony(load.store))
+            await load.wait_for_writes()
+            return group, load
+
+        yield start
+
+
+async def run_command(group, name, *arguments):
+    command = group.format_command(name, *arguments)
+    return await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+
+
+async def assert_recovered(group, load):
+    await group.wait_for_voters()
+    assert await load.find_lost_keys() == []
+
+
+async def lose_majority_with_stale_disks(group, load, disk):
+    """Leave the last writes on `a` alone: `c` missed them, and `b` has an old or empty disk."""
+    group.back_up_disk("b")
+    await load.wait_for_writes()
+    group.kill("c")
+    await load.wait_for_writes()
+    group.kill("a", "b")
+    (group.restore_disk if disk == "old" else group.erase_disk)("b")
+
+
+async def test_replica_rejoins_with_an_old_disk_and_then_counts(start_group):
+    group, load = await start_group(has_tls=True)
+    leader = await group.wait_for_leader()
+    group.back_up_disk(leader)
+    await load.wait_for_writes()
+    group.kill(leader)
+    group.restore_disk(leader)
+    group.start(leader)
+    await group.wait_for_voters()
+    group.kill(next(name for name in group.names if name != leader))
+    await assert_recovered(group, load)
+    assert not (group.directory / leader / "replaced").exists()
+
+
+async def test_paused_leader_is_bypassed_and_serves_no_stale_read(start_group):
+    group, load = await start_group()
+    leader = await group.wait_for_leader()
+    idle_store = await group.open_store()
+    await idle_store.get_status()  # It now prefers the leader.
+    os.kill((await group.fetch_status(leader)).etcd_pid, signal.SIGSTOP)
+    await load.wait_for_writes()
+    key = next(reversed(load.acknowledged))
+    read = asyncio.create_task(
+        wait_for_result(lambda: idle_store.transact(Transaction(reads=[key])))
+    )
+    await asyncio.sleep(0.01)
+    group.send_signal(leader, signal.SIGCONT)
+    assert [entry.key for entry in (await read).entries] == [key]
+    await idle_store.close()
+    await assert_recovered(group, load)
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+async def test_stale_majority_waits_for_the_replica_with_the_last_writes(start_group, disk):
+    group, load = await start_group()
+    await lose_majority_with_stale_disks(group, load, disk)
+    group.start("b", "c")
+    await group.wait_for_phase("c", Phase.WAITING, "2 of 3 replicas are reachable")
+    with pytest.raises(StoreUnavailableError):
+        await load.store.transact(Transaction())
+    group.start("a")
+    await assert_recovered(group, load)
+
+
+async def test_testimony_exposes_a_stale_majority(start_group):
+    group, load = await start_group(has_testimony=True)
+    await lose_majority_with_stale_disks(group, load, "old")
+    group.start("b", "c")
+    for name in "bc":
+        await group.wait_for_phase(name, Phase.WAITING, "no reachable replica has the last write")
+    group.kill("b")
+    group.start("a")
+    await assert_recovered(group, load)
+
+
+async def test_one_of_two_killed_replicas_returns_with_testimony(start_group):
+    group, load = await start_group(has_testimony=True)
+    survivor_pid = (await group.fetch_status("a")).etcd_pid
+    group.kill("b")
+    await load.wait_for_writes()
+    group.kill("c")
+    group.start("b")
+    await assert_recovered(group, load)
+    assert (await group.fetch_status("a")).etcd_pid == survivor_pid
+
+
+async def test_voter_and_supervisor_fail_while_a_learner_catches_up(start_group):
+    group, load = await start_group()
+    group.kill("c")
+    group.start("c")
+    async with asyncio.timeout(60):
+        while not (group.directory / "c" / "learner").exists():
+            await asyncio.sleep(0.001)
+    group.kill("b", "c")
+    assert (group.directory / "c" / "replaced").exists()
+    group.start("b", "c")
+    await assert_recovered(group, load)
+
+
+async def test_five_replicas_rejoin_in_turn_and_restart_with_four(start_group):
+    group, load = await start_group(5)
+    group.kill("d", "e")
+    group.erase_disk("d")
+    group.start("d", "e")
+    await group.wait_for_voters()
+    group.back_up_disk("c")
+    group.kill("d", "e")
+    await load.wait_for_writes()
+    group.kill("a", "b", "c")
+    group.restore_disk("c")
+    group.start("c", "d", "e")
+    await group.wait_for_phase("d", Phase.WAITING, "3 of 5 replicas are reachable")
+    group.start("b")
+    await assert_recovered(group, load)
+
+
+async def test_operator_forces_recovery_from_one_disk(start_group):
+    group, load = await start_group()
+    group.kill("c")
+    await load.wait_for_writes()
+    group.kill("a", "b")
+    group.erase_disk("b")
+    group.start("a", "c")
+    await group.wait_for_phase("a", Phase.WAITING, "2 of 3 replicas are reachable")
+    assert "--accept-data-loss" in (await run_command(group, "a", "force-recovery")).stderr
+    refusal = await run_command(group, "c", "force-recovery", "--accept-data-loss")
+    assert "a has a more advanced log" in refusal.stderr
+    assert (await run_command(group, "a", "force-recovery", "--accept-data-loss")).returncode == 0
+    group.start("b")
+    await assert_recovered(group, load)
+    status = await run_command(group, "a", "status")
+    assert (status.returncode, status.stdout.count("voter")) == (0, 2)
+
+
+async def test_etcd_and_its_supervisor_die_together(start_group):
+    group, load = await start_group(1)
+    etcd = psutil.Process((await group.fetch_status("a")).etcd_pid)
+    group.processes["a"].kill()
+
+    async def check_etcd_exit():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return etcd.status() == psutil.STATUS_ZOMBIE
+        return True
+
+    await wait_for_result(check_etcd_exit)
+    group.kill("a")
+    group.start("a")
+    await assert_recovered(group, load)
+    os.kill((await group.fetch_status("a")).etcd_pid, signal.SIGKILL)
+    assert await asyncio.to_thread(group.processes["a"].wait) == 1

@@ -1,0 +1,219 @@
+"""Real journal replicas for tests, and a write load that checks what was acknowledged."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from pathlib import Path
+from typing import TypeVar
+
+import tomli_w
+from aiohttp import web
+
+from hearthline.config import load_config
+from hearthline.journal.config import JournalConfig
+from hearthline.journal.store import (
+    ABSENT,
+    Store,
+    StoreUnavailableError,
+    Transaction,
+    select_prefix,
+)
+from hearthline.journal.stores import add_testimony_route, open_store
+from hearthline.journal.supervisor import operations
+from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.credentials import issue_journal_credentials
+from hearthline.journal.supervisor.group import Group, Phase, SupervisorStatus
+from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
+
+_T = TypeVar("_T")
+WAIT_TIMEOUT_S = 60.0
+
+
+async def wait_for_result(fetch_result: Callable[[], Awaitable[_T | None]]) -> _T:
+    """Call `fetch_result` until it returns a true value, also through store outages."""
+    async with asyncio.timeout(WAIT_TIMEOUT_S):
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                if result := await fetch_result():
+                    return result
+            await asyncio.sleep(0.05)
+
+
+class ReplicaGroup:
+    """One `hearthline journal` process for each name: `a`, `b`, `c` and so on."""
+
+    def __init__(
+        self, directory: Path, replica_count: int, has_tls: bool = False, **settings: object
+    ) -> None:
+        self.directory = directory
+        self.names = list("abcde"[:replica_count])
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._ports = PortReservations()
+        self._admin_port = self._ports.reserve_free_port()
+        self.config_path = directory / "journal.toml"
+        table = {
+            "name": "a",
+            "data_directory": "a",
+            "etcd_command": os.environ.get("HEARTHLINE_TEST_ETCD", "etcd"),
+            "router_admin_urls": [f"http://{LOOPBACK_HOST}:{self._admin_port}"],
+            "replicas": [self._describe_replica(name) for name in self.names],
+            **settings,
+        }
+        if has_tls:
+            for name, hosts in (("replica", [LOOPBACK_HOST]), ("router", [])):
+                issue_journal_credentials(directory, directory / name, name, "denver", hosts)
+            table["credentials_directory"] = "replica"
+        self.config_path.write_text(tomli_w.dumps(table))
+        self.config = load_config(self.config_path, SupervisorConfig)
+
+    def _describe_replica(self, name: str) -> dict[str, str]:
+        return {"name": name} | {
+            f"{kind}_address": f"{LOOPBACK_HOST}:{self._ports.reserve_free_port()}"
+            for kind in ("client", "peer", "supervisor")
+        }
+
+    def format_command(self, name: str, *arguments: str) -> list[str]:
+        return [
+            *(sys.executable, "-m", "hearthline", "journal", f"--config={self.config_path}"),
+            *(f"--name={name}", f"--data-directory={self.directory / name}", *arguments),
+        ]
+
+    def start(self, *names: str) -> None:
+        for name in names:
+            with (self.directory / f"{name}.log").open("ab") as log:
+                self.processes[name] = subprocess.Popen(
+                    self.format_command(name), stdout=log, stderr=log, start_new_session=True
+                )
+
+    async def bootstrap(self) -> None:
+        self.start(*self.names)
+        await operations.bootstrap_group(self.config)
+        await self.wait_for_voters()
+
+    def send_signal(self, name: str, signal_number: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.processes[name].pid, signal_number)
+
+    def kill(self, *names: str) -> None:
+        for name in names:
+            self.send_signal(name, signal.SIGKILL)
+        for name in names:
+            self.processes.pop(name).wait()
+
+    def back_up_disk(self, name: str) -> None:
+        self.send_signal(name, signal.SIGSTOP)
+        subprocess.run(["cp", "-a", self.directory / name, self.directory / "backup"], check=True)
+        self.send_signal(name, signal.SIGCONT)
+
+    def erase_disk(self, name: str) -> None:
+        shutil.rmtree(self.directory / name)
+
+    def restore_disk(self, name: str) -> None:
+        self.erase_disk(name)
+        (self.directory / "backup").rename(self.directory / name)
+
+    async def fetch_status(self, name: str) -> SupervisorStatus | None:
+        async with Group(self.config) as group:
+            return await group.fetch_supervisor_status(self.config.replicas[self.names.index(name)])
+
+    async def wait_for_phase(self, name: str, phase: Phase, reason: str = "") -> SupervisorStatus:
+        async def fetch_matching_status() -> SupervisorStatus | None:
+            status = await self.fetch_status(name)
+            return status if status and status.phase is phase and reason in status.reason else None
+
+        return await wait_for_result(fetch_matching_status)
+
+    async def wait_for_voters(self) -> None:
+        for name in self.processes:
+            await self.wait_for_phase(name, Phase.VOTER)
+
+    async def wait_for_leader(self) -> str:
+        return await wait_for_result(lambda: operations.find_leader(self.config))
+
+    async def open_store(self, quota_bytes: int = 1 << 30) -> Store:
+        urls = tuple(self.config.format_url(item.client_address) for item in self.config.replicas)
+        credentials = self.directory / "router" if self.config.credentials_directory else None
+        return await open_store(JournalConfig(None, urls, credentials, quota_bytes=quota_bytes))
+
+    @contextlib.asynccontextmanager
+    async def serve_testimony(self, store: Store) -> AsyncIterator[None]:
+        """Serve the admin port of the group's only router."""
+        application = web.Application()
+        add_testimony_route(application, store)
+        runner = web.AppRunner(application, shutdown_timeout=0.1)
+        await runner.setup()
+        await web.TCPSite(runner, LOOPBACK_HOST, self._admin_port).start()
+        try:
+            yield
+        finally:
+            await runner.cleanup()
+
+    def close(self) -> None:
+        self.kill(*self.processes)
+        self._ports.close()
+        for name in self.names:  # etcd preallocates 128 MB for each replica.
+            shutil.rmtree(self.directory / name, ignore_errors=True)
+
+
+@contextlib.contextmanager
+def run_replica_group(
+    directory: Path, replica_count: int, has_tls: bool = False, **settings: object
+) -> Iterator[ReplicaGroup]:
+    """Start and bootstrap a group. Call this outside an event loop."""
+    with contextlib.closing(ReplicaGroup(directory, replica_count, has_tls, **settings)) as group:
+        asyncio.run(group.bootstrap())
+        yield group
+
+
+class WriteLoad:
+    """Concurrent writers of new keys, which record every acknowledgement."""
+
+    def __init__(self, store: Store, writer_count: int = 4) -> None:
+        self.store = store
+        self.acknowledged: dict[bytes, bytes] = {}
+        self.acknowledged_at: list[float] = []
+        self._key_numbers = itertools.count()
+        self._tasks = [asyncio.create_task(self._write_keys()) for _ in range(writer_count)]
+
+    async def _write_keys(self) -> None:
+        while True:
+            key, value = b"load/%09d" % next(self._key_numbers), os.urandom(200)
+            transaction = Transaction([(key, ABSENT)], [(key, value)], conflict_reads=[key])
+            with contextlib.suppress(StoreUnavailableError):
+                result = await self.store.transact(transaction)
+                assert result.is_applied or result.entries[0].value == value
+                self.acknowledged[key] = value
+                self.acknowledged_at.append(time.monotonic())
+            await asyncio.sleep(0.005)
+
+    async def wait_for_writes(self, write_count: int = 50) -> None:
+        target_count = len(self.acknowledged) + write_count
+
+        async def check_count() -> bool:
+            return len(self.acknowledged) >= target_count
+
+        await wait_for_result(check_count)
+
+    async def find_lost_keys(self) -> list[bytes]:
+        """Wait until writes succeed, and return the acknowledged keys that are missing or wrong."""
+        await self.wait_for_writes()
+        expected = dict(self.acknowledged)
+        scan = Transaction(reads=[select_prefix(b"load/", limit=10**9)])
+        result = await wait_for_result(lambda: self.store.transact(scan))
+        stored = {entry.key: entry.value for entry in result.entries}
+        return [key for key, value in expected.items() if stored.get(key) != value]
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        for task in self._tasks:
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+        await self.store.close()
