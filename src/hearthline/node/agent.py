@@ -135,6 +135,7 @@ class Agent:
             priority = Priority.SURPLUS
         self._pull_queued(now)
         link.send(self.ledger.reserve_slot(link, message, priority, now))
+        # The reservation may have joined the queue.
         self._schedule_timer(self.ledger.get_next_pull_time(), now)
 
     def _handle_grant(self, link: Link, grant: Grant, now: float) -> None:

@@ -133,7 +133,7 @@ class LinkManager:
             self.errors.pop(address, None)
 
     async def _run_link(self, address: str) -> float:
-        """Dial `address`, wait until its router's link has closed, and return how long it lasted."""
+        """Dial `address`, wait until its router's link has closed, and return its duration."""
         opened: list[Connection] = []
 
         def create_handler(link: Link) -> Connection:

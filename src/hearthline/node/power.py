@@ -33,10 +33,12 @@ class PowerLease:
             leases.pop()
         leases.append((expires_at, budget_watts))
 
+    def is_in_force(self, now: float) -> bool:
+        return bool(self._leases) and now < self._leases[-1][0]
+
     def get_newest_watts(self, now: float) -> float:
         """Return the budget for new work."""
-        leases = self._leases
-        return leases[-1][1] if leases and now < leases[-1][0] else 0.0
+        return self._leases[-1][1] if self.is_in_force(now) else 0.0
 
     def get_running_watts(self, now: float) -> float:
         """Return the budget for work that is already running."""

@@ -1,0 +1,82 @@
+"""`hearthline node`, and its subcommands `status` and `watchdog`."""
+
+import asyncio
+import contextlib
+import signal
+from collections.abc import Coroutine
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from hearthline.config import load_config
+from hearthline.node.config import NodeConfig
+from hearthline.node.main import serve_node
+from hearthline.node.status import format_status, read_status
+from hearthline.node.watchdog.main import serve_watchdog
+from hearthline.process import run_process, watch_stop_signals
+
+_CONFIG_PATH = "hearthline.node.config_path"
+
+
+def _store_config_path(context: click.Context, _: click.Parameter, path: Path | None) -> None:
+    if path:
+        context.meta[_CONFIG_PATH] = path
+
+
+# The option is valid before and after a subcommand's name.
+_config_option = click.option(
+    "--config",
+    type=click.Path(dir_okay=False, resolve_path=True, path_type=Path),
+    callback=_store_config_path,
+    expose_value=False,
+    help="The home's TOML file (required).",
+)
+
+
+@click.group(invoke_without_command=True, subcommand_metavar="[COMMAND]")
+@_config_option
+@click.option("--router", "routers", multiple=True, metavar="HOST:PORT", help="Repeatable.")
+@click.option("--panel-url", help="URL that answers with the power budget.")
+@click.option("--coalesce-ms", type=float, help="Longest delay of a token after the first.")
+def command(routers: tuple[str, ...], **overrides: object) -> None:
+    """Run a home's node agent and its watchdog. Flags override the file's keys."""
+    if click.get_current_context().invoked_subcommand is None:
+        config = _load_node_config(overrides | {"routers": routers or None})
+        run_process(_run_until_signal(serve_node(config)))
+
+
+@command.command("status")
+@_config_option
+@click.option("--json", "as_json", is_flag=True, help="Print one JSON object.")
+def print_status(as_json: bool) -> None:
+    """Show the running agent's lease, load and links."""
+    status = read_status(_load_node_config({}))
+    click.echo(msgspec.json.encode(status).decode() if as_json else format_status(status))
+
+
+@command.command("watchdog")
+@_config_option
+def run_watchdog() -> None:
+    """Enforce the power lease on the engines by signal. The agent starts this by default."""
+    config = _load_node_config({})
+    # A terminal that suspends or hangs up on the agent must not take the watchdog with it.
+    for terminal_signal in (signal.SIGHUP, signal.SIGTSTP, signal.SIGTTOU):
+        signal.signal(terminal_signal, signal.SIG_IGN)
+    run_process(_run_until_signal(serve_watchdog(config)))
+
+
+def _load_node_config(overrides: dict[str, object]) -> NodeConfig:
+    config_path = click.get_current_context().meta.get(_CONFIG_PATH)
+    if config_path is None:
+        raise click.UsageError("Missing option '--config'.")
+    return load_config(config_path, NodeConfig, overrides)
+
+
+async def _run_until_signal(service: Coroutine[Any, Any, None]) -> None:
+    stop_signal = asyncio.create_task(watch_stop_signals().get())
+    task = asyncio.create_task(service)
+    stop_signal.add_done_callback(lambda _: task.cancel())
+    with contextlib.suppress(asyncio.CancelledError):
+        await task

@@ -1,0 +1,126 @@
+"""Translation of an engine's chunks and errors into calls of an `EngineListener`."""
+
+import re
+from typing import Any
+
+import msgspec
+
+from hearthline.node.interfaces import EngineListener, JsonObject
+from hearthline.protocol.events import ENVELOPE_KEYS
+from hearthline.protocol.messages import StopReason
+
+_ENGINE_FAULT_STATUSES = frozenset({401, 403, 404, 405, 407, 408, 429})
+"""4xx statuses that describe this engine's set-up or load, not the request."""
+_FAILED_FINISH_REASONS = ("abort", "error")
+_CONTEXT_OVERFLOW = re.compile(r"context[ _](length|size|window)|maximum model length", re.I)
+_EMPTY_VALUES: tuple[Any, ...] = (None, "", [], {})
+_STANDARD_CHOICE_KEYS = frozenset({"index", "delta", "finish_reason"})
+_decode_object = msgspec.json.Decoder(JsonObject).decode
+
+
+class EngineError(Exception):
+    """The engine reported an error, or sent something invalid."""
+
+    def __init__(self, message: str, reason: StopReason = StopReason.ENGINE_FAILED) -> None:
+        super().__init__(message)
+        self.reason = reason
+
+
+def classify_error(status: int, body: bytes) -> EngineError:
+    """Decide whether an error response is the fault of the request or of the engine."""
+    text = body.decode(errors="replace")
+    try:
+        fields = _decode_object(body)
+    except (ValueError, RecursionError):
+        fields = {}
+    details = fields.get("error", fields)
+    message = str(details.get("message", text) if isinstance(details, dict) else details)
+    is_client_error = 400 <= status < 500 and status not in _ENGINE_FAULT_STATUSES
+    # Some versions of vLLM answer a context overflow with 500.
+    if (is_client_error or status == 500) and _CONTEXT_OVERFLOW.search(text):
+        return EngineError(message, StopReason.CONTEXT_OVERFLOW)
+    if is_client_error:
+        return EngineError(message, StopReason.INVALID_REQUEST)
+    return EngineError(f"the engine answered with status {status}: {message}")
+
+
+class ChunkTranslator:
+    """Passes on output at once, and the last chunk only with the usage that may follow it.
+
+    Top-level fields of a chunk without output join the next chunk that has some, so that a role
+    or a progress report never counts as the first token. A top-level field that repeats its last
+    value, as `system_fingerprint` does, does not keep a token from being plain text.
+    """
+
+    def __init__(self, listener: EngineListener) -> None:
+        self._listener = listener
+        self._has_output = False
+        self._pending_fields: JsonObject = {}
+        self._seen_fields: JsonObject = {}
+        self._last_choice: JsonObject | None = None
+        self._usage: JsonObject | None = None
+
+    def translate_payload(self, payload: bytes) -> None:
+        """Process the data of one server-sent event, or raise `EngineError`."""
+        fields, choice = self._parse_payload(payload)
+        delta = choice["delta"]
+        filled_keys = [key for key, value in delta.items() if value not in _EMPTY_VALUES]
+        has_extension = any(
+            choice[key] not in _EMPTY_VALUES for key in choice.keys() - _STANDARD_CHOICE_KEYS
+        )
+        has_new_fields = not fields.items() <= self._seen_fields.items()
+        if has_new_fields:
+            self._seen_fields = fields
+        if self._last_choice is not None:
+            if filled_keys:
+                raise EngineError("the engine sent output after its finish reason")
+            self._pending_fields |= fields
+        elif choice.get("finish_reason"):
+            self._last_choice = choice
+            self._pending_fields |= fields
+        elif not (filled_keys or has_extension or (has_new_fields and self._has_output)):
+            if has_new_fields:
+                self._pending_fields |= fields
+        elif (
+            filled_keys == ["content"]
+            and type(delta["content"]) is str
+            and not (has_extension or has_new_fields or self._pending_fields)
+        ):
+            self._has_output = True
+            self._listener.handle_text(delta["content"], 1)
+        else:
+            self._has_output = True
+            self._listener.handle_chunk(self._pending_fields | fields | {"choices": [choice]})
+            self._pending_fields = {}
+
+    def finish_stream(self) -> None:
+        """Pass on the last chunk, or raise `EngineError` if the engine has not sent one."""
+        if self._last_choice is None:
+            raise EngineError("the stream ended without a finish reason")
+        chunk = self._pending_fields | {"choices": [self._last_choice]}
+        self._listener.handle_finish(chunk, self._usage)
+
+    def _parse_payload(self, payload: bytes) -> tuple[JsonObject, JsonObject]:
+        """Return the top-level fields that pass through, and the choice without its role."""
+        try:
+            fields = _decode_object(payload)
+        except (ValueError, RecursionError) as error:
+            raise EngineError(f"the engine sent an invalid chunk: {error}") from error
+        if details := fields.get("error"):
+            code = details.get("code") if isinstance(details, dict) else None
+            raise classify_error(code if isinstance(code, int) else 500, payload)
+        self._usage = fields.get("usage") or self._usage
+        for key in ENVELOPE_KEYS:
+            fields.pop(key, None)
+        choices = fields.pop("choices", None) or [{"index": 0}]
+        if type(choices) is not list or len(choices) > 1 or type(choices[0]) is not dict:
+            raise EngineError("the engine's choices are not a list of at most one object")
+        choice = choices[0]
+        delta = choice["delta"] = choice.get("delta") or {}
+        if type(delta) is not dict:
+            raise EngineError("the engine's delta is not an object")
+        delta.pop("role", None)
+        reason = choice.get("finish_reason")
+        if reason is not None and (type(reason) is not str or reason in _FAILED_FINISH_REASONS):
+            raise EngineError(f"the engine's finish_reason is {reason!r}")
+        return fields, choice

@@ -1,0 +1,116 @@
+"""A minimal HTTP/1.1 client on httptools, for the panel and the engines.
+
+A general client cannot half-close a connection, which is how a call is cancelled, and it would add
+a third to the memory of both the agent and the watchdog.
+"""
+
+import asyncio
+from dataclasses import dataclass
+from urllib.parse import urlsplit
+
+import httptools
+
+from hearthline.config import ConfigError
+
+MAX_RESPONSE_BYTES = 1 << 20
+
+PARSER_ERRORS = (httptools.HttpParserError, httptools.HttpParserUpgrade)
+
+
+@dataclass(frozen=True, slots=True)
+class Endpoint:
+    host: str
+    port: int
+    uses_tls: bool
+    authority: str
+    target: str
+
+    def encode_request(self, method: str, headers: str = "") -> bytes:
+        """Return the request's head. Each line of `headers` ends with CRLF."""
+        return (
+            f"{method} {self.target} HTTP/1.1\r\nHost: {self.authority}\r\n{headers}\r\n".encode()
+        )
+
+
+def parse_endpoint(url: str) -> Endpoint:
+    try:
+        parts = urlsplit(url)
+        port = parts.port
+    except ValueError as error:
+        raise ConfigError(f"invalid URL {url!r}: {error}") from error
+    if not parts.hostname or "@" in parts.netloc:
+        raise ConfigError(f"invalid URL for host {parts.hostname!r}: expected SCHEME://HOST[:PORT]")
+    uses_tls = parts.scheme == "https"
+    target = (parts.path or "/") + (f"?{parts.query}" if parts.query else "")
+    return Endpoint(
+        parts.hostname, port or (443 if uses_tls else 80), uses_tls, parts.netloc, target
+    )
+
+
+class _Response:
+    """The callbacks of one `HttpResponseParser`."""
+
+    def __init__(self) -> None:
+        self.parser = httptools.HttpResponseParser(self)
+        self.body = b""
+        self.status = 0
+        self.is_complete = False
+        self.is_reusable = False
+
+    def on_headers_complete(self) -> None:
+        self.status = self.parser.get_status_code()
+
+    def on_body(self, data: bytes) -> None:
+        self.body += data
+
+    def on_message_complete(self) -> None:
+        self.is_complete = True
+        self.is_reusable = self.parser.should_keep_alive()
+
+
+class HttpPoller:
+    """Fetches one URL repeatedly over a persistent connection, one request at a time."""
+
+    def __init__(self, url: str) -> None:
+        self._endpoint = parse_endpoint(url)
+        self._request = self._endpoint.encode_request("GET", "Cache-Control: no-cache\r\n")
+        self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+
+    async def fetch_body(self, timeout_s: float) -> bytes:
+        """Return the body of a 200 response. Raise `OSError`, or `ValueError` for any other."""
+        response = _Response()
+        try:
+            async with asyncio.timeout(timeout_s):
+                await self._exchange_messages(response)
+        except PARSER_ERRORS as error:
+            raise ValueError(f"invalid HTTP response: {error}") from error
+        finally:
+            # A late answer must never pass for the answer to the next request.
+            if not response.is_reusable:
+                self.close()
+        if response.status != 200:
+            raise ValueError(f"HTTP status {response.status}, expected 200")
+        return response.body
+
+    def close(self) -> None:
+        if self._streams:
+            self._streams[1].transport.abort()
+            self._streams = None
+
+    async def _exchange_messages(self, response: _Response) -> None:
+        if self._streams is None or self._streams[0].at_eof() or self._streams[1].is_closing():
+            self.close()
+            endpoint = self._endpoint
+            self._streams = await asyncio.open_connection(
+                endpoint.host, endpoint.port, ssl=endpoint.uses_tls or None
+            )
+        reader, writer = self._streams
+        writer.write(self._request)
+        received_bytes = 0
+        while not response.is_complete and (data := await reader.read(MAX_RESPONSE_BYTES)):
+            received_bytes += len(data)
+            if received_bytes > MAX_RESPONSE_BYTES:
+                raise ValueError(f"the response exceeds {MAX_RESPONSE_BYTES} bytes")
+            response.parser.feed_data(data)
+        if not response.status:
+            raise ConnectionResetError("the connection closed before a response")

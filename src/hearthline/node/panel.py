@@ -1,0 +1,54 @@
+"""The client of the homeowner's panel."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from typing import Annotated
+
+import msgspec
+
+from hearthline.node.http import HttpPoller
+from hearthline.runtime import Runtime
+
+POLL_INTERVAL_S = 0.25
+ANSWER_TIMEOUT_S = 1.0
+
+_logger = logging.getLogger(__name__)
+
+
+class _Answer(msgspec.Struct):
+    budget_watts: Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+
+
+_decode_answer = msgspec.json.Decoder(_Answer).decode
+
+
+class HttpPanel:
+    """A `Panel` that polls `url`. An error or an invalid answer counts as silence."""
+
+    def __init__(self, url: str, runtime: Runtime) -> None:
+        self._poller = HttpPoller(url)
+        self._runtime = runtime
+
+    async def watch_budget(self, handle_confirmation: Callable[[float, float], None]) -> None:
+        runtime = self._runtime
+        last_watts: float | None = None
+        is_failing = False
+        with contextlib.closing(self._poller):
+            while True:
+                asked_at = runtime.get_time()
+                try:
+                    body = await self._poller.fetch_body(ANSWER_TIMEOUT_S)
+                    budget_watts = _decode_answer(body).budget_watts
+                except (OSError, ValueError, RecursionError) as error:
+                    if not is_failing:
+                        _logger.warning("no answer from the panel", extra={"error": repr(error)})
+                    is_failing = True
+                else:
+                    handle_confirmation(budget_watts, asked_at)
+                    if is_failing or budget_watts != last_watts:
+                        _logger.info("power budget confirmed", extra={"watts": budget_watts})
+                    is_failing, last_watts = False, budget_watts
+                interval_s = POLL_INTERVAL_S * runtime.rng.uniform(0.9, 1.0)
+                await asyncio.sleep(max(0.0, asked_at + interval_s - runtime.get_time()))

@@ -1,0 +1,120 @@
+"""The status file that the agent updates each second, and its rendering for the homeowner."""
+
+import asyncio
+import os
+import time
+from collections.abc import Sequence
+
+import msgspec
+
+from hearthline.config import ConfigError
+from hearthline.node.agent import Agent
+from hearthline.node.config import NodeConfig
+from hearthline.node.power import compute_draw_watts
+from hearthline.node.state_files import AGENT_PID_FILE, find_process, open_state_file
+from hearthline.node.tracked_engine import TrackedEngine
+from hearthline.runtime import Runtime
+
+_STATUS_FILE = "status.json"
+_UPDATE_INTERVAL_S = 1.0
+_MAX_AGE_S = 5.0
+
+
+class GpuStatus(msgspec.Struct):
+    model: str
+    slots: int
+    allowed_slots: int
+    used_slots: int
+    started_count: int
+    prefill_tokens_per_s: int
+    decode_tokens_per_s: int
+    obstacle: str | None
+
+
+class NodeStatus(msgspec.Struct):
+    node_id: str
+    updated_at: float
+    budget_watts: float | None
+    """None if the lease has lapsed."""
+    draw_watts: float
+    watchdog: str
+    gpus: list[GpuStatus]
+    linked_routers: list[str]
+    link_errors: dict[str, str]
+
+
+async def publish_status(agent: Agent, engines: Sequence[TrackedEngine], runtime: Runtime) -> None:
+    """Update the status file until cancelled."""
+    # One write in place, padded with spaces: replacing the file would flush it to disk each time.
+    with open_state_file(agent.config.state_directory / _STATUS_FILE) as file:
+        file.truncate()
+        size_bytes = 0
+        while True:
+            content = msgspec.json.encode(_build_status(agent, engines, runtime))
+            size_bytes = max(size_bytes, len(content))
+            os.pwrite(file.fileno(), content.ljust(size_bytes), 0)
+            await asyncio.sleep(_UPDATE_INTERVAL_S)
+
+
+def read_status(config: NodeConfig) -> NodeStatus:
+    """Return the running agent's status, or raise `ConfigError`."""
+    directory = config.state_directory
+    if find_process(directory / AGENT_PID_FILE) is None:
+        raise ConfigError(f"no agent of this user is running with the state_directory {directory}")
+    try:
+        status = msgspec.json.decode((directory / _STATUS_FILE).read_bytes(), type=NodeStatus)
+    except (OSError, ValueError) as error:
+        raise ConfigError(f"cannot read {directory / _STATUS_FILE}: {error}") from error
+    if (age_s := time.time() - status.updated_at) > _MAX_AGE_S:
+        raise ConfigError(f"the agent has not updated its status for {age_s:.0f} s")
+    return status
+
+
+def format_status(status: NodeStatus) -> str:
+    lease = "lapsed: the panel does not answer"
+    if status.budget_watts is not None:
+        lease = f"{status.budget_watts:g} W"
+    rows = [
+        ("Home", status.node_id),
+        ("Lease", lease),
+        ("Draw", f"{status.draw_watts:g} W (estimated)"),
+        ("Watchdog", status.watchdog),
+    ]
+    for index, gpu in enumerate(status.gpus):
+        load = f"{gpu.used_slots} of {gpu.slots} slots in use, {gpu.allowed_slots} allowed"
+        rates = f"prefill {gpu.prefill_tokens_per_s}, decode {gpu.decode_tokens_per_s} tokens/s"
+        rows.append((f"GPU {index}", f"{gpu.model}: {load}; {gpu.started_count} started; {rates}"))
+        if gpu.obstacle:
+            rows.append(("", f"unavailable: {gpu.obstacle}"))
+    rows.append(("Links", ", ".join(status.linked_routers) or "none"))
+    rows += [("", f"{address}: {error}") for address, error in status.link_errors.items()]
+    return "\n".join(f"{label:<10}{text}" for label, text in rows)
+
+
+def _build_status(agent: Agent, engines: Sequence[TrackedEngine], runtime: Runtime) -> NodeStatus:
+    config, now = agent.config, runtime.get_time()
+    states = agent.ledger.get_states(now)
+    gpus = [
+        GpuStatus(
+            gpu.config.model,
+            gpu.config.slots,
+            state.allowed_slots,
+            state.used_slots,
+            gpu.started_count,
+            state.prefill_tokens_per_s,
+            state.decode_tokens_per_s,
+            engine.get_obstacle() or (None if gpu.is_available(now) else "its calls fail or hang"),
+        )
+        for gpu, state, engine in zip(agent.ledger.gpus, states, engines, strict=True)
+    ]
+    peers = [connection.link.peer for connection in agent.links.connections.values()]
+    return NodeStatus(
+        config.node_id,
+        runtime.get_wall_time(),
+        agent.lease.get_newest_watts(now) if agent.lease.is_in_force(now) else None,
+        compute_draw_watts(config.engines, [state.used_slots for state in states]),
+        config.watchdog,
+        gpus,
+        sorted(f"{peer.metro}/{peer.name}" for peer in peers),
+        agent.links.errors,
+    )

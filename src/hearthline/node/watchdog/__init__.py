@@ -1,0 +1,1 @@
+"""The watchdog, which enforces the power lease on the engines from outside the agent's process."""

@@ -1,0 +1,146 @@
+"""The watchdog's loop: suspend engines that overrun the lease, and resume them without that work.
+
+An engine goes RUNNING -> SUSPENDED when its work exceeds every unexpired lease, -> DRAINING once
+all of that work is cancelled and the newest lease covers it, and -> RUNNING once the work is gone.
+An engine that keeps the work is killed.
+"""
+
+import asyncio
+import logging
+import signal
+from collections.abc import Sequence
+from typing import Protocol
+
+from hearthline.node.config import NodeConfig
+from hearthline.node.interfaces import Panel
+from hearthline.node.power import LEASE_DURATION_S, PowerLease, compute_spare_watts
+from hearthline.node.state_files import EngineRecord, Phase
+from hearthline.runtime import Runtime
+
+GRACE_S = 0.2
+"""Added to each lease. The agent polls the panel at other instants, and must get to act first."""
+GAUGE_TIMEOUT_S = 0.15
+DRAIN_TIMEOUT_S = 2.0
+
+_CHECK_INTERVAL_S = 0.25
+_FIRST_ANSWER_TIMEOUT_S = 0.5
+_logger = logging.getLogger(__name__)
+
+
+class WatchedEngine(Protocol):
+    @property
+    def record(self) -> EngineRecord: ...
+
+    def find_process_id(self) -> int | None:
+        """Return the ID of the engine's process, if it is alive and can be signalled."""
+
+    def send_signal(self, number: signal.Signals) -> None:
+        """Signal the process that was last found, and its descendants."""
+
+    async def fetch_active_count(self, timeout_s: float) -> int | None:
+        """Return the engine's own count of running requests, if it gives one in time."""
+
+
+class Enforcer:
+    """`engines` are in the order of `config.engines`."""
+
+    def __init__(
+        self, config: NodeConfig, runtime: Runtime, panel: Panel, engines: Sequence[WatchedEngine]
+    ) -> None:
+        self._config = config
+        self._runtime = runtime
+        self._panel = panel
+        self._engines = engines
+        self._lease = PowerLease(LEASE_DURATION_S + GRACE_S)
+        self._has_answer = asyncio.Event()
+        self._resumed_at = [runtime.get_time()] * len(engines)
+
+    async def run(self) -> None:
+        """Enforce the lease until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._panel.watch_budget(self._handle_confirmation))
+            try:
+                await asyncio.wait_for(self._has_answer.wait(), _FIRST_ANSWER_TIMEOUT_S)
+            except TimeoutError:
+                _logger.warning("enforcing a budget of 0 W until the panel answers")
+            while True:
+                checked_at = self._runtime.get_time()
+                due_at = min(
+                    checked_at + _CHECK_INTERVAL_S, self._lease.get_next_expiry(checked_at)
+                )
+                await self._check_engines(checked_at)
+                await asyncio.sleep(max(0.001, due_at - self._runtime.get_time()))
+
+    def _handle_confirmation(self, budget_watts: float, asked_at: float) -> None:
+        self._lease.confirm_budget(budget_watts, asked_at)
+        self._has_answer.set()
+
+    async def _check_engines(self, now: float) -> None:
+        slot_counts = [self._count_charged_slots(engine, now) for engine in self._engines]
+        is_draining = any(engine.record.phase == Phase.DRAINING for engine in self._engines)
+        if is_draining or not self._fits_running_lease(slot_counts):
+            # The agent's counts are an upper bound, and stale if the agent is dead or paused.
+            slot_counts = await asyncio.gather(*map(_measure_slots, self._engines, slot_counts))
+            self._suspend_excess(slot_counts)
+        for index, engine in enumerate(self._engines):
+            if engine.record.phase == Phase.SUSPENDED:
+                self._try_resume(index, slot_counts)
+            elif engine.record.phase == Phase.DRAINING:
+                self._check_drain(index, slot_counts[index])
+
+    def _count_charged_slots(self, engine: WatchedEngine, now: float) -> int:
+        record = engine.record
+        process_id = engine.find_process_id()
+        if process_id is None:
+            return 0
+        if process_id != record.process_id:
+            record.process_id, record.phase = process_id, Phase.RUNNING
+        record.checked_at = now
+        return 0 if record.phase == Phase.SUSPENDED else record.charged_count
+
+    def _fits_running_lease(self, slot_counts: list[int]) -> bool:
+        budget_watts = self._lease.get_running_watts(self._runtime.get_time())
+        return (
+            not any(slot_counts)
+            or compute_spare_watts(self._config.engines, slot_counts, budget_watts) >= 0
+        )
+
+    def _suspend_excess(self, slot_counts: list[int]) -> None:
+        configs = self._config.engines
+        while not self._fits_running_lease(slot_counts):
+            index = max(
+                range(len(configs)), key=lambda i: slot_counts[i] * configs[i].watts_per_slot
+            )
+            self._engines[index].record.suspended_count = slot_counts[index]
+            self._change_phase(index, Phase.SUSPENDED, signal.SIGSTOP)
+            slot_counts[index] = 0
+
+    def _try_resume(self, index: int, slot_counts: list[int]) -> None:
+        """The engine computes its old work until it reads the cancels, so that work must fit."""
+        record, now = self._engines[index].record, self._runtime.get_time()
+        resumed_counts = [*slot_counts[:index], record.suspended_count, *slot_counts[index + 1 :]]
+        budget_watts = self._lease.get_newest_watts(now)
+        is_covered = compute_spare_watts(self._config.engines, resumed_counts, budget_watts) >= 0
+        if is_covered and not record.uncancelled_count:
+            slot_counts[index] = record.suspended_count
+            self._resumed_at[index] = now
+            self._change_phase(index, Phase.DRAINING, signal.SIGCONT)
+
+    def _check_drain(self, index: int, slot_count: int) -> None:
+        if not slot_count:
+            self._engines[index].record.phase = Phase.RUNNING
+        elif self._runtime.get_time() - self._resumed_at[index] > DRAIN_TIMEOUT_S:
+            self._change_phase(index, Phase.DRAINING, signal.SIGKILL)
+
+    def _change_phase(self, index: int, phase: Phase, number: signal.Signals) -> None:
+        self._engines[index].send_signal(number)
+        self._engines[index].record.phase = phase
+        details = {"node": self._config.node_id, "gpu": index, "signal": number.name}
+        _logger.warning("the watchdog signalled an engine", extra=details)
+
+
+async def _measure_slots(engine: WatchedEngine, charged_count: int) -> int:
+    if not charged_count:
+        return 0
+    active_count = await engine.fetch_active_count(GAUGE_TIMEOUT_S)
+    return engine.record.charged_count if active_count is None else active_count
