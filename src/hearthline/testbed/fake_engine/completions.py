@@ -108,11 +108,10 @@ class Response:
     def send_tokens(self, start: int, end: int) -> None:
         if not self._is_stream:
             return
-        events = [self._token_template % index for index in range(start, end)]
-        if start == 0:
-            content = format_tokens(self.tag, 0, 1)
-            events[0] = self._encode_delta({"role": "assistant", "content": content})
-        self.connection.send_chunk(b"".join(events))
+        events = b""
+        for index in range(start, end):
+            events += self._token_template % index if index else self._encode_first_token()
+        self.connection.send_chunk(events)
 
     def send_finish(self, run: Run, finish_reason: FinishReason) -> None:
         usage = build_usage(run)
@@ -126,6 +125,9 @@ class Response:
             choice = {"index": 0, "message": message, "finish_reason": finish_reason}
             completion = self._envelope | {"choices": [choice], "usage": usage}
             self.connection.send_json(HTTPStatus.OK, completion)
+
+    def _encode_first_token(self) -> bytes:
+        return self._encode_delta({"role": "assistant", "content": format_tokens(self.tag, 0, 1)})
 
     def _encode_delta(self, delta: dict[str, str], finish_reason: str | None = None) -> bytes:
         choice = {"index": 0, "delta": delta, "finish_reason": finish_reason}

@@ -42,10 +42,13 @@ class Gpu:
         self._prefill_end_s = 0.0
         self._decoding: list[Run] = []
         self._step_progress = 0.0  # The completed share of the current decode step.
+        self._step_duration_s = 0.0
+        self._steps_to_finish = 0  # Of the decoding run that finishes first.
+        self._next_change_s = math.inf
 
     def submit_run(self, run: Run) -> None:
         self._queued.append(run)
-        self._fill_slots()
+        self._reschedule()
 
     def cancel_run(self, run: Run) -> None:
         """Stop an unfinished run and free its slot. An interrupted prefill caches nothing."""
@@ -58,72 +61,69 @@ class Gpu:
             self._begin_prefill()
         else:
             self._prefilling.remove(run)
-        self._fill_slots()
+        self._reschedule()
 
     def set_slot_limit(self, slot_limit: int) -> None:
         """Admit runs to at most `slot_limit` slots. Runs that hold a slot keep it."""
         self._slot_limit = slot_limit
-        self._fill_slots()
+        self._reschedule()
 
     def get_next_token_time(self) -> float:
         """Return when any run next gets a token, or infinity."""
-        return self._prefill_end_s if self._prefilling else self._get_step_end_time(1)
+        if self._prefilling or not self._decoding:
+            return self._next_change_s
+        step_end_s = self._now_s + (1 - self._step_progress) * self._step_duration_s
+        return self._next_change_s if self._steps_to_finish == 1 else step_end_s
 
     def get_next_change_time(self) -> float:
         """Return when a run next gets its first token or its last, or infinity."""
-        if self._prefilling:
-            return self._prefill_end_s
-        return self._get_step_end_time(self._count_steps_to_next_finish())
+        return self._next_change_s
 
     def advance_to(self, now_s: float) -> list[Run]:
         """Compute until `now_s` and return the runs that finished, in order."""
         finished: list[Run] = []
-        while (change_s := self.get_next_change_time()) <= now_s:
-            self._now_s = change_s
+        while self._next_change_s <= now_s:
+            self._now_s = self._next_change_s
             if self._prefilling:
                 self._end_prefill()
             else:
-                self._add_tokens(self._count_steps_to_next_finish())
+                self._add_tokens(self._steps_to_finish)
                 self._step_progress = 0.0
             finished += (run for run in self._decoding if run.token_count >= run.output_tokens)
             self._decoding = [run for run in self._decoding if run.token_count < run.output_tokens]
-            self._fill_slots()
+            self._reschedule()
         if self._decoding and not self._prefilling:
-            self._decode_until(now_s)
+            progress = self._step_progress + (now_s - self._now_s) / self._step_duration_s
+            # Rounding must neither lose the step that ends at exactly `now_s` nor finish a run.
+            step_count = min(int(progress + 1e-6), self._steps_to_finish - 1)
+            self._step_progress = progress - step_count
+            self._add_tokens(step_count)
         self._now_s = now_s
         return finished
 
-    def _decode_until(self, now_s: float) -> None:
-        """Decode up to a time before the next finish."""
-        progress = self._step_progress + (now_s - self._now_s) / self._get_step_duration()
-        # Rounding must neither lose the step that ends at exactly `now_s` nor finish a run.
-        step_count = min(int(progress + 1e-6), self._count_steps_to_next_finish() - 1)
-        self._step_progress = progress - step_count
-        self._add_tokens(step_count)
-
     def _add_tokens(self, step_count: int) -> None:
+        self._steps_to_finish -= step_count
         for run in self._decoding:
             run.token_count += step_count
 
-    def _count_steps_to_next_finish(self) -> int:
-        return min([run.output_tokens - run.token_count for run in self._decoding], default=0)
-
-    def _get_step_duration(self) -> float:
-        slowdown = 1 + self._config.decode_slowdown_per_stream * (len(self._decoding) - 1)
-        return slowdown / (self._config.decode_tokens_per_s * self._speed)
-
-    def _get_step_end_time(self, step_count: int) -> float:
-        if not self._decoding:
-            return math.inf
-        return self._now_s + (step_count - self._step_progress) * self._get_step_duration()
-
-    def _fill_slots(self) -> None:
+    def _reschedule(self) -> None:
+        """Fill the free slots and compute the next change. Follows every change to the runs."""
         while self._queued and len(self._prefilling) + len(self._decoding) < self._slot_limit:
             run = self._queued.popleft()
             run.has_slot = True
             self._prefilling.append(run)
             if len(self._prefilling) == 1:
                 self._begin_prefill()
+        if self._prefilling:
+            self._next_change_s = self._prefill_end_s
+        elif self._decoding:
+            slowdown = 1 + self._config.decode_slowdown_per_stream * (len(self._decoding) - 1)
+            self._step_duration_s = slowdown / (self._config.decode_tokens_per_s * self._speed)
+            self._steps_to_finish = min(r.output_tokens - r.token_count for r in self._decoding)
+            remaining_steps = self._steps_to_finish - self._step_progress
+            self._next_change_s = self._now_s + remaining_steps * self._step_duration_s
+        else:
+            self._next_change_s = math.inf
 
     def _begin_prefill(self) -> None:
         if not self._prefilling:
