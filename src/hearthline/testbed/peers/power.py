@@ -13,7 +13,7 @@ from dataclasses import dataclass
 import aiohttp
 
 _POLL_INTERVAL_S = 0.25
-_GRACE_S = 2.5
+GRACE_S = 2.5
 _CALL_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 
 
@@ -65,7 +65,7 @@ async def _enforce_budget(session: aiohttp.ClientSession, home: PeerHome) -> Non
             if limits != full_limits or applied_limits != full_limits:
                 applied_limits = []
                 for engine, limit in zip(home.engines, limits, strict=True):
-                    body = {"slots": limit, "grace_s": _GRACE_S}
+                    body = {"slots": limit, "grace_s": GRACE_S}
                     await session.put(f"{engine.url}/slot-limit", json=body, raise_for_status=True)
                 applied_limits = limits
         await asyncio.sleep(_POLL_INTERVAL_S)
