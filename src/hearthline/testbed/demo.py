@@ -1,6 +1,7 @@
 """The demonstration of `scripts/demo`: a stream that moves when its home loses power."""
 
 import asyncio
+import logging
 from collections.abc import Callable, Iterator
 
 import aiohttp
@@ -21,6 +22,7 @@ _RECOVERY_TIMEOUT_S = 2.0
 
 
 async def run_demo(cluster: ClusterDescription) -> None:
+    logging.disable(logging.INFO)  # The SDK logs each request.
     base_urls = [f"{router.url}/v1" for router in cluster.routers]
     api_key, loop = cluster.api_keys[0], asyncio.get_running_loop()
     cut_nodes: list[NodeDescription] = []

@@ -13,8 +13,8 @@ import msgspec
 import tomli_w
 
 from hearthline.config import Config
+from hearthline.journal.supervisor.credentials import issue_journal_credentials
 from hearthline.journal.supervisor.etcd_process import find_etcd
-from hearthline.journal.supervisor.operations import issue_journal_credentials
 from hearthline.node.config import NodeConfig
 from hearthline.protocol.link import Identity, Role
 from hearthline.testbed.cluster.configs import ConfigBuilder, build_peer_home
@@ -64,7 +64,9 @@ class Deployment:
         find_etcd(config.etcd_command)
         if directory := config.credentials_directory:
             hosts = [replica.endpoint.host]
-            issue_journal_credentials(self._authority, directory, member_id, metro.plan.name, hosts)
+            issue_journal_credentials(
+                self._state.path, directory, member_id, metro.plan.name, hosts
+            )
         main = partial(execute_program, [*HEARTHLINE_COMMAND, "journal", "--config", str(path)])
         log_path, addresses = path.with_suffix(".log"), (replica.supervisor_address,)
         return ProcessSpec(member_id, "journal", replica.endpoint, main, log_path, addresses)
@@ -81,7 +83,7 @@ class Deployment:
             identity = Identity(Role.ROUTER, member_id, config.metro)
             self._authority.issue_credentials(config.credentials_directory, identity)
             if directory := config.journal.credentials_directory:
-                issue_journal_credentials(self._authority, directory, member_id, config.metro, [])
+                issue_journal_credentials(self._state.path, directory, member_id, config.metro, [])
         main = partial(execute_program, command)
         addresses = (router.api_address,)
         return ProcessSpec(member_id, "router", router.endpoint, main, log_path, addresses)
