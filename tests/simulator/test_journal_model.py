@@ -49,7 +49,7 @@ def test_faulty_writes_run_twice_commit_unseen_and_commit_late():
     scheduler, journal, store = create_journal()
     journal.fault_probability = 1.0
     run_times = []
-    store.observers.append(lambda transaction, result: run_times.append(scheduler.now))
+    journal.observers.append(lambda *_: run_times.append(scheduler.now))
     cases = Counter()
 
     async def main():

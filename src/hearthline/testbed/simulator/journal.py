@@ -62,6 +62,8 @@ class SimulatedJournal:
         self.leader: Replica | None = self.replicas[hosts[0].name]
         self.fault_probability = 0.0
         """Share of calls in which a reply is lost or a proposal is delayed for seconds."""
+        self.observers: list[Callable[[Process, Transaction, Result], None]] = []
+        """Called with its sender when a transaction has run, before the sender can know."""
         self.process = Process(scheduler, f"{hosts[0].metro}-journal")
         self._majority = len(hosts) // 2 + 1
         self._elected_at: float | None = None
@@ -142,8 +144,6 @@ class SimulatedStore:
     """
 
     def __init__(self, journal: SimulatedJournal, host: Host, process: Process) -> None:
-        self.observers: list[Callable[[Transaction, Result], None]] = []
-        """Called when a transaction of this client has run, before the client can know."""
         self._journal = journal
         self._host = host
         self._process = process
@@ -163,8 +163,8 @@ class SimulatedStore:
 
     def _apply_transaction(self, transaction: Transaction) -> Result:
         result = self._journal.database.apply_transaction(transaction)
-        for observer in self.observers:
-            observer(transaction, result)
+        for observer in self._journal.observers:
+            observer(self._process, transaction, result)
         return result
 
     async def _call_journal(self, operation: Callable[[], _T]) -> _T:

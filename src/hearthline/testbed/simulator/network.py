@@ -226,12 +226,11 @@ class SimulatedNetwork:
         self.process = process
         self.identity = identity
         self.links: dict[SimulatedLink, None] = {}
+        self.is_listening = False
         process.exit_callbacks[self._close_links] = None
 
-    def has_exited(self) -> bool:
-        return self.process.state is ProcessState.DEAD
-
     def listen(self, address: str, create_handler: HandlerFactory) -> None:
+        self.is_listening = True
         self.fabric.listeners[address] = _Listener(self, create_handler)
 
     async def dial(self, address: str, create_handler: HandlerFactory) -> None:
@@ -241,14 +240,14 @@ class SimulatedNetwork:
                 raise ConnectionRefusedError(f"nothing listens on {address}")
             server = listener.network
             await self._exchange_packets(server.host, self.fabric.scheduler.main_process)
-            if server.has_exited():
+            if not server.is_listening:
                 raise ConnectionRefusedError(f"nothing listens on {address}")
             await self._exchange_packets(server.host, server.process)
         link, server_link = SimulatedLink(self, server), SimulatedLink(server, self)
         link.remote, server_link.remote = server_link, link
         link.finish_handshake(listener)
         link.open(create_handler)
-        if server.has_exited():
+        if server.process.state is ProcessState.DEAD:
             link.reset()
 
     async def _exchange_packets(self, host: Host, responder: Process) -> None:
@@ -261,5 +260,6 @@ class SimulatedNetwork:
         await reply.wait()
 
     def _close_links(self) -> None:
+        self.is_listening = False
         for link in list(self.links):
             link.close("process exited")

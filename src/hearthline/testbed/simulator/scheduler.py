@@ -4,6 +4,7 @@ Each process is an asyncio event loop of its own, and one scheduler runs the cal
 them in order of time, then of creation. Callbacks take no virtual time.
 """
 
+import abc
 import asyncio
 import contextlib
 import contextvars
@@ -198,6 +199,26 @@ class Process:
     def call_exception_handler(self, context: dict[str, Any]) -> None:
         if self.state is not ProcessState.DEAD:
             _logger.error("%s", context["message"], exc_info=context.get("exception"))
+
+
+class Program(abc.ABC):
+    """Something that a fault can kill, restart, pause and resume."""
+
+    process: Process
+    """The latest run."""
+
+    @abc.abstractmethod
+    def start(self) -> None:
+        """Replace `process` with a new one."""
+
+    def kill(self) -> None:
+        self.process.kill()
+
+    def pause(self) -> None:
+        self.process.pause()
+
+    def resume(self) -> None:
+        self.process.resume()
 
 
 _set_running_loop: Callable[[Any], None] = asyncio._set_running_loop

@@ -1,0 +1,205 @@
+"""The clients' transport to simulated routers. It calls `RequestService` as `router.api` does."""
+
+import asyncio
+import hashlib
+from collections.abc import Callable, Coroutine, Mapping, Sequence
+from http import HTTPStatus
+from typing import Any
+
+import msgspec
+
+from hearthline.journal.records import Mode, Outcome, RequestInfo
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.events import Event
+from hearthline.router.api.errors import create_error_response
+from hearthline.router.api.prompts import build_prompt
+from hearthline.router.service import Cursor, RequestService, Submission
+from hearthline.runtime import Runtime
+from hearthline.testbed.load.transport import CallRecorder
+from hearthline.testbed.simulator.configs import MODEL
+from hearthline.testbed.simulator.http import Exchange
+from hearthline.testbed.simulator.network import Fabric
+from hearthline.testbed.simulator.router import SimulatedRouter
+from hearthline.testbed.workload.bodies import Request, build_body
+
+
+def extract_text(events: Sequence[Event]) -> str:
+    """Return the content of `events`, which come from a simulated engine."""
+    return "".join(
+        [
+            event
+            if isinstance(event, str)
+            else msgspec.json.decode(event.json)["choices"][0]["delta"].get("content", "")
+            for event in events
+        ]
+    )
+
+
+class _Handler:
+    """The router's side of one call, and the `Sink` of its stream."""
+
+    def __init__(self, service: RequestService, runtime: Runtime, exchange: Exchange) -> None:
+        self._service = service
+        self._runtime = runtime
+        self._exchange = exchange
+
+    async def submit(self, tenant: str, body: bytes, mode: Mode, key: str | None) -> None:
+        submission = Submission(
+            tenant,
+            MODEL,
+            build_prompt(tenant, msgspec.json.decode(body), body),
+            mode,
+            self._runtime.get_time(),
+            idempotency_key=key,
+            body_hash=hashlib.sha256(body).digest() if key else b"",
+        )
+        info = await self._service.submit(submission)
+        if mode is Mode.STREAMING:
+            await self._serve_stream(info, Cursor(is_fresh=True))
+        elif info.mode is Mode.BACKGROUND:
+            self._write_acknowledgement(info)
+        else:
+            await self._wait_for_outcome(info)
+
+    async def resume(self, tenant: str, request_id: str, cursor: Cursor) -> None:
+        try:
+            info = await self._service.describe(tenant, request_id, cursor)
+        except RequestError as error:
+            self.write_error(error.failure, may_retry=error.failure.retry_after_ms is not None)
+        else:
+            await self._serve_stream(info, cursor)
+
+    async def fetch(self, tenant: str, request_id: str, wait_s: float) -> None:
+        self._write_outcome(await self._service.fetch(tenant, request_id, wait_s))
+
+    async def cancel(self, tenant: str, request_id: str) -> None:
+        self._write_outcome(await self._service.cancel(tenant, request_id))
+
+    async def delete(self, tenant: str, request_id: str) -> None:
+        await self._service.delete(tenant, request_id)
+        self._exchange.write(CallRecorder.record_headers, HTTPStatus.OK)
+
+    def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
+        self._exchange.write(_record_events, attempt, sequence, len(events), extract_text(events))
+
+    def write_error(self, failure: Failure, *, may_retry: bool = True) -> None:
+        headers = create_error_response(failure, may_retry=may_retry).headers
+        self._exchange.write(CallRecorder.record_headers, failure.status, failure.request_id)
+        self._exchange.write(_record_failure, failure, headers["x-should-retry"] == "false")
+
+    async def _wait_for_outcome(self, info: RequestInfo) -> None:
+        try:
+            outcome = await self._service.fetch(info.tenant, info.request_id, None)
+        except asyncio.CancelledError:
+            self._service.abandon(info.request_id)
+            raise
+        except RequestError as error:
+            failure = msgspec.structs.replace(error.failure, request_id=info.request_id)
+            self.write_error(failure, may_retry=bool(info.idempotency_hash))
+        else:
+            self._write_outcome(outcome)
+
+    async def _serve_stream(self, info: RequestInfo, cursor: Cursor) -> None:
+        self._write_acknowledgement(info)
+        try:
+            outcome = await self._service.follow(info.tenant, info.request_id, cursor, self)
+            failure = outcome.failure
+        except RequestError as error:
+            failure = error.failure
+        if failure:
+            self._exchange.write(_record_failure, failure, False)
+        else:
+            self._exchange.write(CallRecorder.record_completion)
+
+    def _write_outcome(self, outcome: Outcome) -> None:
+        if outcome.failure:
+            self.write_error(outcome.failure, may_retry=False)
+        else:
+            self._write_acknowledgement(outcome.info)
+            self._exchange.write(CallRecorder.record_text, extract_text(outcome.events))
+            self._exchange.write(CallRecorder.record_completion)
+
+    def _write_acknowledgement(self, info: RequestInfo) -> None:
+        headers = HTTPStatus.OK.value, info.request_id, info.deadline_ms
+        self._exchange.write(CallRecorder.record_headers, *headers)
+
+
+def _record_events(
+    recorder: CallRecorder, attempt: int, sequence: int, event_count: int, text: str
+) -> None:
+    recorder.record_events(attempt, sequence, event_count)
+    recorder.record_text(text)
+
+
+def _record_failure(recorder: CallRecorder, failure: Failure, is_retry_forbidden: bool) -> None:
+    recorder.record_error(failure.code, failure.next_attempt, is_retry_forbidden=is_retry_forbidden)
+
+
+class RouterTransport:
+    """It implements `load.transport.Transport`, and the calls that the careful client lacks."""
+
+    def __init__(self, fabric: Fabric, routers: Mapping[str, SimulatedRouter]) -> None:
+        self._fabric = fabric
+        self._routers = routers
+
+    async def submit(
+        self,
+        router_id: str,
+        request: Request,
+        label: str,
+        recorder: CallRecorder,
+        *,
+        idempotency_key: str | None = None,
+        is_background: bool = False,
+    ) -> None:
+        mode = Mode.STREAMING if request.row.is_streaming else Mode.BLOCKING
+        mode = Mode.BACKGROUND if is_background else mode
+        arguments = request.row.tenant, build_body(request, MODEL, label), mode, idempotency_key
+        await self._call_router(router_id, recorder, _Handler.submit, *arguments)
+
+    async def resume(
+        self,
+        router_id: str,
+        tenant: str,
+        request_id: str,
+        attempt: int | None,
+        next_sequence: int,
+        recorder: CallRecorder,
+    ) -> None:
+        cursor = Cursor(attempt, next_sequence)
+        await self._call_router(router_id, recorder, _Handler.resume, tenant, request_id, cursor)
+
+    async def fetch(
+        self, router_id: str, tenant: str, request_id: str, wait_s: float, recorder: CallRecorder
+    ) -> None:
+        await self._call_router(router_id, recorder, _Handler.fetch, tenant, request_id, wait_s)
+
+    async def cancel(
+        self, router_id: str, tenant: str, request_id: str, recorder: CallRecorder
+    ) -> None:
+        """The response is recorded like that of a fetch."""
+        await self._call_router(router_id, recorder, _Handler.cancel, tenant, request_id)
+
+    async def delete(
+        self, router_id: str, tenant: str, request_id: str, recorder: CallRecorder
+    ) -> None:
+        await self._call_router(router_id, recorder, _Handler.delete, tenant, request_id)
+
+    async def _call_router(
+        self,
+        router_id: str,
+        recorder: CallRecorder,
+        method: Callable[..., Coroutine[Any, Any, None]],
+        *arguments: object,
+    ) -> None:
+        server = self._routers[router_id]
+        service, runtime = server.router.service, server.process.runtime
+
+        async def handle_call(exchange: Exchange) -> None:
+            handler = _Handler(service, runtime, exchange)
+            try:
+                await method(handler, *arguments)
+            except RequestError as error:
+                handler.write_error(error.failure)
+
+        await Exchange(self._fabric, server, recorder).run(handle_call)

@@ -1,0 +1,165 @@
+"""Every member of a plan in virtual time, and the faults that can be applied to them."""
+
+import asyncio
+import math
+from collections.abc import Iterable
+
+from hearthline.router.placement import Placer
+from hearthline.testbed.history import FaultRecord, History, RequestRecord, TargetRole
+from hearthline.testbed.load.client import CarefulClient
+from hearthline.testbed.peers.sparrow import SparrowPlacer
+from hearthline.testbed.plan import LinkState, MetroPlan, Plan
+from hearthline.testbed.scenario import RestartDisk
+from hearthline.testbed.simulator.api import RouterTransport
+from hearthline.testbed.simulator.configs import SimulationSettings, build_router_config
+from hearthline.testbed.simulator.home import SimulatedAgent, SimulatedHome
+from hearthline.testbed.simulator.journal import Replica, SimulatedJournal
+from hearthline.testbed.simulator.network import Fabric, Host
+from hearthline.testbed.simulator.proxies import (
+    PROXY_MODELS,
+    ProxyTransport,
+    SimulatedProxy,
+    enforce_budget,
+)
+from hearthline.testbed.simulator.router import SimulatedRouter
+from hearthline.testbed.simulator.scheduler import ProcessState, Program, Scheduler
+
+STARTUP_S = 6.0
+"""Enough for every home, a gray one too, to dial its routers and be measured by them."""
+
+_PLACERS: dict[str, type[Placer]] = {"hearthline": Placer, "sparrow": SparrowPlacer}
+
+
+class SimulatedCluster:
+    """It implements `faults.FaultInjector`. With a proxy's policy it has no agent and no router."""
+
+    def __init__(self, plan: Plan, settings: SimulationSettings) -> None:
+        self.plan = plan
+        self.scheduler = Scheduler(plan.scenario.seed)
+        self.runtime = self.scheduler.main_process.runtime
+        inter_metro_rtt_s = plan.scenario.links.inter_metro_rtt_ms / 1000
+        self.fabric = Fabric(self.scheduler, inter_metro_rtt_s, uses_codec=settings.is_exhaustive)
+        self.hosts: dict[str, Host] = {}
+        self.homes: dict[str, SimulatedHome] = {}
+        self.agents: dict[str, SimulatedAgent] = {}
+        self.routers: dict[str, SimulatedRouter] = {}
+        self.journals: dict[str, SimulatedJournal] = {}
+        self.transport = RouterTransport(self.fabric, self.routers)
+        self._settings = settings
+        self._proxies: dict[str, SimulatedProxy] = {}
+        self._replicas: dict[str, Replica] = {}
+        self._programs: dict[tuple[TargetRole, str], list[Program]] = {}
+        for metro in plan.metros.values():
+            self._add_homes(metro)
+            self._add_journal(metro)
+            self._add_routers(metro)
+
+    def create_client(self) -> CarefulClient:
+        router_ids = {name: metro.router_ids for name, metro in self.plan.metros.items()}
+        if self._proxies:
+            transport = ProxyTransport(self.fabric, self._proxies)
+            return CarefulClient(transport, router_ids, self.runtime, has_request_ids=False)
+        return CarefulClient(self.transport, router_ids, self.runtime)
+
+    async def wait_until_ready(self) -> float:
+        """Return the wall time at which load may start."""
+        await asyncio.sleep(STARTUP_S)
+        return self.runtime.get_wall_time()
+
+    def collect_history(
+        self, started_at: float, requests: Iterable[RequestRecord], faults: Iterable[FaultRecord]
+    ) -> History:
+        history = History(started_at, list(requests), faults=list(faults))
+        for home in self.homes.values():
+            history.budget_changes += home.panel.records
+            for engine in home.engines:
+                engine.close_intervals()
+                history.engine_runs += engine.records
+        return history
+
+    async def find_leader(self, metro: str) -> str:
+        leader = self.journals[metro].leader
+        return leader.host.name if leader else self.plan.metros[metro].replica_ids[0]
+
+    async def set_budget(self, node_id: str, budget_watts: float) -> None:
+        self.homes[node_id].panel.set_budget(budget_watts)
+        if self._proxies:
+            enforce_budget(self.homes[node_id], self.scheduler.main_process)
+
+    async def set_link(self, target_id: str, link: LinkState) -> None:
+        _configure_host(self.hosts[target_id], link)
+
+    async def kill(self, role: TargetRole, target_id: str) -> None:
+        if role == "journal":
+            self._replicas[target_id].state = ProcessState.DEAD
+        for program in self._programs.get((role, target_id), ()):
+            program.kill()
+
+    async def restart(self, role: TargetRole, target_id: str, disk: RestartDisk) -> None:
+        if role == "journal":
+            self._replicas[target_id].restart(has_intact_disk=disk == "intact")
+        for program in self._programs.get((role, target_id), ()):
+            program.kill()
+            program.start()
+
+    async def pause(self, role: TargetRole, target_id: str) -> None:
+        if role == "journal":
+            self._replicas[target_id].state = ProcessState.PAUSED
+        for program in self._programs.get((role, target_id), ()):
+            program.pause()
+
+    async def resume(self, role: TargetRole, target_id: str) -> None:
+        if role == "journal":
+            self._replicas[target_id].state = ProcessState.RUNNING
+        for program in self._programs.get((role, target_id), ()):
+            program.resume()
+
+    async def save_disk(self, role: TargetRole, target_id: str) -> None:
+        """The journal model treats an old disk like an empty one."""
+
+    def _add_homes(self, metro: MetroPlan) -> None:
+        for planned in metro.homes:
+            node_id = planned.node_id
+            home = SimulatedHome(self.fabric, self.plan, planned, self._settings)
+            self.homes[node_id], self.hosts[node_id] = home, home.host
+            _configure_host(home.host, planned.link)
+            self._programs["node", node_id] = [*home.engines]
+            if self._settings.policy not in PROXY_MODELS:
+                agent = SimulatedAgent(self.fabric, self.plan, home, self._settings)
+                self.agents[node_id] = agent
+                self._programs["agent", node_id] = [agent]
+                self._programs["node", node_id] += [agent]
+
+    def _add_journal(self, metro: MetroPlan) -> None:
+        hosts = [Host(replica_id, metro.name) for replica_id in metro.replica_ids]
+        journal = SimulatedJournal(self.scheduler, hosts, self._settings.quota_bytes)
+        self.journals[metro.name] = journal
+        self._replicas |= journal.replicas
+        self.hosts |= {host.name: host for host in hosts}
+
+    def _add_routers(self, metro: MetroPlan) -> None:
+        settings = self._settings
+        for router_id in metro.router_ids:
+            host = self.hosts[router_id] = Host(router_id, metro.name)
+            program: Program
+            if settings.policy in PROXY_MODELS:
+                homes = [self.homes[home.node_id] for home in metro.homes]
+                program = SimulatedProxy(self.fabric, host, homes, settings.policy)
+                self._proxies[router_id] = program
+            else:
+                program = self.routers[router_id] = SimulatedRouter(
+                    build_router_config(self.plan, metro, router_id, settings),
+                    self.fabric,
+                    host,
+                    self.journals[metro.name],
+                    _PLACERS[settings.policy],
+                    settings.max_clock_skew_s * self.runtime.rng.uniform(-1, 1),
+                )
+            self._programs["router", router_id] = [program]
+
+
+def _configure_host(host: Host, link: LinkState) -> None:
+    host.rtt_s = link.rtt_ms / 1000
+    host.loss = link.loss
+    host.uplink_bytes_per_s = link.uplink_mbit * 1e6 / 8 if link.uplink_mbit else math.inf
+    host.is_partitioned = link.is_partitioned or link.loss == 1

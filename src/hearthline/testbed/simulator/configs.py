@@ -1,0 +1,99 @@
+"""The configuration of each simulated member. No path or URL in it is ever opened."""
+
+import zlib
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from hearthline.journal.config import JournalConfig
+from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.router.config import MetroConfig, RouterConfig
+from hearthline.testbed.fake_engine.config import FakeEngineConfig
+from hearthline.testbed.plan import Home, MetroPlan, Plan
+
+MODEL = FakeEngineConfig().model
+
+_UNUSED_PATH = Path("/nonexistent")
+_UNUSED_URL = "http://simulated.invalid"
+
+
+@dataclass(frozen=True, slots=True)
+class SimulationSettings:
+    """What a scenario leaves open. The defaults are for measuring a large fleet."""
+
+    policy: str = "hearthline"
+    token_interval_s: float = 0.25
+    """How often an engine sends the tokens between a run's first and last."""
+    is_exhaustive: bool = False
+    """Decode every frame and poll panels at their real rate, which takes more time."""
+    max_clock_skew_s: float = 0.05
+    quota_bytes: int = JournalConfig(sqlite_path=_UNUSED_PATH).quota_bytes
+    drain_timeout_s: float = 30.0
+
+
+def build_router_config(
+    plan: Plan, metro: MetroPlan, router_id: str, settings: SimulationSettings
+) -> RouterConfig:
+    return RouterConfig(
+        router_id,
+        metro.name,
+        _UNUSED_PATH,
+        JournalConfig(sqlite_path=_UNUSED_PATH, quota_bytes=settings.quota_bytes),
+        link_address=_get_link_address(router_id),
+        metros=tuple(
+            MetroConfig(name, _list_link_addresses(other), name in metro.neighbours)
+            for name, other in plan.metros.items()
+            if other is not metro
+        ),
+        drain_timeout_s=settings.drain_timeout_s,
+        prefix_affinity=plan.scenario.prefix_affinity,
+    )
+
+
+def build_node_config(plan: Plan, home: Home, settings: SimulationSettings) -> NodeConfig:
+    coalesce_ms = plan.scenario.coalesce_ms
+    engines = tuple(
+        EngineConfig(
+            _UNUSED_URL,
+            MODEL,
+            gpu.slots,
+            plan.scenario.engines.context_tokens,
+            gpu.idle_watts,
+            gpu.watts_per_slot,
+            gpu.prefill_tokens_per_s,
+            gpu.decode_tokens_per_s,
+        )
+        for gpu in home.gpus
+    )
+    return NodeConfig(
+        home.node_id,
+        home.metro,
+        _UNUSED_PATH,
+        _UNUSED_PATH,
+        _list_link_addresses(plan.metros[home.metro]),
+        _UNUSED_URL,
+        engines,
+        # Below this interval the agent would find one batch of the engine in each frame anyway.
+        coalesce_ms=coalesce_ms if coalesce_ms > 1000 * settings.token_interval_s else 0.0,
+    )
+
+
+def build_engine_config(plan: Plan, home: Home, gpu_index: int) -> FakeEngineConfig:
+    gpu, scenario = home.gpus[gpu_index], plan.scenario
+    return FakeEngineConfig(
+        slots=gpu.slots,
+        prefill_tokens_per_s=gpu.prefill_tokens_per_s,
+        decode_tokens_per_s=gpu.decode_tokens_per_s,
+        decode_slowdown_per_stream=gpu.decode_slowdown_per_stream,
+        seed=zlib.crc32(f"{scenario.seed}/{home.node_id}/{gpu_index}".encode()),
+        **msgspec.structs.asdict(scenario.engines),
+    )
+
+
+def _get_link_address(router_id: str) -> str:
+    return f"{router_id}:8600"
+
+
+def _list_link_addresses(metro: MetroPlan) -> tuple[str, ...]:
+    return tuple(map(_get_link_address, metro.router_ids))

@@ -1,0 +1,65 @@
+"""A home: its panel, its engines, and the production agent and watchdog."""
+
+from hearthline.node.agent import Agent
+from hearthline.protocol.link import Identity, Role
+from hearthline.testbed.plan import Home, Plan
+from hearthline.testbed.simulator.configs import (
+    SimulationSettings,
+    build_engine_config,
+    build_node_config,
+)
+from hearthline.testbed.simulator.engine import EngineClient, SimulatedEngine
+from hearthline.testbed.simulator.network import Fabric, Host, SimulatedNetwork
+from hearthline.testbed.simulator.panel import POLL_INTERVAL_S, PanelClient, SimulatedPanel
+from hearthline.testbed.simulator.scheduler import Process, Program
+
+_SPARSE_POLL_INTERVAL_S = 1.0
+_START_DELAY_RANGE_S = (0.2, 1.2)
+
+
+class SimulatedHome:
+    """The hardware of a home, which a proxy uses directly. It outlives its processes."""
+
+    def __init__(self, fabric: Fabric, plan: Plan, home: Home, settings: SimulationSettings):
+        scheduler = fabric.scheduler
+        self.host = Host(home.node_id, home.metro)
+        self.gpus = home.gpus
+        self.panel = SimulatedPanel(scheduler, home.node_id, home.full_draw_watts)
+        self.engines = [
+            SimulatedEngine(
+                scheduler,
+                home.node_id,
+                index,
+                build_engine_config(plan, home, index),
+                settings.token_interval_s,
+            )
+            for index in range(len(home.gpus))
+        ]
+
+
+class SimulatedAgent(Program):
+    """One home's agent across restarts. The attributes below belong to its latest process."""
+
+    network: SimulatedNetwork
+    agent: Agent
+
+    def __init__(
+        self, fabric: Fabric, plan: Plan, home: SimulatedHome, settings: SimulationSettings
+    ) -> None:
+        self._fabric = fabric
+        self._home = home
+        self._config = build_node_config(plan, plan.homes[home.host.name], settings)
+        self._poll_interval_s = (
+            POLL_INTERVAL_S if settings.is_exhaustive else _SPARSE_POLL_INTERVAL_S
+        )
+        self.start()
+
+    def start(self) -> None:
+        config, home = self._config, self._home
+        self.process = process = Process(self._fabric.scheduler, config.node_id)
+        identity = Identity(Role.NODE, config.node_id, config.metro)
+        self.network = SimulatedNetwork(self._fabric, home.host, process, identity)
+        panel = PanelClient(home.panel, process, self._poll_interval_s)
+        engines = [EngineClient(engine, process) for engine in home.engines]
+        self.agent = Agent(config, process.runtime, self.network, panel, engines)
+        process.call_later(process.runtime.rng.uniform(*_START_DELAY_RANGE_S), self.agent.start)

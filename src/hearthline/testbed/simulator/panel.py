@@ -1,0 +1,70 @@
+"""A home's power panel, and a client that polls it."""
+
+import asyncio
+from collections.abc import Callable
+
+from hearthline.testbed.history import BudgetChange
+from hearthline.testbed.simulator.engine import LOOPBACK_DELAY_S
+from hearthline.testbed.simulator.scheduler import (
+    WALL_TIME_OFFSET_S,
+    Process,
+    ProcessState,
+    Scheduler,
+)
+
+POLL_INTERVAL_S = 0.25
+
+
+class SimulatedPanel:
+    def __init__(self, scheduler: Scheduler, node_id: str, budget_watts: float) -> None:
+        self.budget_watts = budget_watts
+        self.is_silent = False
+        self.records: list[BudgetChange] = []
+        self.change_observers: dict[Callable[[], None], None] = {}
+        """Called just before the budget changes."""
+        self._scheduler = scheduler
+        self._node_id = node_id
+        self.set_budget(budget_watts)
+
+    def set_budget(self, budget_watts: float) -> None:
+        for observer in self.change_observers:
+            observer()
+        self.budget_watts = budget_watts
+        changed_at = self._scheduler.now + WALL_TIME_OFFSET_S
+        self.records.append(BudgetChange(self._node_id, changed_at, budget_watts))
+
+
+class PanelClient:
+    """It implements `node.interfaces.Panel`.
+
+    To save time it may poll at an `interval_s` above `POLL_INTERVAL_S`. It then adds the polls
+    just before and after each change, so that leases end when they would at the real rate.
+    """
+
+    def __init__(self, panel: SimulatedPanel, process: Process, interval_s: float) -> None:
+        self._panel = panel
+        self._process = process
+        self._interval_s = interval_s
+
+    async def watch_budget(self, handle_confirmation: Callable[[float, float], None]) -> None:
+        panel, process = self._panel, self._process
+
+        def poll_panel(age_s: float = 0.0) -> None:
+            if not panel.is_silent and process.state is ProcessState.RUNNING:
+                now = process.time()
+                answer = panel.budget_watts, now - age_s
+                process.deliver_at(now + LOOPBACK_DELAY_S, handle_confirmation, *answer)
+
+        def poll_repeatedly() -> None:
+            poll_panel()
+            process.call_later(self._interval_s, poll_repeatedly)
+
+        def poll_around_change() -> None:
+            age_s = process.runtime.rng.uniform(0, POLL_INTERVAL_S)
+            poll_panel(age_s)
+            process.call_later(POLL_INTERVAL_S - age_s, poll_panel)
+
+        if self._interval_s > POLL_INTERVAL_S:
+            panel.change_observers[poll_around_change] = None
+        poll_repeatedly()
+        await asyncio.Future()

@@ -1,0 +1,61 @@
+"""A production `Router` in a simulated process."""
+
+import asyncio
+
+from hearthline.protocol.link import Identity, Role
+from hearthline.router.config import RouterConfig
+from hearthline.router.core import Router
+from hearthline.router.placement import Placer
+from hearthline.testbed.simulator.journal import SimulatedJournal, SimulatedStore
+from hearthline.testbed.simulator.network import Fabric, Host, SimulatedNetwork
+from hearthline.testbed.simulator.scheduler import Process, Program
+
+_HTTP_SHUTDOWN_S = 0.1
+
+
+class SimulatedRouter(Program):
+    """One router across restarts. The attributes below belong to its latest process."""
+
+    network: SimulatedNetwork
+    router: Router
+
+    def __init__(
+        self,
+        config: RouterConfig,
+        fabric: Fabric,
+        host: Host,
+        journal: SimulatedJournal,
+        create_placer: type[Placer],
+        clock_skew_s: float,
+    ) -> None:
+        self.host = host
+        self._config = config
+        self._fabric = fabric
+        self._journal = journal
+        self._create_placer = create_placer
+        self._clock_skew_s = clock_skew_s
+        self.start()
+
+    def start(self) -> None:
+        config = self._config
+        self.process = process = Process(
+            self._fabric.scheduler, config.router_id, self._clock_skew_s
+        )
+        identity = Identity(Role.ROUTER, config.router_id, config.metro)
+        self.network = SimulatedNetwork(self._fabric, self.host, process, identity)
+        store = SimulatedStore(self._journal, self.host, process)
+        self.router = Router(config, process.runtime, store, self.network, self._create_placer)
+        self.network.listen(config.link_address, self.router.accept_link)
+        process.call_soon(self.router.start)
+
+    def drain(self) -> asyncio.Task[None]:
+        """Act as on SIGTERM. The process is dead once the returned task is done."""
+        return self.process.start_task(_drain_router(self.router, self.network))
+
+
+async def _drain_router(router: Router, network: SimulatedNetwork) -> None:
+    await router.drain()
+    network.is_listening = False
+    await router.stop()
+    await asyncio.sleep(_HTTP_SHUTDOWN_S)
+    network.process.kill()

@@ -1,0 +1,57 @@
+"""Runs one scenario in virtual time and builds its report."""
+
+import asyncio
+import time
+from collections.abc import Callable, Sequence
+
+from hearthline.testbed.faults import FaultRunner
+from hearthline.testbed.history import History
+from hearthline.testbed.plan import build_plan
+from hearthline.testbed.report.figures import Report, build_report
+from hearthline.testbed.scenario import Scenario
+from hearthline.testbed.simulator.cluster import SimulatedCluster
+from hearthline.testbed.simulator.configs import SimulationSettings
+from hearthline.testbed.simulator.proxies import PROXY_MODELS
+from hearthline.testbed.workload.bodies import Request
+from hearthline.testbed.workload.schedule import build_requests
+
+
+def simulate_scenario(
+    scenario: Scenario,
+    settings: SimulationSettings,
+    load_factor: float = 1.0,
+    handle_progress: Callable[[int], None] = lambda second: None,
+) -> Report:
+    """Raises `SimulationError` if simulated code fails. `handle_progress` gets each second."""
+    started_cpu_s = time.process_time()
+    plan = build_plan(scenario)
+    requests = build_requests(scenario, load_factor)
+    cluster = SimulatedCluster(plan, settings)
+    history = cluster.scheduler.run(_replay_scenario(cluster, requests, handle_progress))
+    details = {
+        "policy": settings.policy,
+        "is_policy_model": settings.policy in PROXY_MODELS,
+        "load_factor": load_factor,
+        "links": "simulated",
+        "token_interval_ms": 1000 * settings.token_interval_s,
+        "simulator_cpu_s": round(time.process_time() - started_cpu_s, 1),
+    }
+    return build_report(plan, history, details)
+
+
+async def _replay_scenario(
+    cluster: SimulatedCluster, requests: Sequence[Request], handle_progress: Callable[[int], None]
+) -> History:
+    async def report_progress() -> None:
+        for second in range(1, int(cluster.plan.scenario.duration_s) + 1):
+            await asyncio.sleep(1)
+            handle_progress(second)
+
+    started_at = await cluster.wait_until_ready()
+    faults = FaultRunner(cluster.plan, cluster, cluster.runtime.get_wall_time)
+    cluster.runtime.spawn_task(faults.run(started_at))
+    cluster.runtime.spawn_task(report_progress())
+    client = cluster.create_client()
+    records = await client.replay(requests, started_at)
+    await client.fetch_again(records)
+    return cluster.collect_history(started_at, records, faults.records)
