@@ -3,7 +3,10 @@
 import json
 
 import pytest
+import tomli_w
+from click.testing import CliRunner
 
+from hearthline.cli import main
 from hearthline.config import ConfigError
 from hearthline.testbed.history import (
     FaultRecord,
@@ -21,6 +24,7 @@ from tests.support.histories import (
     create_record,
     create_refusal,
     create_run,
+    create_scenario_table,
     create_stream,
 )
 
@@ -129,3 +133,21 @@ def test_histories_merge_from_files(history, tmp_path):
     )
     with pytest.raises(ConfigError, match="start times"):
         merge_histories([history, History(1.0)])
+
+
+@pytest.mark.parametrize(
+    ("node_id", "exit_code", "expected"),
+    [(NODE_ID, 1, "P3 over_slots: 1"), ("other", 2, "has no GPU 0 of other")],
+)
+def test_report_command_checks_the_merged_histories(
+    history, tmp_path, node_id, exit_code, expected
+):
+    paths = [tmp_path / name for name in ("scenario.toml", "clients", "homes")]
+    paths[0].write_text(tomli_w.dumps(create_scenario_table()))
+    write_history(paths[1], history)
+    write_history(
+        paths[2], History(0.0, engine_runs=[create_run(node_id=node_id, was_queued=True)])
+    )
+    result = CliRunner().invoke(main, ["report", *map(str, paths)])
+    assert result.exit_code == exit_code
+    assert expected in result.output

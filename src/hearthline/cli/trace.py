@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
+from hearthline.cli._options import scenario_options
 from hearthline.config import ConfigError
 from hearthline.testbed.scenario import load_scenario
 from hearthline.testbed.workload.schedule import build_rows
@@ -14,10 +15,8 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
 
 
 @click.command()
-@click.argument("scenario_path", metavar="SCENARIO", type=_FILE)
+@scenario_options
 @click.option("--output", type=_FILE, required=True, help="Trace to write; gzip if it ends in .gz.")
-@click.option("--seed", type=int, help="Replaces the scenario's seed.")
-@click.option("--load-factor", default=1.0, show_default=True, help="Scales the arrival rate.")
 @click.option(
     "--lengths",
     type=_FILE,

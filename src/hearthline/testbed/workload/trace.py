@@ -28,7 +28,7 @@ COLUMNS = (
     "stream",
 )
 
-_STREAM_VALUES = {"1": True, "0": False, "true": True, "false": False}
+_STREAM_VALUES = {"1": True, "0": False, "1.0": True, "0.0": False, "true": True, "false": False}
 _T = TypeVar("_T")
 
 
