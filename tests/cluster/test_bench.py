@@ -100,7 +100,7 @@ rtt_ms = [10, 20]
 inter_metro_rtt_ms = 30
 """
     report, faults = run_bench(write_scenario(tmp_path, events, extra_tables))
-    assert {("set_link", "router"), ("partition", "node"), ("partition", "journal")} <= faults
+    assert {("degrade_link", "router"), ("partition", "node"), ("partition", "journal")} <= faults
     assert report["links"] in ("netem", "tun")
     assert report["link_statistics"]["packet_count"] > 0
 
