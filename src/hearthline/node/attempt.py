@@ -52,7 +52,7 @@ class Attempt:
         self.revision = 0
         self.output = Output()
         self.token_count = 0
-        self.last_output_at = now
+        self.finished_at = now
         self.unclaimed_since = now
         """When the last holder was heard from. Meaningful only while `route` is None."""
         self.is_charged = True
@@ -66,6 +66,7 @@ class Attempt:
         self._sent_count = 0
         self._usage = b""
         self._first_output_at = now
+        self._last_output_decode_time = gpu.get_decode_time(now)
         self._timer: asyncio.TimerHandle | None = None
         gpu.used_slots += 1
         gpu.started_count += 1
@@ -77,6 +78,9 @@ class Attempt:
     def is_visible(self) -> bool:
         """Return whether a client may have seen some of the output."""
         return self._is_streaming and self.token_count > 0
+
+    def is_stalled(self, now: float) -> bool:
+        return self.gpu.is_stalled(self._last_output_decode_time, now)
 
     def is_held_by(self, link: Link) -> bool:
         return self.route is not None and self.route[0] is link
@@ -135,7 +139,7 @@ class Attempt:
             gpu.predictor.finish_prefill(self._prefill, now)
         counts = build_usage(usage, self._prefill.prompt_tokens, self.token_count)
         self._usage = counts.json
-        self.last_output_at = now
+        self.finished_at = now
         self._leave_running_state(State.FINISHED)
         self.send_updates()
         gpu.record_success()
@@ -171,7 +175,7 @@ class Attempt:
     def _record_output(self, token_count: int) -> None:
         is_first = not self.token_count
         self.token_count += token_count
-        self.last_output_at = now = self._get_time()
+        now = self._get_time()
         if is_first:
             self._first_output_at = now
             self.send_updates()
@@ -183,6 +187,7 @@ class Attempt:
             self._timer = asyncio.get_running_loop().call_later(
                 self._coalesce_s, self._flush_output
             )
+        self._last_output_decode_time = self.gpu.get_decode_time(now)
 
     def _flush_output(self) -> None:
         self._timer = None

@@ -111,14 +111,14 @@ class AttemptTable:
             attempt.stop(StopReason.RECLAIMED, "the home's power budget was cut")
 
     def enforce_timeouts(self, now: float) -> None:
-        # Stopping a prefill restarts the others' stall timeouts, so all are judged beforehand.
-        for attempt in [a for a in self._get_running() if a.gpu.is_stalled(a.last_output_at, now)]:
+        # Stopping a prefill extends the others' stall timeouts, so all are judged beforehand.
+        for attempt in [attempt for attempt in self._get_running() if attempt.is_stalled(now)]:
             attempt.handle_failure(StopReason.ENGINE_FAILED, "the engine stalled")
         for attempt in self._get_running():
             if attempt.route is None and now - attempt.unclaimed_since >= UNCLAIMED_TIMEOUT_S:
                 attempt.stop(StopReason.UNKNOWN, f"unclaimed for {UNCLAIMED_TIMEOUT_S} s")
         for key, attempt in list(self._retained.items()):
-            if now - attempt.last_output_at >= RETENTION_S:
+            if now - attempt.finished_at >= RETENTION_S:
                 self._drop_retained(key)
         while self._tombstones and next(iter(self._tombstones.values())).expires_at <= now:
             self._tombstones.popitem(last=False)

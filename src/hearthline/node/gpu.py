@@ -39,10 +39,12 @@ class Gpu:
             self._failed_request_ids.clear()
             self._suspended_until = now + _SUSPENSION_S
 
-    def is_stalled(self, last_output_at: float, now: float) -> bool:
-        """Return whether a call's silence is longer than any request's prefill explains."""
-        silence_s = now - max(last_output_at, self.predictor.backlog_changed_at)
+    def get_decode_time(self, now: float) -> float:
+        """Return a clock that leaves out finished prefills, which pause every other call."""
+        return now - self.predictor.prefill_total_s
+
+    def is_stalled(self, last_output_decode_time: float, now: float) -> bool:
+        """Return whether a call's silence is longer than the GPU's prefills explain."""
         timeout_s = self.config.stall_timeout_s if self.is_healthy else _UNHEALTHY_STALL_TIMEOUT_S
-        return (
-            silence_s > timeout_s + _PREFILL_STALL_FACTOR * self.predictor.get_current_prefill_s()
-        )
+        timeout_s += _PREFILL_STALL_FACTOR * self.predictor.predict_uncached_prefill_s()
+        return self.get_decode_time(now) - last_output_decode_time > timeout_s

@@ -91,8 +91,9 @@ class Predictor:
     def __init__(self, config: EngineConfig) -> None:
         self.prefill_rate = LearnedRate(config.prefill_tokens_per_s, _PREFILL_MEMORY_TOKENS)
         self.decode_rate = LearnedRate(config.decode_tokens_per_s, _DECODE_MEMORY_TOKENS)
-        self.backlog_changed_at = 0.0
-        """When the first prefill of the backlog started, or the last one ended."""
+        self.prefill_total_s = 0.0
+        """The duration of all prefills that have ended."""
+        self._prefill_started_at = 0.0
         self._backlog: list[Prefill] = []
         self._prefixes = PrefixTable(config.slots * config.context_tokens)
         self._cache_trust = 1.0
@@ -108,7 +109,8 @@ class Predictor:
         if not self._backlog:
             return 0.0
         done_s = min(
-            now - self.backlog_changed_at, self._backlog[0].predicted_s * (1 - _MIN_REMAINING_SHARE)
+            now - self._prefill_started_at,
+            self._backlog[0].predicted_s * (1 - _MIN_REMAINING_SHARE),
         )
         return sum(prefill.predicted_s for prefill in self._backlog) - done_s
 
@@ -117,26 +119,27 @@ class Predictor:
         wait_s = self.predict_backlog_s(now) + _HOLD_WEIGHT * held_s
         return wait_s + prefill.predicted_s + self.decode_rate.token_s
 
-    def get_current_prefill_s(self) -> float:
-        """Return the predicted length of the prefill that is running, or 0."""
-        return self._backlog[0].predicted_s if self._backlog else 0.0
+    def predict_uncached_prefill_s(self) -> float:
+        """Return the duration of the running prefill if it misses the cache, or 0."""
+        return self._backlog[0].prompt_tokens * self.prefill_rate.token_s if self._backlog else 0.0
 
     def start_prefill(self, prefill: Prefill, now: float) -> None:
         if not self._backlog:
-            self.backlog_changed_at = now
+            self._prefill_started_at = now
         self._backlog.append(prefill)
 
     def finish_prefill(self, prefill: Prefill, now: float) -> None:
         """Record the first token. An engine that reorders prefills gives no measurement."""
         if self._backlog[0] is prefill:
-            prefill.measured_s = now - self.backlog_changed_at
+            prefill.measured_s = now - self._prefill_started_at
         self._prefixes.add_prefixes(prefill.prefixes)
         self.remove_prefill(prefill, now)
 
     def remove_prefill(self, prefill: Prefill, now: float) -> None:
         if prefill in self._backlog:
             if self._backlog[0] is prefill:
-                self.backlog_changed_at = now
+                self.prefill_total_s += now - self._prefill_started_at
+                self._prefill_started_at = now
             self._backlog.remove(prefill)
 
     def learn_prefill(self, prefill: Prefill, cached_share: float | None) -> None:
