@@ -7,6 +7,8 @@ import secrets
 import ssl
 from collections.abc import Sequence
 
+import msgspec
+
 from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S, CommitQueue
 from hearthline.journal.etcd import maintenance
 from hearthline.journal.etcd.codec import decode_batch, encode_batch
@@ -61,6 +63,7 @@ class EtcdStore:
         self._latency_s = 0.0
         self._used_bytes = 0
         self._compacted_at = self._loop.time()
+        self._compaction_duration_s = 0.0
         self._runtime.spawn_task(self._poll_status())
 
     async def transact(self, transaction: Transaction) -> Result:
@@ -75,15 +78,18 @@ class EtcdStore:
 
     async def reclaim_space(self) -> None:
         status = await self._refresh_status()
-        is_urgent = (
-            status.has_space_alarm or status.db_size_in_use > _NEAR_QUOTA_SHARE * self._quota_bytes
-        )
-        if is_urgent:
-            # etcd counts compacted pages as free only after later writes, which a full store lacks.
-            with contextlib.suppress(StoreFullError):
-                await self._queue.submit(Transaction(puts=[(_RECLAIM_KEY, b"")]))
-        if is_urgent or self._loop.time() > self._compacted_at + COMPACTION_INTERVAL_S:
-            await maintenance.compact_history(self._endpoints[0], status.header.revision, is_urgent)
+        used_share = status.db_size_in_use / self._quota_bytes
+        idle_s = self._loop.time() - self._compacted_at
+        if (
+            status.has_space_alarm
+            or used_share >= 1
+            or (used_share > _NEAR_QUOTA_SHARE and idle_s > 3 * self._compaction_duration_s)
+        ):
+            await self._compact_urgently(status.header.revision)
+        elif idle_s > COMPACTION_INTERVAL_S:
+            await maintenance.compact_history(
+                self._endpoints[0], status.header.revision, is_awaited=False
+            )
             self._compacted_at = self._loop.time()
         if status.has_space_alarm:
             statuses = await maintenance.fetch_statuses(self._endpoints)
@@ -101,6 +107,15 @@ class EtcdStore:
         for endpoint in self._endpoints:
             endpoint.close()
 
+    async def _compact_urgently(self, revision: int) -> None:
+        started_at = self._loop.time()
+        await maintenance.compact_history(self._endpoints[0], revision, is_awaited=True)
+        self._compacted_at = self._loop.time()
+        self._compaction_duration_s = self._compacted_at - started_at
+        # etcd counts compacted pages as free only after later writes, which a full store lacks.
+        with contextlib.suppress(StoreFullError):
+            await self._queue.submit(Transaction(puts=[(_RECLAIM_KEY, b"")]))
+
     def _get_try_timeout_s(self) -> float:
         return min(max(MIN_TRY_TIMEOUT_S, _LATENCY_MARGIN * self._latency_s), MAX_TRY_TIMEOUT_S)
 
@@ -109,7 +124,7 @@ class EtcdStore:
         transfer_s = size_bytes / _MIN_THROUGHPUT_BYTES_PER_S
         deadline = self._loop.time() + TRANSACTION_TIMEOUT_S + transfer_s
         timeout_s = self._get_try_timeout_s() + transfer_s
-        error: BaseException = StoreUnavailableError("no etcd member responded in time")
+        error = StoreUnavailableError("no etcd member responded in time")
         tries: _Tries = {}
         failure_count = 0
         try:
@@ -122,13 +137,13 @@ class EtcdStore:
                     tries, timeout=min(timeout_s, deadline - now), return_when="FIRST_COMPLETED"
                 )
                 for response in done:
-                    if not (failure := response.exception()):
-                        return self._accept_response(response.result(), *tries.pop(response))
-                    if isinstance(failure, StoreFullError):
-                        raise failure
-                    error = failure
-                    del tries[response]
-                    failure_count += 1
+                    try:
+                        return self._accept_response(response, *tries.pop(response))
+                    except StoreFullError:
+                        raise
+                    except StoreUnavailableError as failure:
+                        error = failure
+                        failure_count += 1
                 self._demote_endpoint(endpoint)
                 if not done:
                     timeout_s *= _TRY_TIMEOUT_GROWTH * self._runtime.rng.uniform(0.9, 1.1)
@@ -142,9 +157,16 @@ class EtcdStore:
                     response.exception()  # Marks a failure as retrieved.
 
     def _accept_response(
-        self, body: bytearray, endpoint: Endpoint, marker: bytes, started_at: float
+        self,
+        response: asyncio.Future[bytearray],
+        endpoint: Endpoint,
+        marker: bytes,
+        started_at: float,
     ) -> list[Result]:
-        results = decode_batch(body)
+        try:
+            results = decode_batch(response.result())
+        except msgspec.DecodeError as error:
+            raise StoreUnavailableError(f"{endpoint.url}: not an etcd response: {error}") from error
         now, revision = self._loop.time(), results[0].revision
         self._latency_s += _LATENCY_SMOOTHING * (now - started_at - self._latency_s)
         # Real-time order comes first, because a forced recovery can lower the revision.

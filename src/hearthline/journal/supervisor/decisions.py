@@ -63,7 +63,7 @@ def find_start_obstacle(
         return "a majority of the replicas is running and should elect a leader"
     if has_testimony:
         return _check_testimony(own, own.position, others, count_majority(replica_count))
-    return _check_ranking(own.position, others, replica_count)
+    return _check_ranking(own, own.position, others, replica_count)
 
 
 def _check_testimony(
@@ -85,7 +85,7 @@ def _check_testimony(
 
 
 def _check_ranking(
-    position: LogPosition, others: Sequence[DiskReport], replica_count: int
+    own: DiskReport, position: LogPosition, others: Sequence[DiskReport], replica_count: int
 ) -> str | None:
     """Apply the rule without testimony, which assumes at most one bad disk."""
     required_count = min(replica_count, replica_count - count_majority(replica_count) + 2)
@@ -96,8 +96,10 @@ def _check_ranking(
         )
     is_most_advanced = all(not other.position or other.position <= position for other in others)
     # If this log lacks a write, so does a lower one, and that replica stays out of the election.
+    # Names break ties, or several equal logs would all stay out.
     is_lower_excluded = any(
-        not other.position or (other.position < position and not other.is_started)
+        not other.position
+        or ((other.position, other.name) < (position, own.name) and not other.is_started)
         for other in others
     )
     if is_most_advanced or is_lower_excluded:

@@ -1,0 +1,95 @@
+"""Retries of `EtcdStore`, against mock members."""
+
+import asyncio
+import contextlib
+
+import pytest
+from aiohttp import test_utils, web
+
+from hearthline.journal.etcd.store import EtcdStore
+from hearthline.journal.store import StoreUnavailableError, Transaction
+
+SUCCESS = {"header": {"revision": "7"}, "responses": [{"response_txn": {"succeeded": True}}]}
+
+
+@pytest.fixture
+async def open_mock_store():
+    """Return an async function of one handler for each member, which lists the members tried."""
+    async with contextlib.AsyncExitStack() as stack:
+
+        async def open_store(*handlers):
+            urls, tried_indexes = [], []
+            for index, handler in enumerate(handlers):
+
+                async def record_try(request, index=index, handler=handler):
+                    tried_indexes.append(index)
+                    return await handler(request)
+
+                application = web.Application()
+                application.router.add_post("/v3/kv/txn", record_try)
+                server = await stack.enter_async_context(test_utils.TestServer(application))
+                urls.append(f"http://{server.host}:{server.port}")
+            store = EtcdStore(urls, None, 1 << 30)
+            stack.push_async_callback(store.close)
+            return store, tried_indexes
+
+        yield open_store
+
+
+async def succeed(_):
+    return web.json_response(SUCCESS)
+
+
+async def hang(_):
+    await asyncio.Event().wait()
+
+
+async def refuse(_):
+    return web.json_response({"error": "etcdserver: no leader"}, status=503)
+
+
+async def disconnect(request):
+    request.transport.abort()
+    return web.Response()
+
+
+async def send_other_json(_):
+    return web.json_response({"message": "not etcd"})
+
+
+@pytest.mark.parametrize("failure", [hang, refuse, disconnect, send_other_json])
+async def test_failed_member_is_tried_once_and_then_avoided(open_mock_store, failure):
+    store, tried_indexes = await open_mock_store(failure, succeed, succeed)
+    for _ in range(5):
+        assert (await store.transact(Transaction())).revision == 7
+    assert tried_indexes.count(0) == 1
+
+
+async def test_try_that_timed_out_can_still_answer(open_mock_store):
+    is_retried = asyncio.Event()
+
+    async def succeed_after_retry(request):
+        await is_retried.wait()
+        return await succeed(request)
+
+    async def hang_on_retry(request):
+        is_retried.set()
+        await hang(request)
+
+    store, _ = await open_mock_store(succeed_after_retry, hang_on_retry)
+    assert (await store.transact(Transaction())).is_applied
+
+
+async def test_outage_names_its_cause_and_gives_no_testimony(open_mock_store):
+    store, tried_indexes = await open_mock_store(refuse, refuse, refuse)
+    with pytest.raises(StoreUnavailableError, match="no leader"):
+        await store.transact(Transaction())
+    assert len(tried_indexes) < 150
+    assert await store.get_testimony() is None
+
+
+async def test_testimony_waits_for_a_response_in_flight(open_mock_store):
+    store, _ = await open_mock_store(succeed)
+    write = asyncio.create_task(store.transact(Transaction()))
+    await asyncio.sleep(0)
+    assert (await store.get_testimony()).revision == (await write).revision

@@ -1,0 +1,62 @@
+"""Unsafe or inconsistent journal settings are refused before anything starts."""
+
+import pytest
+
+from hearthline.config import ConfigError, load_config
+from hearthline.journal.config import JournalConfig
+from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.credentials import check_journal_credentials
+from hearthline.journal.supervisor.etcd_process import find_etcd
+from hearthline.protocol.authority import Authority
+from hearthline.protocol.link import Identity, Role
+
+REPLICA = {
+    "name": "a",
+    "client_address": "127.0.0.1:1",
+    "peer_address": "127.0.0.1:2",
+    "supervisor_address": "127.0.0.1:3",
+}
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"name": "b"}, "`name` is b"),
+        ({"replicas": [REPLICA] * 2}, "has 2 entries"),
+        ({"replicas": [REPLICA] * 3}, "uses a twice"),
+        ({"replicas": [REPLICA | {"peer_address": "127.0.0.1:1"}]}, "uses 127.0.0.1:1 twice"),
+        ({"replicas": [REPLICA | {"peer_address": "a.example:2"}]}, "not a loopback address"),
+        ({"election_timeout_ms": 100}, "at least 5"),
+    ],
+)
+def test_bad_replica_config_names_its_cause(changes, message):
+    table = {"name": "a", "data_directory": "data", "replicas": [REPLICA]} | changes
+    with pytest.raises(ConfigError, match=message):
+        load_config(None, SupervisorConfig, table)
+
+
+@pytest.mark.parametrize(
+    ("table", "message"),
+    [
+        ({}, "exactly one"),
+        ({"etcd_endpoints": ["127.0.0.1:1"]}, "etcd_endpoints"),
+        ({"etcd_endpoints": ["http://a.example:1"]}, "not a loopback address"),
+        ({"etcd_endpoints": ["https://a.example:1"]}, "credentials_directory"),
+    ],
+)
+def test_bad_store_config_names_its_cause(table, message):
+    with pytest.raises(ConfigError, match=message):
+        load_config(None, JournalConfig, table)
+
+
+@pytest.mark.parametrize("hosts", [[], ["127.0.0.1"]])
+def test_credential_from_the_homes_authority_is_refused(tmp_path, hosts):
+    identity = Identity(Role.JOURNAL, "a", "denver")
+    Authority.create(tmp_path).issue_credentials(tmp_path / "a", identity, hosts)
+    with pytest.raises(ConfigError, match="not a journal credential"):
+        check_journal_credentials(tmp_path / "a")
+
+
+def test_missing_etcd_is_a_config_error(tmp_path):
+    with pytest.raises(ConfigError, match="install etcd"):
+        find_etcd(str(tmp_path / "etcd"))

@@ -1,0 +1,130 @@
+"""Access control, the log reader and etcd's own quota, on one real replica."""
+
+import os
+import random
+import shutil
+import ssl
+
+import aiohttp
+import pytest
+
+from hearthline.config import ConfigError
+from hearthline.journal.store import StoreFullError, Transaction
+from hearthline.journal.supervisor import operations
+from hearthline.journal.supervisor.credentials import issue_journal_credentials
+from hearthline.journal.supervisor.group import Group
+from hearthline.journal.supervisor.raft_log import commit_whole_log, read_log_tail
+from hearthline.journal.supervisor.server import serve_replica
+from hearthline.protocol.authority import Authority
+from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
+from hearthline.protocol.link import Identity, Role
+from tests.support.journal import run_replica_group, wait_for_result
+
+
+@pytest.fixture(scope="module")
+def group(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("replica")
+    with run_replica_group(directory, 1, has_tls=True, backend_quota_bytes=2 << 20) as group:
+        yield group
+
+
+@pytest.fixture
+async def store(group):
+    store = await group.open_store()
+    yield store
+    await store.close()
+
+
+async def write_value(store, value):
+    return await wait_for_result(lambda: store.transact(Transaction(puts=[(b"key", value)])))
+
+
+async def list_reachable_ports(group, credentials_directory):
+    context = ssl.create_default_context(cafile=group.directory / "router" / AUTHORITY_FILE)
+    if credentials_directory:
+        context.load_cert_chain(credentials_directory / CREDENTIAL_FILE)
+    reachable = []
+    async with aiohttp.ClientSession() as session:
+        for kind, path in (("client", "version"), ("peer", "members"), ("supervisor", "status")):
+            address = getattr(group.config.own_replica, f"{kind}_address")
+            try:
+                async with session.get(f"https://{address}/{path}", ssl=context):
+                    reachable.append(kind)
+            except aiohttp.ClientError:
+                pass
+    return reachable
+
+
+async def test_only_the_metros_journal_credentials_reach_a_replica(group, tmp_path):
+    home = Identity(Role.NODE, "home-1", "denver")
+    Authority.create(group.directory).issue_credentials(tmp_path / "home", home)
+    issue_journal_credentials(group.directory, tmp_path / "boulder", "b", "boulder", ["127.0.0.1"])
+    for directory in (None, tmp_path / "home", tmp_path / "boulder"):
+        assert await list_reachable_ports(group, directory) == []
+    own_ports = await list_reachable_ports(group, group.directory / "replica")
+    assert own_ports == ["client", "peer", "supervisor"]
+
+
+async def test_commands_are_refused_on_a_working_group(group):
+    with pytest.raises(ConfigError, match="already bootstrapped"):
+        await operations.bootstrap_group(group.config)
+    with pytest.raises(ConfigError, match="no recovery is needed"):
+        await operations.force_recovery(group.config)
+    with pytest.raises(ConfigError, match="in use by another supervisor"):
+        await serve_replica(group.config)
+
+
+async def test_log_reader_agrees_with_etcd(group, store):
+    await write_value(store, b"value")
+    marker = (await store.get_testimony()).marker
+    async with Group(group.config) as client:
+        _, status = await client.find_leader()
+    tail = read_log_tail(group.directory / "a" / "etcd", marker)
+    assert (tail.position.entry_index, tail.has_marker) == (status.raft_index, True)
+    assert not read_log_tail(group.directory / "a" / "etcd", marker + b"other").has_marker
+
+
+async def test_log_reader_stops_at_any_damaged_record(group, store, tmp_path):
+    await write_value(store, b"value")
+    marker = (await store.get_testimony()).marker
+    intact = read_log_tail(group.directory / "a" / "etcd")
+    with intact.segment_path.open("rb") as file:
+        data = file.read(intact.end_offset)
+    path = tmp_path / "member" / "wal" / intact.segment_path.name
+    path.parent.mkdir(parents=True)
+    rng = random.Random(0)
+    for _ in range(50):
+        offset = rng.randrange(data.rindex(marker))
+        path.write_bytes(data[:offset] + rng.choice([b"", rng.randbytes(64) + data[offset + 64 :]]))
+        tail = read_log_tail(tmp_path, marker)
+        assert not tail.has_marker
+        assert tail.position is None or tail.position < intact.position
+
+
+async def test_committing_a_torn_log_appends_a_valid_record(group, store, tmp_path):
+    await write_value(store, b"value")
+    shutil.copytree(group.directory / "a" / "etcd" / "member" / "wal", tmp_path / "member" / "wal")
+    os.truncate(read_log_tail(tmp_path).segment_path, read_log_tail(tmp_path).end_offset - 9)
+    before = read_log_tail(tmp_path)
+    commit_whole_log(tmp_path)
+    after = read_log_tail(tmp_path)
+    assert after.position == before.position
+    assert before.end_offset < after.end_offset == after.segment_path.stat().st_size
+    shutil.rmtree(tmp_path / "member")
+
+
+async def test_space_alarm_is_cleared_by_reclaiming_history(group, store):
+    async def fill_file():
+        try:
+            await store.transact(Transaction(puts=[(b"key", os.urandom(200_000))]))
+        except StoreFullError:
+            return True
+
+    await wait_for_result(fill_file)
+
+    async def write_after_reclaim():
+        await store.reclaim_space()
+        return await store.transact(Transaction(puts=[(b"key", b"small")]))
+
+    assert (await wait_for_result(write_after_reclaim)).is_applied
+    assert (await store.get_status()).used_bytes < 1 << 20
