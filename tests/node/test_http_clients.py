@@ -1,0 +1,268 @@
+"""The engine and panel clients against scripted servers on real sockets."""
+
+import asyncio
+import contextlib
+import json
+import re
+
+import pytest
+
+from hearthline.config import ConfigError
+from hearthline.node.engine import HttpEngine
+from hearthline.node.gauge import ActivityGauge
+from hearthline.node.http import HttpPoller
+from hearthline.node.panel import HttpPanel
+from hearthline.node.state_files import EngineRecord
+from hearthline.node.tracked_engine import TrackedEngine
+from hearthline.protocol.messages import StopReason
+from hearthline.runtime import Runtime
+from hearthline.testbed.fake_engine.config import FakeEngineConfig
+from hearthline.testbed.fake_engine.server import serve_engine
+from tests.support.api import USAGE, build_chunk_fields, build_tool_call_deltas
+from tests.support.fake_engine import build_chat_body, get_stats, wait_for_stat
+from tests.support.node import ScriptedEngine, build_engine_config
+
+STREAM_HEAD = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n"
+FINISH = build_chunk_fields({}, "stop")
+
+
+class Recorder:
+    def __init__(self):
+        self.output, self.finish, self.failure, self.call = [], None, None, None
+        self.closed = asyncio.Event()
+
+    def handle_text(self, text, token_count):
+        self.output.append(text)
+
+    def handle_chunk(self, chunk):
+        self.output.append(chunk)
+
+    def handle_finish(self, chunk, usage):
+        self.finish = (chunk, usage)
+
+    def handle_failure(self, reason, message):
+        self.failure = (reason, message)
+        self.call.cancel()
+
+    def handle_close(self):
+        assert not self.closed.is_set()
+        self.closed.set()
+
+
+def start_call(engine, body=b"{}"):
+    recorder = Recorder()
+    recorder.call = engine.start_call(body, recorder)
+    return recorder
+
+
+@contextlib.asynccontextmanager
+async def serve_script(respond):
+    """`respond(body, writer)` answers one request, after which the connection is closed."""
+
+    async def handle_connection(reader, writer):
+        with contextlib.closing(writer):
+            length = re.search(rb"Content-Length: (\d+)", await reader.readuntil(b"\r\n\r\n"))
+            await respond(await reader.readexactly(int(length[1]) if length else 0), writer)
+
+    async with await asyncio.start_server(handle_connection, "127.0.0.1", 0) as server:
+        yield f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+
+def serve_bytes(response, write_size=1 << 20, bodies=None):
+    async def respond(body, writer):
+        if bodies is not None:
+            bodies.append(body)
+        for offset in range(0, len(response), write_size):
+            writer.write(response[offset : offset + write_size])
+            await asyncio.sleep(0)
+
+    return serve_script(respond)
+
+
+async def call_engine(response, body=b"{}", **options):
+    async with serve_bytes(response, **options) as url:
+        recorder = start_call(HttpEngine(build_engine_config(url=url), Runtime()), body)
+        await recorder.closed.wait()
+    return recorder
+
+
+def encode_stream(*chunks, end=b"data: [DONE]\n\n"):
+    events = (f"data: {json.dumps(chunk, ensure_ascii=False)}\n\n".encode() for chunk in chunks)
+    return STREAM_HEAD + b"".join(events) + end
+
+
+def encode_response(status, body):
+    return b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%b" % (status, len(body), body)
+
+
+@pytest.mark.parametrize(
+    ("text", "write_size"),
+    [("你好🙂é✅\u2028\u0085\ndata: [DONE]\n\n", 1), ("x" * 300_000, 4096)],
+    ids=["byte by byte", "300 kB"],
+)
+async def test_text_arrives_intact(text, write_size):
+    response = encode_stream(build_chunk_fields({"content": text}), FINISH)
+    assert (await call_engine(response, write_size=write_size)).output == [text]
+
+
+async def test_llama_server_stream_becomes_plain_text():
+    envelope = {"id": "1", "created": 1, "model": "m", "system_fingerprint": "b1"}
+    chunks = [
+        build_chunk_fields({"role": "assistant", "content": None}),
+        *(build_chunk_fields({"content": text}) for text in "abc"),
+        FINISH,
+        {"choices": [], "usage": USAGE, "timings": {"cache_n": 0}},
+    ]
+    recorder = await call_engine(encode_stream(*(envelope | chunk for chunk in chunks)))
+    assert recorder.output == [{"system_fingerprint": "b1", **chunks[1]}, "b", "c"]
+    last_chunk = {"system_fingerprint": "b1", "timings": {"cache_n": 0}, **FINISH}
+    assert recorder.finish == (last_chunk, USAGE)
+
+
+async def test_general_chunks_pass_intact_except_for_the_role():
+    chunks = [
+        *map(build_chunk_fields, build_tool_call_deltas()),
+        build_chunk_fields({"role": "assistant", "reasoning_content": "hm"}),
+        build_chunk_fields({"content": "a"}, logprobs={"content": [{"logprob": -0.5}]}),
+        build_chunk_fields({"content": "b", "is_final": False}),
+        build_chunk_fields({"content": "c"}) | {"citations": [1]},
+    ]
+    last_chunk = build_chunk_fields({"content": "d"}, "length", logprobs={"content": [1]})
+    recorder = await call_engine(encode_stream(*chunks, last_chunk | {"usage": USAGE}, end=b""))
+    for chunk in chunks:
+        chunk["choices"][0]["delta"].pop("role", None)
+    assert recorder.output == chunks
+    assert recorder.finish == (last_chunk, USAGE)
+
+
+async def test_request_fields_reach_the_engine_unchanged():
+    bodies = []
+    body = b'{"top_k":20,"kwargs":{"a":1.10},"seed":123456789012345678901234,"stream":false}'
+    await call_engine(encode_stream(FINISH), body, bodies=bodies)
+    assert bodies == [body.replace(b"false}", b'true,"stream_options":{"include_usage":true}}')]
+
+
+@pytest.mark.parametrize(
+    "response",
+    [
+        b"",
+        b"not HTTP\r\n\r\n",
+        encode_stream(build_chunk_fields({"content": "a"})),
+        encode_stream(build_chunk_fields({"content": "a"}), end=b""),
+        encode_stream(end=b"data: {\n\n"),
+        encode_stream(end=b'data: {"choices": "\xff"}\n\n'),
+        encode_stream({"error": {"message": "out of memory", "code": 500}}, FINISH),
+        encode_stream(build_chunk_fields({}, "abort")),
+        encode_stream(FINISH, build_chunk_fields({"content": "late"})),
+        encode_response(200, b'{"choices": []}'),
+        *(encode_response(status, b"{}") for status in (301, 401, 404, 408, 429, 500, 503)),
+    ],
+    ids=lambda response: str(response[-30:]),
+)
+async def test_broken_engine_is_the_engines_failure(response):
+    recorder = await call_engine(response)
+    assert (recorder.failure[0], recorder.finish) == (StopReason.ENGINE_FAILED, None)
+
+
+@pytest.mark.parametrize(
+    ("status", "message", "reason"),
+    [
+        (400, "top_k is invalid", StopReason.INVALID_REQUEST),
+        (422, "top_k is invalid", StopReason.INVALID_REQUEST),
+        (400, "request exceeds the available context size", StopReason.CONTEXT_OVERFLOW),
+        (500, "This model's maximum context length is 8192", StopReason.CONTEXT_OVERFLOW),
+    ],
+)
+async def test_refusal_is_the_requests_failure(status, message, reason):
+    error = {"error": {"message": message, "code": status}}
+    for response in (encode_response(status, json.dumps(error).encode()), encode_stream(error)):
+        assert (await call_engine(response)).failure == (reason, message)
+
+
+async def test_body_that_is_no_json_object_never_reaches_the_engine():
+    bodies = []
+    recorder = await call_engine(b"", b"[1]", bodies=bodies)
+    assert (recorder.failure[0], bodies) == (StopReason.INVALID_REQUEST, [])
+
+
+async def test_every_reset_or_refused_connection_closes_its_call():
+    async def respond(body, writer):
+        writer.write(encode_stream(build_chunk_fields({"content": "a"}), end=b""))
+        writer.transport.abort()
+
+    async with serve_script(respond) as url:
+        engine = HttpEngine(build_engine_config(url=url), Runtime())
+        recorders = [start_call(engine) for _ in range(50)]
+        await asyncio.gather(*(recorder.closed.wait() for recorder in recorders))
+    recorders.append(start_call(engine))
+    await recorders[-1].closed.wait()
+    assert {recorder.failure[0] for recorder in recorders} == {StopReason.ENGINE_FAILED}
+
+
+@pytest.mark.parametrize("prompt_tokens", [4, 30_000], ids=["decode", "prefill"])
+async def test_call_closes_only_after_the_engine_has_freed_its_slot(prompt_tokens):
+    body = json.dumps(build_chat_body(prompt_tokens, fake_output_tokens=2000)).encode()
+    async with serve_engine(FakeEngineConfig(listen="127.0.0.1:0")) as url:
+        engine = HttpEngine(build_engine_config(url=url), Runtime())
+        never_sent = start_call(engine, body)
+        never_sent.call.cancel()
+        await never_sent.closed.wait()
+        for count in range(1, 6):
+            recorder = start_call(engine, body)
+            await wait_for_stat(url, "started", count)
+            recorder.call.cancel()
+            await recorder.closed.wait()
+        stats = await get_stats(url)
+    assert (stats["active"], stats["peak_active"], stats["started"]) == (0, 1, 5)
+
+
+async def test_cancelled_call_stays_charged_while_the_gauge_counts_it():
+    samples = asyncio.Queue()
+
+    async def respond(body, writer):
+        metrics = b'running_total 9\nrunning{model="a b"} %b\n' % await samples.get()
+        writer.write(encode_response(200, metrics))
+
+    record = EngineRecord()
+    async with serve_script(respond) as url:
+        gauge = ActivityGauge(build_engine_config(url=url), "running")
+        engine = TrackedEngine(ScriptedEngine(), record, gauge, Runtime(), needs_watchdog=False)
+        cancelled, _ = start_call(engine), start_call(engine)
+        cancelled.call.cancel()
+        for _ in range(2):
+            samples.put_nowait(b"2.0")
+        while not samples.empty():
+            await asyncio.sleep(0.01)
+        assert (record.charged_count, record.uncancelled_count) == (2, 1)
+        assert not cancelled.closed.is_set()
+        samples.put_nowait(b"1.0")
+        await cancelled.closed.wait()
+    assert record.charged_count == 1
+
+
+async def test_only_a_valid_answer_of_the_panel_confirms():
+    answers = [
+        encode_response(500, b'{"budget_watts": 1}'),
+        encode_response(200, b'{"budget_watts": -1}'),
+        encode_response(200, b'{"budget_watts": NaN}'),
+        b'HTTP/1.0 200 OK\r\n\r\n{"budget_watts": 420, "tariff": "peak"}',
+    ]
+    runtime, confirmations, answered_at = Runtime(), asyncio.Queue(), []
+
+    async def respond(body, writer):
+        answered_at.append(runtime.get_time())
+        writer.write(answers.pop(0))
+
+    async with serve_script(respond) as url:
+        panel = HttpPanel(url, runtime)
+        runtime.spawn_task(panel.watch_budget(lambda *values: confirmations.put_nowait(values)))
+        budget_watts, asked_at = await confirmations.get()
+        await runtime.cancel_tasks()
+    assert budget_watts == 420
+    assert asked_at < answered_at[-1]
+
+
+@pytest.mark.parametrize("url", ["http://:80", "http://host:99999", "http://user:key@host"])
+def test_invalid_url_is_a_configuration_error(url):
+    with pytest.raises(ConfigError, match="invalid URL"):
+        HttpPoller(url)

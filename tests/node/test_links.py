@@ -1,0 +1,102 @@
+"""Dialling, redialling and closing of a node's links."""
+
+from asyncio import sleep
+
+import pytest
+
+from hearthline.protocol.errors import ProtocolError
+from hearthline.protocol.messages import Directory, Hello, Welcome
+from tests.support.node import ScriptedRouter, with_home
+
+
+def count_hellos(router):
+    return sum(isinstance(message, Hello) for message in router.received)
+
+
+@pytest.mark.parametrize("outage_s", [0, 0.7, 30])
+@with_home()
+async def test_restarted_routers_are_redialled_within_2_s(home, outage_s):
+    routers = home.network.routers.values()
+    for router in routers:
+        router.is_listening = False
+        router.close()
+    await sleep(outage_s)
+    for router in routers:
+        router.is_listening = True
+    await sleep(2)
+    assert [count_hellos(router) for router in routers] == [2, 2]
+    assert len(home.network.dialled_addresses) <= 2 * (5 + 1.5 * outage_s)
+
+
+@with_home()
+async def test_router_that_accepts_and_closes_is_not_flooded(home):
+    for _ in range(1000):
+        home.router.close()
+        await sleep(0.01)
+    assert count_hellos(home.router) <= 16
+
+
+@with_home()
+async def test_silent_link_is_closed_and_redialled(home):
+    home.router.is_silent = True
+    await sleep(4.9)
+    assert count_hellos(home.router) == 1
+    await sleep(2)
+    assert (count_hellos(home.router), count_hellos(home.other_router)) == (2, 1)
+
+
+@with_home()
+async def test_directory_adds_one_link_for_each_group(home):
+    added = {
+        "c:1": ScriptedRouter("c"),
+        "n2:1": ScriptedRouter("n2", "boulder"),
+        "n3:1": ScriptedRouter("n3", "boulder"),
+    }
+    home.network.routers |= added
+    home.router.deliver(Directory([["a:1"], ["c:1"], ["n1:1", "n2:1", "n3:1"], []]))
+    await sleep(5)
+    assert [count_hellos(router) for router in added.values()] == [1, 1, 0]
+    assert count_hellos(home.router) == 1
+
+
+@with_home()
+async def test_directory_of_another_metro_is_ignored(home):
+    neighbour = home.network.routers["n:1"] = ScriptedRouter("n", "boulder")
+    home.router.deliver(Directory([["n:1"]]))
+    await sleep(0.01)
+    neighbour.deliver(Directory([["elsewhere:1"]]))
+    await sleep(2)
+    assert "elsewhere:1" not in home.network.dialled_addresses
+
+
+@with_home()
+async def test_removed_router_keeps_its_link_but_is_not_redialled(home):
+    removed = home.network.routers["c:1"] = ScriptedRouter("c")
+    home.router.deliver(Directory([["c:1"]]))
+    await sleep(0.01)
+    home.router.deliver(Directory([]))
+    await sleep(5)
+    assert removed.handler
+    removed.close()
+    await sleep(5)
+    assert home.network.dialled_addresses.count("c:1") == 1
+
+
+@with_home()
+async def test_two_addresses_of_one_router_give_one_link(home):
+    class Alias(ScriptedRouter):
+        def close(self, reason=""):
+            self.handler = None
+
+    alias = home.network.routers["alias:1"] = Alias("a")
+    home.router.deliver(Directory([["alias:1"]]))
+    await sleep(10)
+    assert not alias.received
+    assert home.network.dialled_addresses.count("alias:1") == 1
+
+
+@pytest.mark.parametrize("message", [Welcome(99), Hello(1, 1, [], [])])
+@with_home()
+async def test_unexpected_message_is_a_protocol_error(home, message):
+    with pytest.raises(ProtocolError):
+        home.router.deliver(message)

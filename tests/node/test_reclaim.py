@@ -1,0 +1,143 @@
+"""The power lease as the agent enforces it."""
+
+import random
+from asyncio import sleep
+
+import pytest
+
+from hearthline.node.power import LEASE_DURATION_S, PowerLease
+from hearthline.protocol.messages import Cancel, Decline, Finish, Pull, Release, StopReason
+from tests.support.node import FULL_WATTS, IDLE_WATTS, SLOT_WATTS, with_home
+
+
+def start_streams(home, token_counts):
+    handles = [home.router.start_attempt() for _ in token_counts]
+    for call, token_count in zip(home.engine.calls, token_counts, strict=True):
+        if token_count:
+            call.emit_text("text", token_count)
+    return handles
+
+
+def list_cancelled(home):
+    return [call.is_cancelled for call in home.engine.calls]
+
+
+def test_lease_equals_the_maximum_of_unexpired_confirmations():
+    rng, lease, confirmations, now = random.Random(1), PowerLease(2.5), [], 0.0
+    for _ in range(2000):
+        now += rng.expovariate(1.5)
+        if rng.random() < 0.7:
+            confirmations.append((now, rng.choice([0, 100, 200, 300])))
+            lease.confirm_budget(confirmations[-1][1], asked_at=now)
+        unexpired = [watts for asked_at, watts in confirmations[-50:] if now < asked_at + 2.5]
+        assert lease.get_running_watts(now) == max(unexpired, default=0)
+        assert lease.get_newest_watts(now) == (unexpired[-1] if unexpired else 0)
+
+
+def test_late_answer_leases_only_the_rest_of_its_time():
+    lease = PowerLease(2.5)
+    lease.confirm_budget(500, asked_at=10)
+    assert (lease.get_newest_watts(12.4), lease.get_newest_watts(12.5)) == (500, 0)
+
+
+@with_home()
+async def test_unseen_work_moves_at_once_and_streams_use_the_notice(home):
+    unseen, finishing, long = start_streams(home, [0, 5, 5])
+    background = home.router.start_attempt(is_streaming=False)
+    home.engine.calls[3].emit_text()
+    home.panel.budget_watts = 0
+    await sleep(0.3)
+    assert list_cancelled(home) == [True, False, False, True]
+    assert home.other_router.received[-1].states[0].allowed_slots == 0
+    await sleep(1.7)
+    home.engine.calls[1].finish()
+    await sleep(0.3)
+    assert home.router.get_messages(finishing, Finish)
+    for handle in (unseen, long, background):
+        assert home.router.get_stop_reasons(handle) == [StopReason.RECLAIMED]
+
+
+@with_home()
+async def test_partial_cut_stops_only_the_excess_with_the_least_output(home):
+    start_streams(home, [50, 5, 0, 20])
+    home.panel.budget_watts = IDLE_WATTS + 2 * SLOT_WATTS
+    await sleep(1)
+    assert list_cancelled(home) == [False, False, True, False]
+    await sleep(4)
+    assert list_cancelled(home) == [False, True, True, False]
+
+
+@with_home()
+async def test_power_that_returns_within_the_notice_stops_no_stream(home):
+    start_streams(home, [5])
+    home.panel.budget_watts = 0
+    await sleep(1.5)
+    home.panel.budget_watts = FULL_WATTS
+    await sleep(4)
+    assert list_cancelled(home) == [False]
+    assert isinstance(home.router.reserve(), Pull)
+
+
+@with_home()
+async def test_silent_panel_is_a_cut(home):
+    start_streams(home, [0, 5])
+    home.panel.budget_watts = None
+    await sleep(2.3)
+    assert not home.engine.get_open_calls()
+    assert isinstance(home.router.reserve(), Decline)
+
+
+@with_home()
+async def test_cut_drops_holds(home):
+    pull = home.router.reserve(hold_ms=2000)
+    home.panel.budget_watts = IDLE_WATTS
+    await sleep(0.3)
+    home.router.grant(pull.handle)
+    assert home.router.get_stop_reasons(pull.handle) == [StopReason.REJECTED]
+
+
+@with_home()
+async def test_stopping_the_agent_moves_its_work(home):
+    (handle,) = start_streams(home, [5])
+    await home.agent.stop()
+    await sleep(5)
+    assert home.router.get_stop_reasons(handle) == [StopReason.RECLAIMED]
+    assert home.router.handler is None
+
+
+def act_randomly(home, rng, handles):
+    router = home.router
+    open_calls = [call for engine in home.engines for call in engine.get_open_calls()]
+    match rng.randrange(8):
+        case 0 | 1:
+            fields = {"queue_ms": rng.choice([0, 500]), "hold_ms": rng.choice([0, 300])}
+            handles.append(router.reserve(gpu_index=rng.randrange(2), **fields).handle)
+        case 2 | 3 if handles:
+            router.grant(handles.pop(), is_streaming=rng.random() < 0.8)
+        case 4 if handles:
+            router.deliver(Release(handles.pop(0)))
+        case 5 if open_calls:
+            rng.choice(open_calls).emit_text()
+        case 6 if open_calls and rng.random() < 0.3:
+            rng.choice(open_calls).finish()
+        case 7 if handles:
+            router.deliver(Cancel(10**6, f"a-{handles[-1] - rng.randrange(20)}", 1, revision=1))
+
+
+@pytest.mark.parametrize("seed", range(5))
+@with_home(gpu_count=2)
+async def test_random_traffic_never_exceeds_slots_or_lease(home, seed):
+    rng, handles, budgets = random.Random(seed), [], []
+    for _ in range(2000):
+        now = home.runtime.get_time()
+        budgets = [entry for entry in budgets if entry[0] > now - LEASE_DURATION_S]
+        budgets.append((now, home.panel.budget_watts or 0))
+        if rng.random() < 0.01:
+            home.panel.budget_watts = rng.choice([None, 0, 250, 400, 700, FULL_WATTS])
+        act_randomly(home, rng, handles)
+        counts = [len(engine.get_open_calls()) for engine in home.engines]
+        draw_watts = 2 * IDLE_WATTS + sum(counts) * SLOT_WATTS
+        assert max(counts) <= 4
+        assert not any(counts) or draw_watts <= max(watts for _, watts in budgets)
+        await sleep(rng.uniform(0, 0.06))
+    assert all(engine.calls for engine in home.engines)
