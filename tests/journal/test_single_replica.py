@@ -1,5 +1,6 @@
 """Access control, the log reader and etcd's own quota, on one real replica."""
 
+import asyncio
 import os
 import random
 import shutil
@@ -121,6 +122,13 @@ async def test_space_alarm_is_cleared_by_reclaiming_history(group, store):
             return True
 
     await wait_for_result(fill_file)
+    put, delete = await asyncio.gather(
+        store.transact(Transaction(puts=[(b"other", b"")])),
+        store.transact(Transaction(deletes=[b"key"])),
+        return_exceptions=True,
+    )
+    assert isinstance(put, StoreFullError)
+    assert delete.is_applied
 
     async def write_after_reclaim():
         await store.reclaim_space()

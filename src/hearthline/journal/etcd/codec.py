@@ -53,7 +53,10 @@ def encode_batch(batch: Sequence[Transaction], marker: bytes) -> bytes:
     """
     operations: list[object] = [{"request_txn": _convert_transaction(item)} for item in batch]
     operations.append({"request_delete_range": {"key": marker}})
-    return _encoder.encode({"success": operations})
+    # etcd checks its quota only for top-level puts, so add one to the branch that never runs.
+    has_puts = any(transaction.puts for transaction in batch)
+    failure = [{"request_put": {"key": b"\0"}}] if has_puts else []
+    return _encoder.encode({"success": operations, "failure": failure})
 
 
 def decode_batch(body: bytearray) -> list[Result]:

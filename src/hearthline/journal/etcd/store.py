@@ -67,7 +67,7 @@ class EtcdStore:
         self._runtime.spawn_task(self._poll_status())
 
     async def transact(self, transaction: Transaction) -> Result:
-        # etcd's own quota is only a backstop: once it is reached, 3.4 refuses deletes as well.
+        # etcd's own quota is only a backstop: it limits the file, which needs a rewrite to shrink.
         if transaction.puts and self._used_bytes >= self._quota_bytes:
             raise StoreFullError(f"the quota of {self._quota_bytes} bytes is used up")
         return await self._queue.submit(transaction)
@@ -119,7 +119,15 @@ class EtcdStore:
     def _get_try_timeout_s(self) -> float:
         return min(max(MIN_TRY_TIMEOUT_S, _LATENCY_MARGIN * self._latency_s), MAX_TRY_TIMEOUT_S)
 
-    async def _commit_batch(self, batch: list[Transaction]) -> list[Result]:
+    async def _commit_batch(self, batch: list[Transaction]) -> Sequence[Result | Exception]:
+        try:
+            return await self._send_batch(batch)
+        except StoreFullError as error:
+            remainder = [transaction for transaction in batch if not transaction.puts]
+            results = iter(await self._send_batch(remainder) if remainder else ())
+            return [error if transaction.puts else next(results) for transaction in batch]
+
+    async def _send_batch(self, batch: list[Transaction]) -> list[Result]:
         size_bytes = sum(len(value) for transaction in batch for _, value in transaction.puts)
         transfer_s = size_bytes / _MIN_THROUGHPUT_BYTES_PER_S
         deadline = self._loop.time() + TRANSACTION_TIMEOUT_S + transfer_s
