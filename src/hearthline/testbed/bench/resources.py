@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
+import statistics
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import psutil
@@ -16,6 +18,9 @@ from hearthline.testbed.load import worker
 _ROUTER_SAMPLE_INTERVAL_S = 0.25
 """Bounds the CPU time that goes uncounted when a router is killed."""
 _FULL_SAMPLE_INTERVAL_S = 5.0
+_MACHINE_SAMPLE_INTERVAL_S = 1.0
+_SATURATED_LOAD = 0.95
+_MAX_SATURATED_SHARE = 0.02
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,6 +40,17 @@ class ResourceUsage:
     machine_core_count: int
     machine_busy_cores: float
     """Everything on the machine, other programs included."""
+    machine_saturated_share: float
+    """The share of seconds in which the machine was at least `_SATURATED_LOAD` busy."""
+
+    @property
+    def invalid_reason(self) -> str | None:
+        if self.machine_saturated_share <= _MAX_SATURATED_SHARE:
+            return None
+        return (
+            f"the machine's CPUs were saturated for {self.machine_saturated_share:.0%} of the run, "
+            f"the limit is {_MAX_SATURATED_SHARE:.0%}"
+        )
 
 
 @dataclass(slots=True)
@@ -49,18 +65,46 @@ async def measure_resources(table: ProcessTable, start_at: float, end_at: float)
     """Sample this process and its descendants between two wall times."""
     await asyncio.sleep(start_at - time.time())
     sampler = _Sampler(table)
-    initial_busy_s, sampled_at = _read_machine_busy_time(), time.time()
     await asyncio.to_thread(sampler.sample_all, is_baseline=True)
-    while (remaining_s := end_at - time.time()) > 0:
-        await asyncio.sleep(min(remaining_s, _ROUTER_SAMPLE_INTERVAL_S))
-        sampler.sample_routers()
-        if end_at - 1 > time.time() > sampled_at + _FULL_SAMPLE_INTERVAL_S:
-            sampled_at = time.time()
-            await asyncio.to_thread(sampler.sample_all)
-    busy_cores = (_read_machine_busy_time() - initial_busy_s) / (end_at - start_at)
-    await asyncio.to_thread(sampler.sample_all)
-    roles = sampler.summarize_roles(end_at - start_at)
-    return ResourceUsage(roles, psutil.cpu_count() or 1, round(busy_cores, 2))
+    loads, *_ = await asyncio.gather(
+        _sample_machine_loads(end_at),
+        _repeat_until(end_at, _ROUTER_SAMPLE_INTERVAL_S, sampler.sample_routers),
+        _repeat_until(end_at, _FULL_SAMPLE_INTERVAL_S, sampler.sample_all),
+    )
+    core_count = len(os.sched_getaffinity(0))
+    return ResourceUsage(
+        roles=sampler.summarize_roles(end_at - start_at),
+        machine_core_count=core_count,
+        machine_busy_cores=round(statistics.fmean(loads) * core_count, 2),
+        machine_saturated_share=statistics.fmean(load >= _SATURATED_LOAD for load in loads),
+    )
+
+
+async def _repeat_until(end_at: float, interval_s: float, sample: Callable[[], None]) -> None:
+    """Call `sample` in a thread after each interval, and for the last time at `end_at`."""
+    is_last = False
+    while not is_last:
+        remaining_s = end_at - time.time()
+        is_last = remaining_s < 1.5 * interval_s
+        await asyncio.sleep(remaining_s if is_last else interval_s)
+        await asyncio.to_thread(sample)
+
+
+async def _sample_machine_loads(end_at: float) -> list[float]:
+    """Return the busy share of the cores that this process may use, for each interval."""
+    cores, idle_times = os.sched_getaffinity(0), []
+
+    def sample_idle_time() -> None:
+        core_times = psutil.cpu_times(percpu=True)
+        idle_s = statistics.fmean(core_times[core].idle + core_times[core].iowait for core in cores)
+        idle_times.append((time.monotonic(), idle_s))
+
+    sample_idle_time()
+    await _repeat_until(end_at, _MACHINE_SAMPLE_INTERVAL_S, sample_idle_time)
+    return [
+        1 - (idle_s - earlier_idle_s) / (now - earlier)
+        for (earlier, earlier_idle_s), (now, idle_s) in itertools.pairwise(idle_times)
+    ]
 
 
 class _Sampler:
@@ -73,7 +117,8 @@ class _Sampler:
         self._sample_processes([harness, *harness.children(recursive=True)], is_baseline)
 
     def sample_routers(self) -> None:
-        routers = [process for process, usage in self._usages.items() if usage.role == "router"]
+        usages = list(self._usages.items())  # `sample_all` may add to it in another thread.
+        routers = [process for process, usage in usages if usage.role == "router"]
         self._sample_processes(routers, is_baseline=False)
 
     def summarize_roles(self, duration_s: float) -> dict[str, RoleUsage]:
@@ -108,8 +153,3 @@ def _summarize_usages(usages: list[_ProcessUsage], duration_s: float) -> RoleUsa
         busiest_process_cores=round(max(usage.cpu_s for usage in usages) / duration_s, 2),
         peak_process_rss_mb=round(max(usage.peak_rss_bytes for usage in usages) / 1e6, 1),
     )
-
-
-def _read_machine_busy_time() -> float:
-    times = psutil.cpu_times()
-    return times.user + times.nice + times.system + times.irq + times.softirq

@@ -70,7 +70,9 @@ def run_benchmark(benchmark: Benchmark, state_directory: Path) -> Report | None:
         "resources": dataclasses.asdict(observations.resources),
         "unexpected_exits": observations.unexpected_exits,
     }
-    invalid_reasons = [statistics.invalid_reason] if statistics.invalid_reason else []
+    invalid_reasons = filter(
+        None, [statistics.invalid_reason, observations.resources.invalid_reason]
+    )
     return build_report(plan, observations.history, details, invalid_reasons)
 
 
