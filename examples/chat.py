@@ -23,7 +23,6 @@ import openai
 from hearthline.client import Client, Reconnect, Restart
 
 _CHUNKS_BEFORE_FAULT = 8
-_RESTORED_WATTS = 5000
 _LONG_ANSWER = {"fake_output_tokens": 600}
 """Asks the fake engine for an answer that outlasts the notice of a power cut."""
 
@@ -32,29 +31,38 @@ def print_notice(text: str) -> None:
     click.secho(f"\n[{text}]", fg="yellow", bold=True)
 
 
-def set_power(state_directory: Path, node_id: str, watts: int) -> None:
+def set_power(state_directory: Path, node_id: str, watts: float) -> None:
     arguments = ["--state-dir", str(state_directory), "--node", node_id, "--watts", str(watts)]
     command = [sys.executable, "-m", "hearthline", "power", "set", *arguments]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 
+def fetch_json(url: str) -> Any:
+    try:
+        with urllib.request.urlopen(url, timeout=5) as response:
+            return json.load(response)
+    except OSError as error:
+        raise click.ClickException(f"{url}: {error}. Restart `hearthline up`.") from error
+
+
 def is_engine_active(engine: dict[str, Any]) -> bool:
-    with urllib.request.urlopen(f"{engine['url']}/stats") as response:
-        return bool(json.load(response)["active"])
+    return bool(fetch_json(f"{engine['url']}/stats")["active"])
 
 
 def inject_faults(state_directory: Path, cluster: dict[str, Any]) -> Iterator[None]:
     """Run one step for each attempt: the first cuts power, the second kills a router."""
+    router = cluster["routers"][0]
+    # If an earlier run killed the router, its process ID may belong to another process by now.
+    fetch_json(f"{router['url']}/healthz")
     nodes = [node for node in cluster["nodes"] if any(map(is_engine_active, node["engines"]))]
     for node in nodes:
         print_notice(f"fault: cutting the power of {node['id']}")
         set_power(state_directory, node["id"], 0)
     yield
-    router = cluster["routers"][0]
     print_notice(f"fault: killing {router['id']}")
     os.kill(router["pid"], signal.SIGKILL)
     for node in nodes:
-        set_power(state_directory, node["id"], _RESTORED_WATTS)
+        set_power(state_directory, node["id"], node["full_draw_watts"])
 
 
 def stream_answer(client: Client, request: dict[str, Any], faults: Iterator[None]) -> str:

@@ -190,8 +190,7 @@ class Endpoints(abc.ABC):
         """Return a completion as a 200, and a failure as its stored HTTP error."""
         if outcome.failure is None:
             return _create_json_response(outcome.info, self._encode_completion(outcome))
-        failure = attribute_failure(outcome.failure, outcome.info.request_id, outcome.attempt)
-        return create_error_response(failure)
+        return create_error_response(outcome.failure)
 
     def _create_state_response(self, state: RequestInfo | Outcome) -> web.Response:
         info = state.info if isinstance(state, Outcome) else state

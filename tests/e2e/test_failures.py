@@ -1,0 +1,157 @@
+"""What customers see when a home loses power or a router stops."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import openai
+import pytest
+
+from hearthline.client import Client, Reconnect, Restart
+from tests.support.cluster import wait_until
+from tests.support.sdk import (
+    MOVING_TOKEN_COUNT,
+    assert_single_run,
+    build_chat_request,
+    build_response_request,
+    expect_error,
+    fetch_text,
+    join_text,
+    read_until_error,
+    resume_chat,
+)
+
+EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "chat.py"
+
+
+@pytest.fixture
+def wrapper(cluster):
+    base_urls = [f"{router.url}/v1" for router in cluster.description.routers]
+    with Client(base_urls, cluster.description.api_keys[0]) as wrapper:
+        yield wrapper
+
+
+@pytest.fixture
+def first_router(cluster):
+    """The router of `client` and `wrapper`, restarted after the test has stopped it."""
+    router = cluster.description.routers[0]
+    yield router
+    cluster.kill_member("router", router.id)
+    cluster.restart_member("router", router.id)
+    cluster.wait_until_ready()
+
+
+@contextlib.contextmanager
+def cut_all_power(cluster):
+    for node in cluster.description.nodes:
+        cluster.set_power(node.id, 0)
+    try:
+        yield
+    finally:
+        for node in cluster.description.nodes:
+            cluster.set_power(node.id, node.full_draw_watts)
+
+
+def is_draining(client):
+    try:
+        client.get(str(client.base_url.join("/readyz")), cast_to=object)
+    except openai.InternalServerError:
+        return True
+    return False
+
+
+def test_reclaim_restarts_streams_and_no_resume_splices(cluster, client, other_client, wrapper):
+    request = build_chat_request(MOVING_TOKEN_COUNT)
+    chat_stream = client.chat.completions.create(**request, stream=True)
+    chat_head = next(chat_stream)
+    response_stream = client.responses.create(
+        **build_response_request(MOVING_TOKEN_COUNT), stream=True
+    )
+    response_id = next(response_stream).response.id
+    assert next(response_stream).type == "response.output_item.added"
+    wrapper_stream = wrapper.stream_chat(**request)
+    wrapper_id = next(wrapper_stream).id
+
+    with cut_all_power(cluster):
+        for stream, request_id in ((chat_stream, chat_head.id), (response_stream, response_id)):
+            _, error = read_until_error(stream)
+            expected = {"request_id": request_id, "attempt": 1, "next_attempt": 2}
+            assert error.code == "attempt_abandoned"
+            assert error.body.items() >= expected.items()
+        second_attempt = resume_chat(other_client, chat_head.id, attempt=2)
+
+    second_text = join_text(second_attempt)
+    assert_single_run(second_text, MOVING_TOKEN_COUNT)
+    assert not second_text.startswith(join_text([chat_head]))
+    assert fetch_text(client, chat_head.id) == fetch_text(other_client, chat_head.id) == second_text
+    for resume in (
+        lambda: resume_chat(other_client, chat_head.id, starting_after=0),
+        lambda: resume_chat(other_client, chat_head.id, attempt=1, starting_after=0),
+        lambda: other_client.responses.retrieve(response_id, stream=True, starting_after=3),
+    ):
+        with expect_error(409, "attempt_abandoned") as raised:
+            resume()
+        assert raised.value.body["next_attempt"] == 2
+    with other_client.responses.stream(
+        response_id=response_id, extra_query={"attempt": 2}
+    ) as stream:
+        assert_single_run(stream.get_final_response().output_text, MOVING_TOKEN_COUNT)
+    events = list(wrapper_stream)
+    restart_index = events.index(Restart(wrapper_id, 2))
+    assert_single_run(join_text(events[restart_index + 1 :]), MOVING_TOKEN_COUNT)
+
+
+def test_streams_continue_after_their_router_is_killed(
+    cluster, client, other_client, wrapper, first_router
+):
+    request = build_chat_request(150)
+    stream = client.chat.completions.create(**request, stream=True)
+    wrapper_stream = wrapper.stream_chat(**request)
+    chunks, events = [next(stream)], [next(wrapper_stream)]
+    cluster.kill_member("router", first_router.id)
+
+    unread_chunks, error = read_until_error(stream)
+    assert isinstance(error, openai.APIConnectionError)
+    chunks += unread_chunks
+    chunks += resume_chat(other_client, chunks[0].id, attempt=1, starting_after=len(chunks) - 1)
+    assert_single_run(join_text(chunks), 150)
+    events += wrapper_stream
+    events.remove(Reconnect(events[0].id, f"{cluster.description.routers[1].url}/v1"))
+    assert_single_run(join_text(events), 150)
+
+
+def test_blocking_call_of_the_wrapper_survives_a_router_kill(cluster, wrapper, first_router):
+    with ThreadPoolExecutor() as pool:
+        call = pool.submit(wrapper.complete_chat, **build_chat_request(150))
+        wait_until(cluster.find_active_nodes)
+        cluster.kill_member("router", first_router.id)
+        completion = call.result()
+    assert_single_run(completion.choices[0].message.content, 150)
+    assert completion.hearthline == {"attempt": 1}
+
+
+def test_sigterm_drains_without_cutting_a_stream(client, other_client, first_router):
+    stream = client.chat.completions.create(**build_chat_request(200, stream=True))
+    chunks = [next(stream)]
+    os.kill(first_router.pid, signal.SIGTERM)
+    wait_until(lambda: is_draining(client))
+    with expect_error(503, "router_draining"):
+        client.chat.completions.create(**build_chat_request())
+    chunks += stream
+    assert_single_run(join_text(chunks), 200)
+    assert fetch_text(other_client, chunks[0].id) == join_text(chunks)
+
+
+def test_chat_example_shows_a_restart_and_a_reconnection(create_cluster):
+    cluster = create_cluster(node_count=2)
+    command = [sys.executable, EXAMPLE_PATH, "--state-dir", cluster.state_directory, "--faults"]
+    output = subprocess.run(command, input="Hello\n", text=True, stdout=subprocess.PIPE)
+    assert output.returncode == 0
+    _, _, second_attempt = output.stdout.partition("attempt 2 replaces the text above]")
+    assert "the same answer continues" in second_attempt
+    lines = [line for line in second_attempt.splitlines() if not line.startswith(("[", ">"))]
+    assert_single_run("".join(lines), 600)
