@@ -67,6 +67,7 @@ def test_figures_follow_their_definitions(history):
         "busy_p99_ms": 50,
         "restarted_stream_share": 1 / 5,
         "attempts_per_request": 6 / 5,
+        "moved": 1,
         "duplicate_generations": 1,
         "reachable_duplicate_generations": 1,
         "router_cpu_ms_per_request": 2,
@@ -85,6 +86,13 @@ def test_duplicate_on_a_partitioned_home_is_not_reachable(history):
     history.faults = [FaultRecord("partition", "node", NODE_ID, 10.5, 10.5)]
     report = build_report(create_plan(), history)
     assert (report["duplicate_generations"], report["reachable_duplicate_generations"]) == (1, 0)
+
+
+def test_resubmission_is_an_engine_start_but_neither_a_move_nor_a_duplicate():
+    runs = [create_run(run="b"), create_run(label="r0/1", cached_tokens=25)]
+    report = build_report(create_plan(), History(0.0, [create_record(create_stream())], runs))
+    keys = ("attempts_per_request", "moved", "duplicate_generations", "cached_prompt_share")
+    assert [report[key] for key in keys] == [2, 0, 0, 0.25]
 
 
 def test_lag_counts_toward_the_first_token_and_invalidates_the_run():

@@ -101,6 +101,11 @@ class EngineRun(Record):
     token_count: int = 0
     cached_tokens: int = 0
 
+    @property
+    def request_label(self) -> str:
+        """`label` without the number of a resubmission."""
+        return self.label.partition("/")[0]
+
 
 class BudgetChange(Record):
     """A panel's notice of a new budget."""

@@ -19,7 +19,7 @@ def check_history(plan: Plan, history: History) -> list[Violation]:
     outages = Outages(plan, history.faults)
     runs_by_label: defaultdict[str, list[EngineRun]] = defaultdict(list)
     for run in history.engine_runs:
-        runs_by_label[run.label.partition("/")[0]].append(run)
+        runs_by_label[run.request_label].append(run)
     logged_tags = {run.run for run in history.engine_runs}
 
     violations = list(check_power(plan, history, outages))

@@ -11,7 +11,7 @@ from hearthline.testbed.plan import Plan
 
 @dataclass(frozen=True, slots=True)
 class Duplicate:
-    label: str
+    request_label: str
     overlap_s: float
     was_reachable: bool
     """The earlier run's home had a healthy link and agent, so it could have been stopped."""
@@ -32,7 +32,7 @@ def find_duplicates(plan: Plan, runs: Iterable[EngineRun], outages: Outages) -> 
                 is_impaired = plan.homes[earlier.node_id].is_gray or outages.is_disturbed(
                     earlier.node_id, earlier.started_at, run.started_at + overlap_s
                 )
-                yield Duplicate(label.partition("/")[0], overlap_s, not is_impaired)
+                yield Duplicate(run.request_label, overlap_s, not is_impaired)
 
 
 def _compute_overlap_s(first: EngineRun, second: EngineRun) -> float:

@@ -6,8 +6,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from html import escape
 
-_WIDTH, _HEIGHT = 960, 220
-_LEFT, _RIGHT, _TOP, _BOTTOM = 60, 16, 10, 40
+_WIDTH, _HEIGHT = 960, 240
+_LEFT, _RIGHT, _TOP, _BOTTOM = 60, 16, 34, 40
 _TICK_COUNT = 6
 
 
@@ -91,7 +91,7 @@ def _render_marker(marker: Marker, index: int, x_axis: _Axis) -> str:
     return (
         f'<rect class="marker" x="{start}" y="{_TOP}" width="{max(1, end - start):.1f}" '
         f'height="{_HEIGHT - _TOP - _BOTTOM}"/>'
-        f'<text x="{start + 4}" y="{_TOP + 26 + 14 * (index % 4)}">{escape(marker.label)}</text>'
+        f'<text x="{start}" y="{_TOP - 6 - 14 * (index % 2)}">{escape(marker.label)}</text>'
     )
 
 

@@ -13,7 +13,13 @@ from hearthline.testbed.checker.duplicates import find_duplicates
 from hearthline.testbed.checker.outages import Outages
 from hearthline.testbed.history import History
 from hearthline.testbed.plan import Plan
-from hearthline.testbed.report.samples import Sample, create_sample, divide, summarize_samples
+from hearthline.testbed.report.samples import (
+    EngineWork,
+    Sample,
+    create_sample,
+    divide,
+    summarize_samples,
+)
 
 Report: TypeAlias = dict[str, Any]
 
@@ -81,21 +87,23 @@ def build_report(
 
 
 def _create_samples(plan: Plan, history: History) -> list[Sample]:
-    start_counts = Counter(run.label.partition("/")[0] for run in history.engine_runs)
-    duplicates = list(find_duplicates(plan, history.engine_runs, Outages(plan, history.faults)))
-    all_counts = Counter(duplicate.label for duplicate in duplicates)
-    reachable_counts = Counter(each.label for each in duplicates if each.was_reachable)
-    best_prefill_tokens_per_s = plan.scenario.engines.speed_factor * max(
+    work_by_label: defaultdict[str, EngineWork] = defaultdict(EngineWork)
+    seen_labels: set[str] = set()
+    for run in sorted(history.engine_runs, key=lambda run: run.started_at):
+        work = work_by_label[run.request_label]
+        work.start_count += 1
+        work.is_moved |= run.label in seen_labels
+        work.cached_tokens = run.cached_tokens
+        seen_labels.add(run.label)
+    for duplicate in find_duplicates(plan, history.engine_runs, Outages(plan, history.faults)):
+        work = work_by_label[duplicate.request_label]
+        work.duplicate_count += 1
+        work.reachable_duplicate_count += duplicate.was_reachable
+    best_rate = plan.scenario.engines.speed_factor * max(
         gpu.prefill_tokens_per_s for home in plan.homes.values() for gpu in home.gpus
     )
     return [
-        create_sample(
-            record,
-            history.started_at,
-            best_prefill_tokens_per_s,
-            start_counts.get(record.label, 0),
-            (all_counts.get(record.label, 0), reachable_counts.get(record.label, 0)),
-        )
+        create_sample(record, history.started_at, best_rate, work_by_label[record.label])
         for record in history.requests
     ]
 

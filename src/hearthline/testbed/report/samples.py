@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Sequence
+from http import HTTPStatus
 from typing import Any
 
 import msgspec
@@ -18,6 +19,18 @@ from hearthline.testbed.outcomes import (
     get_ttft_ms,
     reports_outcome,
 )
+
+
+class EngineWork(msgspec.Struct, gc=False):
+    """What the engines did for one request, over all of its submissions."""
+
+    start_count: int = 0
+    is_moved: bool = False
+    """One submission was started more than once."""
+    cached_tokens: int = 0
+    """Of the last run."""
+    duplicate_count: int = 0
+    reachable_duplicate_count: int = 0
 
 
 class Sample(msgspec.Struct, gc=False):
@@ -41,18 +54,16 @@ class Sample(msgspec.Struct, gc=False):
     tpot_ms: float | None
     busy_ms: float | None
     lag_ms: float
+    prompt_tokens: int
     output_tokens: int
-    engine_starts: int
-    duplicate_count: int
-    reachable_duplicate_count: int
+    work: EngineWork
 
 
 def create_sample(
     record: RequestRecord,
     started_at: float,
     best_prefill_tokens_per_s: float,
-    engine_starts: int,
-    duplicate_counts: tuple[int, int],
+    work: EngineWork,
 ) -> Sample:
     status, last_call = get_status(record), get_last_call(record)
     ttft_ms = get_ttft_ms(record)
@@ -73,7 +84,7 @@ def create_sample(
         status=status,
         failure_code=(last_call.error_code or last_call.result) if status == "failed" else None,
         is_streaming=record.is_streaming,
-        is_accepted=record.request_id is not None or last_call.http_status == 200,
+        is_accepted=record.request_id is not None or last_call.http_status == HTTPStatus.OK,
         is_on_time=is_completed and start_ms <= deadline_ms,
         meets_own_deadline=is_completed and start_ms <= (record.deadline_ms or deadline_ms),
         is_restarted=is_restarted,
@@ -84,10 +95,9 @@ def create_sample(
         tpot_ms=_compute_tpot_ms(record) if is_completed and record.is_streaming else None,
         busy_ms=(last_call.ended_at - record.scheduled_at) * 1000 if status == "busy" else None,
         lag_ms=max(0.0, record.sent_at - record.scheduled_at) * 1000,
+        prompt_tokens=record.prompt_tokens,
         output_tokens=record.output_tokens,
-        engine_starts=engine_starts,
-        duplicate_count=duplicate_counts[0],
-        reachable_duplicate_count=duplicate_counts[1],
+        work=work,
     )
 
 
@@ -123,12 +133,16 @@ def summarize_samples(samples: Sequence[Sample], duration_s: float) -> dict[str,
         "restarted_streams": restarted_count,
         "restarted_stream_share": divide(restarted_count, len(streams)),
         "resumed_streams": sum(sample.is_resumed for sample in streams),
-        "moved": sum(sample.engine_starts > 1 for sample in samples),
+        "moved": sum(sample.work.is_moved for sample in samples),
         "attempts_per_request": divide(
-            sum(sample.engine_starts for sample in samples), len(accepted)
+            sum(sample.work.start_count for sample in samples), len(accepted)
         ),
-        "duplicate_generations": sum(sample.duplicate_count for sample in samples),
-        "reachable_duplicate_generations": sum(s.reachable_duplicate_count for s in samples),
+        "duplicate_generations": sum(sample.work.duplicate_count for sample in samples),
+        "reachable_duplicate_generations": sum(s.work.reachable_duplicate_count for s in samples),
+        "cached_prompt_share": divide(
+            sum(sample.work.cached_tokens for sample in accepted),
+            sum(sample.prompt_tokens for sample in accepted),
+        ),
         "fetched_again": sum(sample.is_verified for sample in samples),
         "load_generator_lag_p99_ms": get_quantile(sorted(s.lag_ms for s in samples), 0.99),
         "infeasible_share": divide(sum(sample.is_infeasible for sample in samples), len(samples)),
