@@ -3,6 +3,7 @@
 import ctypes
 import fcntl
 import functools
+import io
 import mmap
 import os
 import struct
@@ -10,7 +11,7 @@ import subprocess
 import tempfile
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from hearthline.testbed.links.device_pair import (
@@ -77,51 +78,56 @@ class _DelayLine:
 
 @contextmanager
 def open_tun_shaper(pair: DevicePair, profiles: Sequence[LinkProfile]) -> Iterator[Shaper]:
-    executable = _compile_delay_line()
-    with ExitStack() as stack:
-        inner = stack.enter_context(_open_device(pair.inner, pair.name))
-        outer = stack.enter_context(_open_device(pair.outer, pair.name))
-        memory = os.memfd_create("delay_line_state")
-        stack.callback(os.close, memory)
-        os.ftruncate(memory, ctypes.sizeof(_SharedMemory))
-        shared = _SharedMemory.from_buffer(mmap.mmap(memory, 0))
-        shared.link_count = len(profiles)
-        harness = os.pidfd_open(os.getpid())
-        stack.callback(os.close, harness)
+    shared, process = _start_delay_line(pair)
+    with process:
+        try:
+            delay_line = _DelayLine(shared, process)
+            shared.link_count = len(profiles)
+            for index, profile in enumerate(profiles):
+                delay_line.set_profile(index, profile)
+            yield delay_line
+        finally:
+            process.kill()
 
-        descriptors = (inner, outer, memory, harness)
+
+def _start_delay_line(pair: DevicePair) -> tuple[_SharedMemory, subprocess.Popen[bytes]]:
+    executable = _compile_delay_line()
+    with (
+        _create_device(pair.inner, pair.name) as inner,
+        _create_device(pair.outer, pair.name) as outer,
+        io.FileIO(os.memfd_create("delay_line_state"), "r+") as memory,
+        io.FileIO(os.pidfd_open(os.getpid())) as harness,
+    ):
+        memory.truncate(ctypes.sizeof(_SharedMemory))
+        shared = _SharedMemory.from_buffer(mmap.mmap(memory.fileno(), 0))
+        descriptors = [file.fileno() for file in (inner, outer, memory, harness)]
         # A session of its own keeps the links up while the harness shuts down after Ctrl-C.
         process = subprocess.Popen(
             [f"/proc/self/fd/{executable}", *map(str, descriptors)],
             pass_fds=(executable, *descriptors),
             start_new_session=True,
         )
-        stack.enter_context(process)
-        stack.callback(process.kill)
-        with suppress(PermissionError):
-            os.setpriority(os.PRIO_PROCESS, process.pid, _NICENESS)
-        delay_line = _DelayLine(shared, process)
-        for index, profile in enumerate(profiles):
-            delay_line.set_profile(index, profile)
-        yield delay_line
+    with suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, process.pid, _NICENESS)
+    return shared, process
 
 
-@contextmanager
-def _open_device(namespace: Namespace, name: str) -> Iterator[int]:
-    with ExitStack() as stack:
-        try:
-            with namespace.entered():
-                descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-            stack.callback(os.close, descriptor)
-            request = struct.pack("16sH22x", name.encode(), _IFF_TUN | _IFF_NO_PI)
-            fcntl.ioctl(descriptor, _TUNSETIFF, request)
-        except OSError as error:
-            raise LinkError(
-                f"the TUN backend needs read and write access to /dev/net/tun ({error}). "
-                "Run as root, or pass `--links none` to run without emulated links."
-            ) from error
-        namespace.run_batch("ip", [f"link set {name} txqueuelen {_DEVICE_QUEUE_PACKETS}"])
-        yield descriptor
+def _create_device(namespace: Namespace, name: str) -> io.FileIO:
+    try:
+        with namespace.entered():
+            device = io.FileIO(os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK), "r+")
+    except OSError as error:
+        raise LinkError(
+            f"the TUN backend needs read and write access to /dev/net/tun ({error}). "
+            "Run as root, or pass `--links none` to run without emulated links."
+        ) from error
+    # `ip tuntap` makes the device last as long as its namespace. Removing a device when its
+    # descriptor is closed would block for about 70 ms each time.
+    namespace.run_batch(
+        "ip", [f"tuntap add {name} mode tun", f"link set {name} txqueuelen {_DEVICE_QUEUE_PACKETS}"]
+    )
+    fcntl.ioctl(device, _TUNSETIFF, struct.pack("16sH22x", name.encode(), _IFF_TUN | _IFF_NO_PI))
+    return device
 
 
 @functools.cache
