@@ -16,7 +16,7 @@ from hearthline.protocol.messages import StopReason
 from hearthline.runtime import Runtime
 
 WATCHDOG_TIMEOUT_S = 4.0
-ORPHAN_TIMEOUT_S = 2.5
+ORPHAN_TIMEOUT_S = 2.0
 """Without a gauge, how long the calls of a killed agent are assumed to go on."""
 
 _RECORD_POLL_INTERVAL_S = 0.25

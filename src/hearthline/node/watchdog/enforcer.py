@@ -15,12 +15,14 @@ from hearthline.node.config import NodeConfig
 from hearthline.node.interfaces import Panel
 from hearthline.node.power import LEASE_DURATION_S, PowerLease, compute_spare_watts
 from hearthline.node.state_files import EngineRecord, Phase
+from hearthline.node.tracked_engine import ORPHAN_TIMEOUT_S
 from hearthline.runtime import Runtime
 
 GRACE_S = 0.2
 """Added to each lease. The agent polls the panel at other instants, and must get to act first."""
 GAUGE_TIMEOUT_S = 0.15
-DRAIN_TIMEOUT_S = 2.0
+DRAIN_TIMEOUT_S = ORPHAN_TIMEOUT_S + 0.5
+"""Outlasts the work that a restarted agent only assumes, which is no reason to kill an engine."""
 
 _CHECK_INTERVAL_S = 0.25
 _FIRST_ANSWER_TIMEOUT_S = 0.5
@@ -83,6 +85,8 @@ class Enforcer:
             slot_counts = await asyncio.gather(*map(_measure_slots, self._engines, slot_counts))
             self._suspend_excess(slot_counts)
         for index, engine in enumerate(self._engines):
+            if engine.record.checked_at != now:
+                continue  # Its process is gone, and the phase keeps the agent from using it.
             if engine.record.phase == Phase.SUSPENDED:
                 self._try_resume(index, slot_counts)
             elif engine.record.phase == Phase.DRAINING:
