@@ -58,7 +58,7 @@ class ForkServer:
             )
 
     def spawn_process(self, main: Callable[[], object], title: str, log_path: Path) -> int:
-        """Call the picklable `main` in a new process group, and return the group's ID.
+        """Call the picklable `main` in a new session and process group, and return their ID.
 
         `title` is the name that `top` shows.
         """
@@ -112,16 +112,14 @@ def _fork_child(request: _SpawnRequest, server_descriptors: list[int]) -> int:
     pid = os.fork()
     if pid == 0:
         _run_child(request, server_descriptors)
-    # Both sides set the group, so that it exists whichever of them runs first.
-    with contextlib.suppress(PermissionError):
-        os.setpgid(pid, pid)
     return pid
 
 
 def _run_child(request: _SpawnRequest, server_descriptors: list[int]) -> NoReturn:
     exit_code = 1
     try:
-        os.setpgid(0, 0)
+        # With autogroup scheduling, all processes of one session share the CPU weight of one.
+        os.setsid()
         _set_process_option(_PR_SET_PDEATHSIG, signal.SIGKILL)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         Path("/proc/self/comm").write_text(request.title)

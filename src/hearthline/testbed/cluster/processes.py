@@ -1,7 +1,6 @@
 """The processes of a cluster: starting, signalling and reaping them."""
 
 import asyncio
-import contextlib
 import functools
 import os
 import signal
@@ -47,9 +46,8 @@ class Process:
 
     def send_signal(self, signal_number: signal.Signals) -> None:
         self.is_exit_expected |= signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGKILL)
-        if self.is_alive:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(self.pid, signal_number)
+        if self.is_alive and not _signal_group(self.pid, signal_number) and self.exit_code is None:
+            os.kill(self.pid, signal_number)  # It has only just started, and has no group yet.
 
     def describe_exit(self) -> str:
         code = self.exit_code or 0
@@ -94,7 +92,7 @@ class ProcessTable:
                 if not process.is_exit_expected:
                     self.unexpected_exits.append(process)
             if process.exit_code is not None and process.is_alive:
-                process.is_alive = _is_group_alive(process.pid)
+                process.is_alive = _signal_group(process.pid, 0)
 
     async def wait_for_exits(self, processes: Iterable[Process], timeout_s: float) -> None:
         """Return when all of `processes` have ended, or after `timeout_s`."""
@@ -105,9 +103,10 @@ class ProcessTable:
             remaining = [process for process in remaining if process.is_alive]
 
 
-def _is_group_alive(group_id: int) -> bool:
+def _signal_group(group_id: int, signal_number: int) -> bool:
+    """Return whether the group exists."""
     try:
-        os.killpg(group_id, 0)
+        os.killpg(group_id, signal_number)
     except ProcessLookupError:
         return False
     return True
