@@ -11,7 +11,7 @@ import pytest
 
 from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.journal.supervisor.group import Phase
-from tests.support.journal import ReplicaGroup, WriteLoad, wait_for_result
+from tests.support.journal import WAIT_TIMEOUT_S, ReplicaGroup, WriteLoad, wait_for_result
 
 
 @pytest.fixture
@@ -41,6 +41,16 @@ async def run_command(group, name, *arguments):
 async def assert_recovered(group, load):
     await group.wait_for_voters()
     assert await load.find_lost_keys() == []
+
+
+async def restart_until_learner(group, name):
+    """Return once the learner's etcd has started, well before its promotion."""
+    group.kill(name)
+    group.start(name)
+    directory = group.directory / name
+    async with asyncio.timeout(WAIT_TIMEOUT_S):
+        while not ((directory / "learner").exists() and (directory / "etcd").exists()):
+            await asyncio.sleep(0.001)
 
 
 async def lose_majority_with_stale_disks(group, load, disk):
@@ -121,11 +131,7 @@ async def test_one_of_two_killed_replicas_returns_with_testimony(start_group):
 
 async def test_voter_and_supervisor_fail_while_a_learner_catches_up(start_group):
     group, load = await start_group()
-    group.kill("c")
-    group.start("c")
-    async with asyncio.timeout(60):
-        while not (group.directory / "c" / "learner").exists():
-            await asyncio.sleep(0.001)
+    await restart_until_learner(group, "c")
     group.kill("b", "c")
     assert (group.directory / "c" / "replaced").exists()
     group.start("b", "c")
@@ -165,6 +171,18 @@ async def test_operator_forces_recovery_from_one_disk(start_group):
     await assert_recovered(group, load)
     status = await run_command(group, "a", "status")
     assert (status.returncode, status.stdout.count("voter")) == (0, 2)
+
+
+async def test_last_voter_is_recovered_after_a_disk_is_lost_during_a_rejoin(start_group):
+    group, load = await start_group(has_testimony=True)
+    await restart_until_learner(group, "c")
+    group.kill("b", "c")
+    group.erase_disk("b")
+    group.start("b", "c")
+    await group.wait_for_phase("b", Phase.WAITING, "no leader")
+    assert "has every acknowledged write" in (await run_command(group, "a", "status")).stdout
+    assert (await run_command(group, "a", "force-recovery", "--accept-data-loss")).returncode == 0
+    await assert_recovered(group, load)
 
 
 async def test_etcd_and_its_supervisor_die_together(start_group):

@@ -52,6 +52,8 @@ def print_status(load: _ConfigLoader) -> None:
         role = "leader" if replica.name == leader_name else status.phase
         position = report and report.position
         log = f"term {position.term}, index {position.entry_index}" if position else "no voter log"
+        if report and report.has_marker:
+            log += ", has every acknowledged write"
         click.echo(f"{replica.name}  {role:8}  {log}  {status.reason}".rstrip())
     if not (leader_name and all(item and item.phase is Phase.VOTER for item, _ in descriptions)):
         raise SystemExit(1)

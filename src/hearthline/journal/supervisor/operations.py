@@ -57,8 +57,11 @@ async def describe_replicas(
 ) -> list[tuple[SupervisorStatus | None, DiskReport | None]]:
     """Return what each supervisor reports, in the order of `config.replicas`."""
     async with Group(config) as group:
+        # With a leader, the marker would be out of date at once.
+        testimony = None if await group.find_leader() else await group.fetch_testimony()
+        marker = testimony.marker if testimony else b""
         statuses, reports = await asyncio.gather(
             asyncio.gather(*map(group.fetch_supervisor_status, config.replicas)),
-            asyncio.gather(*map(group.fetch_disk_report, config.replicas)),
+            asyncio.gather(*(group.fetch_disk_report(item, marker) for item in config.replicas)),
         )
     return list(zip(statuses, reports, strict=True))

@@ -51,7 +51,9 @@ class Supervisor:
                 await self._sleep(_RETRY_INTERVAL_S)
                 continue
             exit_code = await self._run_member(flags)
-            if exit_code is not None and -exit_code in _STOP_SIGNALS:
+            if exit_code is None:
+                continue
+            if -exit_code in _STOP_SIGNALS:
                 return
             self._set_phase(Phase.WAITING, f"etcd exited with code {exit_code}")
             await self._sleep(_RESTART_BACKOFF_S)
@@ -84,13 +86,14 @@ class Supervisor:
         if token := self._bootstrap_token:
             self._bootstrap_token = None
             return self._plan_bootstrap(token)
-        if self._is_recovery_forced:
-            self._is_recovery_forced = False
+        leader = await self._group.find_leader()
+        is_recovery_forced, self._is_recovery_forced = self._is_recovery_forced, False
+        if leader:
+            return await self._plan_rejoin(self._group.get_endpoint(leader[0]))
+        if is_recovery_forced and (await self.report_disk(b"")).position:
             self._set_phase(Phase.STARTING, "an operator forced recovery from this disk")
             await asyncio.to_thread(commit_whole_log, self._disk.etcd_directory)
             return ["--force-new-cluster"]
-        if leader := await self._group.find_leader():
-            return await self._plan_rejoin(self._group.get_endpoint(leader[0]))
         return await self._plan_start_from_disk()
 
     def _plan_bootstrap(self, token: str) -> list[str] | None:
@@ -108,7 +111,7 @@ class Supervisor:
             await membership.remove_own_member(leader, self._config)
             await asyncio.to_thread(self._disk.prepare_learner)
             peer_urls = await membership.add_own_learner(leader, self._config)
-        except (StoreUnavailableError, membership.RejoinBlockedError) as error:
+        except (OSError, StoreUnavailableError, membership.RejoinBlockedError) as error:
             self._set_phase(Phase.WAITING, f"cannot rejoin yet: {error}")
             return None
         self._set_phase(Phase.LEARNER, "catching up with the leader")
