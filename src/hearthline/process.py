@@ -27,6 +27,19 @@ def run_process(main: Coroutine[Any, Any, _T]) -> _T:
     return uvloop.run(main)
 
 
+def run_until_signal(main: Coroutine[Any, Any, _T]) -> _T | None:
+    """Like `run_process`, but SIGINT or SIGTERM cancels `main`, and the result is then None."""
+
+    async def cancel_on_signal() -> _T | None:
+        stop_signal = asyncio.create_task(watch_stop_signals().get())
+        task = asyncio.create_task(main)
+        stop_signal.add_done_callback(lambda _: task.cancel())
+        await asyncio.wait([task])
+        return None if task.cancelled() else task.result()
+
+    return run_process(cancel_on_signal())
+
+
 def raise_descriptor_limit() -> None:
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     soft_limit = min(hard_limit, _MAX_FILE_DESCRIPTORS)

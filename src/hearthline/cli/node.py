@@ -1,11 +1,7 @@
 """`hearthline node`, and its subcommands `status` and `watchdog`."""
 
-import asyncio
-import contextlib
 import signal
-from collections.abc import Coroutine
 from pathlib import Path
-from typing import Any
 
 import click
 import msgspec
@@ -15,7 +11,7 @@ from hearthline.node.config import NodeConfig
 from hearthline.node.main import serve_node
 from hearthline.node.status import format_status, read_status
 from hearthline.node.watchdog.main import serve_watchdog
-from hearthline.process import run_process, watch_stop_signals
+from hearthline.process import run_until_signal
 
 _CONFIG_PATH = "hearthline.node.config_path"
 
@@ -44,7 +40,7 @@ def command(routers: tuple[str, ...], **overrides: object) -> None:
     """Run a home's node agent and its watchdog. Flags override the file's keys."""
     if click.get_current_context().invoked_subcommand is None:
         config = _load_node_config(overrides | {"routers": routers or None})
-        run_process(_run_until_signal(serve_node(config)))
+        run_until_signal(serve_node(config))
 
 
 @command.command("status")
@@ -64,7 +60,7 @@ def run_watchdog() -> None:
     # A terminal that suspends or hangs up on the agent must not take the watchdog with it.
     for terminal_signal in (signal.SIGHUP, signal.SIGTSTP, signal.SIGTTOU):
         signal.signal(terminal_signal, signal.SIG_IGN)
-    run_process(_run_until_signal(serve_watchdog(config)))
+    run_until_signal(serve_watchdog(config))
 
 
 def _load_node_config(overrides: dict[str, object]) -> NodeConfig:
@@ -72,11 +68,3 @@ def _load_node_config(overrides: dict[str, object]) -> NodeConfig:
     if config_path is None:
         raise click.UsageError("Missing option '--config'.")
     return load_config(config_path, NodeConfig, overrides)
-
-
-async def _run_until_signal(service: Coroutine[Any, Any, None]) -> None:
-    stop_signal = asyncio.create_task(watch_stop_signals().get())
-    task = asyncio.create_task(service)
-    stop_signal.add_done_callback(lambda _: task.cancel())
-    with contextlib.suppress(asyncio.CancelledError):
-        await task

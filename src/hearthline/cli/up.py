@@ -7,9 +7,9 @@ from pathlib import Path
 import click
 
 from hearthline.cli._options import state_directory_option
+from hearthline.process import run_until_signal
 from hearthline.testbed.cluster.allocation import DEFAULT_PORT
 from hearthline.testbed.cluster.description import DESCRIPTION_FILE, ClusterDescription
-from hearthline.testbed.cluster.entry_points import run_until_signal
 from hearthline.testbed.cluster.local import DEFAULT_SCENARIO, resize_scenario, run_local_cluster
 from hearthline.testbed.cluster.settings import ClusterSettings, JournalKind
 from hearthline.testbed.scenario import load_scenario
@@ -64,7 +64,7 @@ def command(
             async for message in cluster.watch_exits():
                 click.echo(message, err=True)
 
-    run_until_signal(serve_cluster)
+    run_until_signal(serve_cluster())
 
 
 def _format_instructions(description: ClusterDescription, state_directory: Path) -> str:

@@ -9,9 +9,9 @@ from pathlib import Path
 
 import click
 
+from hearthline.process import run_until_signal
 from hearthline.testbed.bench.replay import Observations, replay_scenario
 from hearthline.testbed.cluster.allocation import create_sequential_allocator
-from hearthline.testbed.cluster.entry_points import run_until_signal
 from hearthline.testbed.cluster.launcher import run_cluster
 from hearthline.testbed.cluster.layout import build_layout
 from hearthline.testbed.cluster.network import open_plan_links
@@ -55,7 +55,7 @@ def run_benchmark(benchmark: Benchmark, state_directory: Path) -> Report | None:
         open_plan_links(plan, benchmark.backend) as links,
         open_state_directory(state_directory) as state,
     ):
-        observations = run_until_signal(_observe_cluster, plan, requests, settings, links, state)
+        observations = run_until_signal(_observe_cluster(plan, requests, settings, links, state))
         statistics = links.get_statistics()
     if observations is None:
         return None

@@ -21,8 +21,8 @@ from hearthline.testbed.cluster.configs import ConfigBuilder, build_peer_home
 from hearthline.testbed.cluster.entry_points import (
     HEARTHLINE_COMMAND,
     execute_program,
+    run_service,
     run_subcommand,
-    run_until_signal,
     serve_engines,
     serve_nodes,
 )
@@ -94,7 +94,7 @@ class Deployment:
         log_path, addresses = path.with_suffix(".log"), (site.panel_address,)
         yield ProcessSpec(site.panel_id, "panel", site.endpoint, main, log_path, addresses)
         if self._settings.uses_proxies:
-            main = partial(run_until_signal, enforce_budgets, [*map(build_peer_home, site.homes)])
+            main = partial(run_service, enforce_budgets, [*map(build_peer_home, site.homes)])
             log_path = path.with_name("budget-enforcer.log")
             yield ProcessSpec(site.panel_id, "agent", site.endpoint, main, log_path)
 
@@ -134,12 +134,12 @@ class Deployment:
             for home in homes
             for config in self._configs.build_engine_configs(home, is_packed=True)
         ]
-        main = partial(run_until_signal, serve_engines, engines)
+        main = partial(run_service, serve_engines, engines)
         addresses = tuple(config.listen for config in engines)
         yield ProcessSpec(pack_id, "engine", endpoint, main, directory / "engines.log", addresses)
         if not self._settings.uses_proxies:
             nodes = [self._prepare_node(home, is_packed=True) for home in homes]
-            main = partial(run_until_signal, serve_nodes, nodes)
+            main = partial(run_service, serve_nodes, nodes)
             yield ProcessSpec(pack_id, "agent", endpoint, main, directory / "nodes.log")
 
     def _prepare_node(self, home: HomeLayout, *, is_packed: bool) -> NodeConfig:

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 from hearthline.node.config import NodeConfig
 from hearthline.node.main import serve_node
-from hearthline.process import run_process, watch_stop_signals
+from hearthline.process import run_until_signal
 from hearthline.testbed.fake_engine.config import FakeEngineConfig
 from hearthline.testbed.fake_engine.server import serve_engine
 from hearthline.testbed.links import Endpoint
@@ -36,18 +36,8 @@ def run_subcommand(*arguments: str) -> None:
     runpy.run_module("hearthline", run_name="__main__")
 
 
-def run_until_signal(main: Callable[..., Coroutine[Any, Any, _T]], *arguments: object) -> _T | None:
-    """Return the result of `main`, or cancel it on a stop signal and return None."""
-
-    async def cancel_on_signal() -> _T | None:
-        stop_signals = watch_stop_signals()
-        task = asyncio.create_task(main(*arguments))
-        signal_task = asyncio.create_task(stop_signals.get())
-        signal_task.add_done_callback(lambda _: task.cancel())
-        await asyncio.wait([task])
-        return None if task.cancelled() else task.result()
-
-    return run_process(cancel_on_signal())
+def run_service(serve: Callable[[_T], Coroutine[Any, Any, None]], argument: _T) -> None:
+    run_until_signal(serve(argument))
 
 
 async def serve_nodes(configs: Sequence[NodeConfig]) -> None:
