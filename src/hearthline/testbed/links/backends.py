@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 
+from hearthline.process import raise_descriptor_limit
 from hearthline.testbed.links.interface import (
     Backend,
     Endpoint,
@@ -34,6 +35,7 @@ def open_links(
     find_tool("nsenter", "util-linux")
     find_tool("tc", "iproute2")
     acquire_namespace_rights()
+    raise_descriptor_limit()
     if backend is None:
         backend = "netem" if has_netem() else "tun"
     elif backend == "netem" and not has_netem():
