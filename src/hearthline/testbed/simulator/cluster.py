@@ -1,9 +1,11 @@
 """Every member of a plan in virtual time, and the faults that can be applied to them."""
 
 import asyncio
+import logging
 import math
 from collections.abc import Iterable
 
+from hearthline.node.config import NodeConfig
 from hearthline.router.placement import Placer
 from hearthline.testbed.history import FaultRecord, History, RequestRecord, TargetRole
 from hearthline.testbed.load.client import CarefulClient
@@ -11,7 +13,11 @@ from hearthline.testbed.peers.sparrow import SparrowPlacer
 from hearthline.testbed.plan import LinkState, MetroPlan, Plan
 from hearthline.testbed.scenario import RestartDisk
 from hearthline.testbed.simulator.api import RouterTransport
-from hearthline.testbed.simulator.configs import SimulationSettings, build_router_config
+from hearthline.testbed.simulator.configs import (
+    SimulationSettings,
+    build_node_config,
+    build_router_config,
+)
 from hearthline.testbed.simulator.home import SimulatedAgent, SimulatedHome
 from hearthline.testbed.simulator.journal import Replica, SimulatedJournal
 from hearthline.testbed.simulator.network import Fabric, Host
@@ -23,11 +29,14 @@ from hearthline.testbed.simulator.proxies import (
 )
 from hearthline.testbed.simulator.router import SimulatedRouter
 from hearthline.testbed.simulator.scheduler import ProcessState, Program, Scheduler
+from hearthline.testbed.simulator.watchdog import EngineProbe, SimulatedWatchdog
 
 STARTUP_S = 6.0
 """Enough for every home, a gray one too, to dial its routers and be measured by them."""
 
 _PLACERS: dict[str, type[Placer]] = {"hearthline": Placer, "sparrow": SparrowPlacer}
+POLICIES = (*_PLACERS, *PROXY_MODELS)
+_logger = logging.getLogger(__name__)
 
 
 class SimulatedCluster:
@@ -82,42 +91,52 @@ class SimulatedCluster:
         return leader.host.name if leader else self.plan.metros[metro].replica_ids[0]
 
     async def set_budget(self, node_id: str, budget_watts: float) -> None:
+        _logger.info("budget of %s is %g W", node_id, budget_watts)
         self.homes[node_id].panel.set_budget(budget_watts)
         if self._proxies:
             enforce_budget(self.homes[node_id], self.scheduler.main_process)
 
     async def set_link(self, target_id: str, link: LinkState) -> None:
+        _logger.info("link of %s is %s", target_id, link)
         _configure_host(self.hosts[target_id], link)
 
     async def kill(self, role: TargetRole, target_id: str) -> None:
         if role == "journal":
             self._replicas[target_id].state = ProcessState.DEAD
-        for program in self._programs.get((role, target_id), ()):
+        for program in self._select_programs("kill", role, target_id):
             program.kill()
 
     async def restart(self, role: TargetRole, target_id: str, disk: RestartDisk) -> None:
         if role == "journal":
             self._replicas[target_id].restart(has_intact_disk=disk == "intact")
-        for program in self._programs.get((role, target_id), ()):
+        for program in self._select_programs("restart", role, target_id):
             program.kill()
             program.start()
 
     async def pause(self, role: TargetRole, target_id: str) -> None:
         if role == "journal":
             self._replicas[target_id].state = ProcessState.PAUSED
-        for program in self._programs.get((role, target_id), ()):
+        for program in self._select_programs("pause", role, target_id):
             program.pause()
 
     async def resume(self, role: TargetRole, target_id: str) -> None:
         if role == "journal":
             self._replicas[target_id].state = ProcessState.RUNNING
-        for program in self._programs.get((role, target_id), ()):
+        for program in self._select_programs("resume", role, target_id):
             program.resume()
 
     async def save_disk(self, role: TargetRole, target_id: str) -> None:
         """The journal model treats an old disk like an empty one."""
 
+    def _select_programs(self, action: str, role: TargetRole, target_id: str) -> list[Program]:
+        _logger.info("%s %s %s", action, role, target_id)
+        return self._programs.get((role, target_id), [])
+
     def _add_homes(self, metro: MetroPlan) -> None:
+        # A watchdog has nothing to do in a home whose processes never fail.
+        watched_ids = {f.target_id for f in self.plan.faults if f.event.action in ("kill", "pause")}
+        if self._settings.is_exhaustive:
+            watched_ids.update(self.plan.homes)
         for planned in metro.homes:
             node_id = planned.node_id
             home = SimulatedHome(self.fabric, self.plan, planned, self._settings)
@@ -125,10 +144,18 @@ class SimulatedCluster:
             _configure_host(home.host, planned.link)
             self._programs["node", node_id] = [*home.engines]
             if self._settings.policy not in PROXY_MODELS:
-                agent = SimulatedAgent(self.fabric, self.plan, home, self._settings)
-                self.agents[node_id] = agent
-                self._programs["agent", node_id] = [agent]
-                self._programs["node", node_id] += [agent]
+                config = build_node_config(self.plan, planned, self._settings)
+                self._add_agent(config, home, has_watchdog=node_id in watched_ids)
+
+    def _add_agent(self, config: NodeConfig, home: SimulatedHome, *, has_watchdog: bool) -> None:
+        node_id = config.node_id
+        probes = [EngineProbe(engine) for engine in home.engines] if has_watchdog else None
+        agent = self.agents[node_id] = SimulatedAgent(self.fabric, config, home, probes)
+        self._programs["agent", node_id] = [agent]
+        self._programs["node", node_id].append(agent)
+        if probes:
+            watchdog = SimulatedWatchdog(self.scheduler, config, home.panel, probes)
+            self._programs["node", node_id].append(watchdog)
 
     def _add_journal(self, metro: MetroPlan) -> None:
         hosts = [Host(replica_id, metro.name) for replica_id in metro.replica_ids]

@@ -23,10 +23,10 @@ class SimulationSettings:
     """What a scenario leaves open. The defaults are for measuring a large fleet."""
 
     policy: str = "hearthline"
-    token_interval_s: float = 0.25
+    token_interval_s: float = 0.5
     """How often an engine sends the tokens between a run's first and last."""
     is_exhaustive: bool = False
-    """Decode every frame and poll panels at their real rate, which takes more time."""
+    """Decode every frame, and run every watchdog and panel poll, at a cost in time."""
     max_clock_skew_s: float = 0.05
     quota_bytes: int = JournalConfig(sqlite_path=_UNUSED_PATH).quota_bytes
     drain_timeout_s: float = 30.0

@@ -32,8 +32,6 @@ from hearthline.testbed.simulator.scheduler import (
     Scheduler,
 )
 
-LOOPBACK_DELAY_S = 0.0002
-
 _HEALTH_CHECK_DELAY_S = 1.0
 _SSE_EVENT_BYTES = 200
 _decode_request = msgspec.json.Decoder(ChatRequest).decode
@@ -62,7 +60,7 @@ class EngineConnection:
         client.exit_callbacks[self.cancel] = self._server.exit_callbacks[self.close] = None
 
     def start(self, body: bytes) -> None:
-        if self._server.state is ProcessState.DEAD:
+        if self._server.has_exited:
             self.close()
         else:
             self._send_request(len(body), self._engine.start_run, body, self)
@@ -261,7 +259,7 @@ class SimulatedEngine(Program):
 def _deliver_on_loopback(
     receiver: Process, size_bytes: int, callback: Callable[..., object], *args: Any
 ) -> None:
-    receiver.deliver_at(receiver.scheduler.now + LOOPBACK_DELAY_S, callback, *args)
+    receiver.deliver(callback, *args)
 
 
 class EngineClient:

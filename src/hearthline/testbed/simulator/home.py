@@ -1,17 +1,23 @@
-"""A home: its panel, its engines, and the production agent and watchdog."""
+"""A home: its panel, its engines and the production agent."""
+
+from collections.abc import Sequence
 
 from hearthline.node.agent import Agent
+from hearthline.node.config import NodeConfig
+from hearthline.node.interfaces import Engine
+from hearthline.node.panel import POLL_INTERVAL_S
+from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.protocol.link import Identity, Role
 from hearthline.testbed.plan import Home, Plan
 from hearthline.testbed.simulator.configs import (
     SimulationSettings,
     build_engine_config,
-    build_node_config,
 )
 from hearthline.testbed.simulator.engine import EngineClient, SimulatedEngine
 from hearthline.testbed.simulator.network import Fabric, Host, SimulatedNetwork
-from hearthline.testbed.simulator.panel import POLL_INTERVAL_S, PanelClient, SimulatedPanel
+from hearthline.testbed.simulator.panel import PanelClient, SimulatedPanel
 from hearthline.testbed.simulator.scheduler import Process, Program
+from hearthline.testbed.simulator.watchdog import EngineProbe
 
 _SPARSE_POLL_INTERVAL_S = 1.0
 _START_DELAY_RANGE_S = (0.2, 1.2)
@@ -44,22 +50,33 @@ class SimulatedAgent(Program):
     agent: Agent
 
     def __init__(
-        self, fabric: Fabric, plan: Plan, home: SimulatedHome, settings: SimulationSettings
+        self,
+        fabric: Fabric,
+        config: NodeConfig,
+        home: SimulatedHome,
+        probes: Sequence[EngineProbe] | None,
     ) -> None:
+        """`probes` are shared with the home's watchdog. Without them the agent polls sparsely."""
         self._fabric = fabric
+        self._config = config
         self._home = home
-        self._config = build_node_config(plan, plan.homes[home.host.name], settings)
-        self._poll_interval_s = (
-            POLL_INTERVAL_S if settings.is_exhaustive else _SPARSE_POLL_INTERVAL_S
-        )
+        self._probes = probes
         self.start()
 
     def start(self) -> None:
         config, home = self._config, self._home
         self.process = process = Process(self._fabric.scheduler, config.node_id)
+        runtime = process.runtime
         identity = Identity(Role.NODE, config.node_id, config.metro)
         self.network = SimulatedNetwork(self._fabric, home.host, process, identity)
-        panel = PanelClient(home.panel, process, self._poll_interval_s)
-        engines = [EngineClient(engine, process) for engine in home.engines]
-        self.agent = Agent(config, process.runtime, self.network, panel, engines)
-        process.call_later(process.runtime.rng.uniform(*_START_DELAY_RANGE_S), self.agent.start)
+        engines: list[Engine] = [EngineClient(engine, process) for engine in home.engines]
+        poll_interval_s = _SPARSE_POLL_INTERVAL_S
+        if self._probes:
+            poll_interval_s = POLL_INTERVAL_S
+            engines = [
+                TrackedEngine(engine, probe.record, probe, runtime, needs_watchdog=True)
+                for engine, probe in zip(engines, self._probes, strict=True)
+            ]
+        panel = PanelClient(home.panel, process, poll_interval_s)
+        self.agent = Agent(config, runtime, self.network, panel, engines)
+        process.call_later(runtime.rng.uniform(*_START_DELAY_RANGE_S), self.agent.start)

@@ -5,8 +5,10 @@ from collections.abc import Callable, Coroutine
 from typing import Any, Protocol, TypeAlias
 
 from hearthline.testbed.load.transport import CallRecorder, UnreachableError
-from hearthline.testbed.simulator.network import DATA_CENTER_RTT_S, Channel, Fabric, Host
-from hearthline.testbed.simulator.scheduler import Process, ProcessState
+from hearthline.testbed.simulator.network import Channel, Fabric, Host
+from hearthline.testbed.simulator.scheduler import Process
+
+_REFUSAL_DELAY_S = 0.001
 
 Handler: TypeAlias = Callable[["Exchange"], Coroutine[Any, Any, None]]
 
@@ -31,8 +33,8 @@ class Exchange:
 
     async def run(self, handler: Handler) -> None:
         """In the client: run `handler` in the server, and wait for the end of its response."""
-        if self._server.state is ProcessState.DEAD:
-            await asyncio.sleep(DATA_CENTER_RTT_S)
+        if self._server.has_exited:
+            await asyncio.sleep(_REFUSAL_DELAY_S)
             raise UnreachableError(f"{self._server.name} refused the connection")
         self._server.exit_callbacks[self.abort] = None
         self._request_channel.transmit(0, self._start_handler, handler)

@@ -19,8 +19,6 @@ from hearthline.protocol.messages import Message
 from hearthline.protocol.tls_network import CONNECT_TIMEOUT_S
 from hearthline.testbed.simulator.scheduler import Process, ProcessState, Scheduler
 
-DATA_CENTER_RTT_S = 0.0004
-
 _MIN_RETRANSMISSION_TIMEOUT_S = 0.2
 _MAX_RETRANSMISSION_TIMEOUT_S = 120.0
 _MAX_LOSS_RETRY_COUNT = 10
@@ -77,9 +75,11 @@ class Channel:
         arrival_at = sent_at + rtt_s / 2
         if loss := source.loss + destination.loss:
             arrival_at += self._draw_recovery_delay_s(size_bytes, loss, rtt_s)
-        if arrival_at > self._last_arrival_at:
-            self._last_arrival_at = arrival_at
-        self._receiver.deliver_at(self._last_arrival_at, self._receive, callback, args)
+        if self._last_arrival_at < arrival_at == now:
+            self._receiver.deliver(self._receive, callback, args)
+        else:
+            self._last_arrival_at = max(self._last_arrival_at, arrival_at)
+            self._receiver.deliver_at(self._last_arrival_at, self._receive, callback, args)
 
     def _draw_recovery_delay_s(self, size_bytes: int, loss: float, rtt_s: float) -> float:
         """Later segments reveal a loss within one RTT. Loss of the last one needs a timeout."""
@@ -214,7 +214,7 @@ class Fabric:
 
     def get_base_rtt_s(self, source: Host, destination: Host) -> float:
         """Return the RTT between two hosts without their access links."""
-        return DATA_CENTER_RTT_S if source.metro == destination.metro else self._inter_metro_rtt_s
+        return 0.0 if source.metro == destination.metro else self._inter_metro_rtt_s
 
 
 class SimulatedNetwork:
@@ -247,7 +247,7 @@ class SimulatedNetwork:
         link.remote, server_link.remote = server_link, link
         link.finish_handshake(listener)
         link.open(create_handler)
-        if server.process.state is ProcessState.DEAD:
+        if server.process.has_exited:
             link.reset()
 
     async def _exchange_packets(self, host: Host, responder: Process) -> None:

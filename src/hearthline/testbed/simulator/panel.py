@@ -3,16 +3,14 @@
 import asyncio
 from collections.abc import Callable
 
+from hearthline.node.panel import POLL_INTERVAL_S
 from hearthline.testbed.history import BudgetChange
-from hearthline.testbed.simulator.engine import LOOPBACK_DELAY_S
 from hearthline.testbed.simulator.scheduler import (
     WALL_TIME_OFFSET_S,
     Process,
     ProcessState,
     Scheduler,
 )
-
-POLL_INTERVAL_S = 0.25
 
 
 class SimulatedPanel:
@@ -51,9 +49,7 @@ class PanelClient:
 
         def poll_panel(age_s: float = 0.0) -> None:
             if not panel.is_silent and process.state is ProcessState.RUNNING:
-                now = process.time()
-                answer = panel.budget_watts, now - age_s
-                process.deliver_at(now + LOOPBACK_DELAY_S, handle_confirmation, *answer)
+                process.deliver(handle_confirmation, panel.budget_watts, process.time() - age_s)
 
         def poll_repeatedly() -> None:
             poll_panel()

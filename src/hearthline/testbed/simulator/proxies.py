@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any
 
+from hearthline.node.panel import POLL_INTERVAL_S
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.peers.power import GRACE_S, PeerEngine, compute_slot_limits
@@ -19,7 +20,6 @@ from hearthline.testbed.simulator.engine import EngineConnection, SimulatedEngin
 from hearthline.testbed.simulator.home import SimulatedHome
 from hearthline.testbed.simulator.http import Exchange
 from hearthline.testbed.simulator.network import Channel, Fabric, Host
-from hearthline.testbed.simulator.panel import POLL_INTERVAL_S
 from hearthline.testbed.simulator.scheduler import Process, ProcessState, Program
 from hearthline.testbed.workload.bodies import Request, build_body
 
@@ -47,7 +47,9 @@ def _choose_weighted_least_connections(backends: Sequence[_Backend]) -> _Backend
         classes[backend.engine.config.prefill_tokens_per_s].append(backend)
 
     def compute_cost(rate: float) -> float:
-        return (sum(each.connection_count for each in classes[rate]) // len(classes[rate]) + 1) / rate
+        return (
+            sum(each.connection_count for each in classes[rate]) // len(classes[rate]) + 1
+        ) / rate
 
     return _choose_least_connections(classes[min(classes, key=compute_cost)])
 
@@ -115,7 +117,9 @@ class SimulatedProxy(Program):
 
     def start(self) -> None:
         self.process = Process(self._fabric.scheduler, self.host.name)
-        self._backends = [_Backend(home.host, each) for home in self._homes for each in home.engines]
+        self._backends = [
+            _Backend(home.host, each) for home in self._homes for each in home.engines
+        ]
         self.process.runtime.rng.shuffle(self._backends)
         self.process.call_later(self.process.runtime.rng.random(), self._check_health)
 
@@ -123,7 +127,10 @@ class SimulatedProxy(Program):
         for _ in range(_MAX_TRY_COUNT):
             if not (healthy := [backend for backend in self._backends if backend.is_healthy]):
                 break
-            backend, relay = self._choose_backend(healthy), _Relay(exchange, is_streaming=is_streaming)
+            backend, relay = (
+                self._choose_backend(healthy),
+                _Relay(exchange, is_streaming=is_streaming),
+            )
             await self._call_backend(backend, body, relay)
             if relay.has_responded:
                 if not relay.is_finished:
@@ -167,7 +174,7 @@ def enforce_budget(home: SimulatedHome, harness: Process) -> None:
 
     def apply_limit(engine: SimulatedEngine, limit: int) -> None:
         engine.slot_limit = limit
-        engine.process.deliver_at(harness.time(), engine.set_slot_limit, limit)
+        engine.process.deliver(engine.set_slot_limit, limit)
         engine.process.deliver_at(harness.time() + GRACE_S, engine.abort_excess_runs, limit)
 
     for engine, limit in zip(home.engines, limits, strict=True):

@@ -15,14 +15,16 @@ from hearthline.testbed.simulator.proxies import PROXY_MODELS
 from hearthline.testbed.workload.bodies import Request
 from hearthline.testbed.workload.schedule import build_requests
 
+_HOMES_PER_CHECKER = 50
+
 
 def simulate_scenario(
     scenario: Scenario,
     settings: SimulationSettings,
     load_factor: float = 1.0,
-    handle_progress: Callable[[int], None] = lambda second: None,
+    handle_progress: Callable[[], None] = lambda: None,
 ) -> Report:
-    """Raises `SimulationError` if simulated code fails. `handle_progress` gets each second."""
+    """Raises `SimulationError` if simulated code fails. `handle_progress` runs each second."""
     started_cpu_s = time.process_time()
     plan = build_plan(scenario)
     requests = build_requests(scenario, load_factor)
@@ -40,12 +42,12 @@ def simulate_scenario(
 
 
 async def _replay_scenario(
-    cluster: SimulatedCluster, requests: Sequence[Request], handle_progress: Callable[[int], None]
+    cluster: SimulatedCluster, requests: Sequence[Request], handle_progress: Callable[[], None]
 ) -> History:
     async def report_progress() -> None:
-        for second in range(1, int(cluster.plan.scenario.duration_s) + 1):
+        for _ in range(int(cluster.plan.scenario.duration_s)):
             await asyncio.sleep(1)
-            handle_progress(second)
+            handle_progress()
 
     started_at = await cluster.wait_until_ready()
     faults = FaultRunner(cluster.plan, cluster, cluster.runtime.get_wall_time)
@@ -53,5 +55,8 @@ async def _replay_scenario(
     cluster.runtime.spawn_task(report_progress())
     client = cluster.create_client()
     records = await client.replay(requests, started_at)
-    await client.fetch_again(records)
+    # An idle fleet costs time too, so the checks of a large one run with more concurrency.
+    part_count = len(cluster.plan.homes) // _HOMES_PER_CHECKER + 1
+    parts = (records[index::part_count] for index in range(part_count))
+    await asyncio.gather(*map(client.fetch_again, parts))
     return cluster.collect_history(started_at, records, faults.records)

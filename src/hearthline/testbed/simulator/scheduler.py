@@ -86,6 +86,7 @@ class Process:
 
     def __init__(self, scheduler: "Scheduler", name: str, clock_skew_s: float = 0.0) -> None:
         self.name = name
+        self.process_id = len(scheduler.processes)
         self.state = ProcessState.RUNNING
         self.scheduler = scheduler
         self.exit_callbacks: dict[Callable[[], None], None] = {}
@@ -93,16 +94,24 @@ class Process:
         self.deferred_handles: list[Handle] = []
         self._tasks: list[asyncio.Task[Any]] = []
         self._task_prune_count = _MIN_TASK_PRUNE_COUNT
-        rng = scheduler.create_rng(f"process {name} {len(scheduler.processes)}")
+        rng = scheduler.create_rng(f"process {name} {self.process_id}")
         wall_offset_s = WALL_TIME_OFFSET_S + clock_skew_s
         self.runtime = Runtime(self.time, lambda: scheduler.now + wall_offset_s, rng.randbytes, rng)
         scheduler.processes.append(self)
+
+    @property
+    def has_exited(self) -> bool:
+        return self.state is ProcessState.DEAD
 
     def deliver_at(self, due_at: float, callback: Callable[..., object], *args: Any) -> None:
         """Run `callback` in this process at `due_at`, or as soon afterwards as it is resumed."""
         scheduler = self.scheduler
         handle = _Delivery(self, due_at, callback, args, None)
         heapq.heappush(scheduler.timers, (due_at, next(scheduler.sequence), handle))
+
+    def deliver(self, callback: Callable[..., object], *args: Any) -> None:
+        """Like `deliver_at` for the current time, and several times cheaper."""
+        self.scheduler.ready.append(_Delivery(self, 0.0, callback, args, None))
 
     def start_task(self, coroutine: Coroutine[Any, Any, _T]) -> asyncio.Task[_T]:
         """Run `coroutine` in this process, from any process. An exception fails the run."""

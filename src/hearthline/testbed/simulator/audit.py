@@ -1,0 +1,164 @@
+"""Checks that need to see every transaction and message, which only a simulation can.
+
+The history checker compares what clients saw with each other and with the engines' logs. The audit
+adds what the journal really held at each moment.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from http import HTTPStatus
+
+from hearthline.journal import keys
+from hearthline.journal.records import Outcome, Receipt, Record, UsageRecord, Work, decode_value
+from hearthline.journal.store import Result, Transaction
+from hearthline.protocol.messages import Grant, Message
+from hearthline.testbed.checker.violation import Promise, Violation, create_violation
+from hearthline.testbed.history import Call, RequestRecord
+from hearthline.testbed.outcomes import reports_failure
+from hearthline.testbed.simulator.api import extract_text
+from hearthline.testbed.simulator.cluster import SimulatedCluster
+from hearthline.testbed.simulator.network import SimulatedLink
+from hearthline.testbed.simulator.scheduler import Process
+
+
+@dataclass(slots=True)
+class RequestTrace:
+    """Every version of one request in the journal. Times are wall times without skew."""
+
+    metro: str
+    records: list[tuple[float, Record]] = field(default_factory=list)
+    outcome: Outcome | None = None
+    finished_at: float = float("inf")
+
+
+class Audit:
+    """Observes `cluster` from its creation on."""
+
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self.traces: dict[str, RequestTrace] = {}
+        self.violations: list[Violation] = []
+        self._cluster = cluster
+        self._granted: set[tuple[str, int]] = set()
+        self._idempotency_hashes: set[tuple[str, bytes]] = set()
+        cluster.fabric.observers.append(self._observe_message)
+        for journal in cluster.journals.values():
+            journal.observers.append(self._observe_transaction)
+
+    def check_calls(self, record: RequestRecord, *, may_be_deleted: bool) -> Iterator[Violation]:
+        """Compare what one client was told with what had been committed by then."""
+        if record.request_id is None or record.acknowledged_at is None:
+            return
+        trace = self.traces.get(record.request_id)
+        if trace is None or trace.records[0][0] > record.acknowledged_at:
+            finding = "was acknowledged before its record was committed"
+            yield create_violation("P1", "early_acknowledgement", record, record.calls[0], finding)
+            return
+        for call in record.calls:
+            for promise, kind, finding in _check_call(call, trace, may_be_deleted=may_be_deleted):
+                yield create_violation(promise, kind, record, call, finding)
+
+    def check_usage(self) -> None:
+        """Require exactly one usage record, with the same status, for each outcome."""
+        billed: Counter[tuple[str, str]] = Counter()
+        for journal in self._cluster.journals.values():
+            for key, entry in journal.database.entries.items():
+                usage: list[UsageRecord] = []
+                if key.startswith(keys.RECEIPT):
+                    usage = [decode_value(entry.value, Receipt).usage]
+                elif key.startswith(keys.USAGE_BATCH):
+                    usage = decode_value(entry.value, list[UsageRecord])
+                billed.update((each.request_id, each.status) for each in usage)
+        expected = Counter(
+            (request_id, trace.outcome.failure.code if trace.outcome.failure else "completed")
+            for request_id, trace in self.traces.items()
+            if trace.outcome
+        )
+        if billed != expected:
+            evidence = f"missing {list(expected - billed)}, surplus {list(billed - expected)}"
+            self.add_violation("P1", "wrong_usage", evidence)
+
+    def add_violation(self, promise: Promise, kind: str, evidence: str) -> None:
+        now = self._cluster.runtime.get_wall_time()
+        self.violations.append(Violation(promise, kind, evidence, now))
+
+    def _observe_message(self, link: SimulatedLink, message: Message) -> None:
+        if type(message) is not Grant:
+            return
+        key = message.request_id, message.attempt
+        if key in self._granted:
+            self.add_violation("P2", "repeated_grant", f"{key} was granted twice")
+        self._granted.add(key)
+
+    def _observe_transaction(
+        self, sender: Process, transaction: Transaction, result: Result
+    ) -> None:
+        metro = self._cluster.hosts[sender.name].metro
+        for key, value in transaction.puts if result.is_applied else ():
+            request_id = key.partition(b"/")[2].decode(errors="replace")
+            if key.startswith(keys.RECORD):
+                trace = self.traces.setdefault(request_id, RequestTrace(metro))
+                self._observe_record(sender, request_id, trace, decode_value(value, Record))
+            elif key.startswith(keys.OUTCOME):
+                self._observe_outcome(sender, request_id, decode_value(value, Outcome))
+            elif key.startswith(keys.WORK):
+                claim = metro, decode_value(value, Work).info.idempotency_hash
+                if claim[1] and claim in self._idempotency_hashes:
+                    self.add_violation("P1", "key_used_twice", f"{request_id} repeats a request")
+                self._idempotency_hashes.add(claim)
+
+    def _observe_record(
+        self, sender: Process, request_id: str, trace: RequestTrace, record: Record
+    ) -> None:
+        if trace.outcome:
+            self.add_violation("P1", "revived_request", f"{request_id} got {record} when final")
+        if trace.records:
+            previous = trace.records[-1][1]
+            has_changed_node = previous.node_id not in (None, record.node_id)
+            if record.attempt < previous.attempt + has_changed_node:
+                evidence = f"{request_id} went from {previous} to {record}"
+                self.add_violation("P2", "reused_attempt", evidence)
+        self._check_owner(sender, request_id, trace.metro, record)
+        trace.records.append((self._cluster.runtime.get_wall_time(), record))
+
+    def _observe_outcome(self, sender: Process, request_id: str, outcome: Outcome) -> None:
+        trace = self.traces[request_id]
+        if trace.outcome is None:
+            self._check_owner(sender, request_id, trace.metro, trace.records[-1][1])
+            trace.outcome, trace.finished_at = outcome, self._cluster.runtime.get_wall_time()
+        elif not outcome.is_deleted:
+            self.add_violation(
+                "P1", "second_outcome", f"{sender.name} finalized {request_id} again"
+            )
+
+    def _check_owner(self, sender: Process, request_id: str, metro: str, record: Record) -> None:
+        is_live = (
+            keys.SESSION + record.owner.encode() in self._cluster.journals[metro].database.entries
+        )
+        if not (is_live and record.owner.startswith(f"{sender.name}.")):
+            evidence = f"{sender.name} wrote {request_id} without the live session {record.owner}"
+            self.add_violation("P1", "unfenced_write", evidence)
+
+
+def _check_call(
+    call: Call, trace: RequestTrace, *, may_be_deleted: bool
+) -> Iterator[tuple[Promise, str, str]]:
+    outcome = trace.outcome if trace.finished_at <= call.ended_at else None
+    stored_code = outcome.failure.code if outcome and outcome.failure else None
+    if call.http_status in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
+        if call.http_status == HTTPStatus.NOT_FOUND or not may_be_deleted:
+            yield "P1", "lost_request", f"got {call.error_code}"
+    elif call.result == "completed":
+        if not outcome or outcome.failure:
+            yield "P2", "uncommitted_completion", "got a completion that was not committed"
+        elif call.text and not extract_text(outcome.events).startswith(f"{call.text[0].run}."):
+            yield "P2", "different_completion", "completed with a run other than the stored one"
+    elif reports_failure(call) and call.error_code != stored_code:
+        yield "P1", "uncommitted_failure", f"got {call.error_code}, which was not the outcome"
+    if call.events and call.first_token_at:
+        attempt = call.events[0].attempt
+        if not any(
+            record.attempt == attempt and record.node_id and committed_at <= call.first_token_at
+            for committed_at, record in trace.records
+        ):
+            yield "P2", "uncommitted_attempt", f"got tokens of attempt {attempt} before its commit"

@@ -1,0 +1,1 @@
+"""Small clusters under random faults and erratic clients, one for each seed."""

@@ -1,0 +1,107 @@
+"""Faults that a scenario file cannot express."""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+import msgspec
+
+from hearthline.testbed.history import FaultRecord, ProcessAction
+from hearthline.testbed.simulator.cluster import SimulatedCluster
+from hearthline.testbed.simulator.random_faults.generator import DURATION_S, draw_duration_s
+from hearthline.testbed.simulator.scheduler import ProcessState
+
+_DRAIN_POLL_INTERVAL_S = 0.1
+_logger = logging.getLogger(__name__)
+
+
+class Disturbances:
+    """Each fault ends by itself. `records` holds those that the history checker knows."""
+
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self.records: list[FaultRecord] = []
+        self.counts: Counter[str] = Counter()
+        self._cluster = cluster
+        self._rng = cluster.scheduler.create_rng("disturbances")
+        self._quotas = {
+            journal: journal.database.quota_bytes for journal in cluster.journals.values()
+        }
+
+    async def run(self) -> None:
+        faults = (
+            self._drain_router,
+            self._reset_link,
+            self._disturb_store,
+            self._fill_store,
+            self._silence_panel,
+            self._crash_engine,
+            self._ignore_cancels,
+        )
+        enabled = self._rng.sample(faults, self._rng.randint(1, 4))
+        chosen = self._rng.choices(enabled, k=self._rng.randint(0, 8))
+        await asyncio.gather(*map(self._run_fault, chosen))
+
+    async def _run_fault(self, fault: Callable[[float], Coroutine[Any, Any, None]]) -> None:
+        await asyncio.sleep(self._rng.uniform(0, DURATION_S))
+        name, duration_s = fault.__name__.lstrip("_"), draw_duration_s(self._rng)
+        self.counts[name] += 1
+        _logger.info("%s for %.3f s", name, duration_s)
+        await fault(duration_s)
+
+    async def _drain_router(self, duration_s: float) -> None:
+        router = self._rng.choice(list(self._cluster.routers.values()))
+        process = router.process
+        if process.state is not ProcessState.RUNNING:
+            return
+        router.drain()
+        while not process.has_exited:
+            await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
+        self._record_fault("kill", router.host.name)
+        await asyncio.sleep(duration_s)
+        if router.process is process:
+            router.start()
+        self._record_fault("restart", router.host.name)
+
+    async def _reset_link(self, duration_s: float) -> None:
+        router = self._rng.choice(list(self._cluster.routers.values()))
+        for link in list(router.network.links):
+            if self._rng.random() < 0.5:
+                link.reset()
+
+    async def _disturb_store(self, duration_s: float) -> None:
+        journal = self._rng.choice(list(self._quotas))
+        journal.fault_probability = self._rng.choice((0.05, 0.3, 0.8))
+        await asyncio.sleep(duration_s)
+        journal.fault_probability = 0.0
+
+    async def _fill_store(self, duration_s: float) -> None:
+        journal = self._rng.choice(list(self._quotas))
+        used_bytes = journal.database.get_status().used_bytes
+        journal.database.quota_bytes = int(used_bytes * self._rng.uniform(0.5, 1.5))
+        await asyncio.sleep(duration_s)
+        journal.database.quota_bytes = self._quotas[journal]
+
+    async def _silence_panel(self, duration_s: float) -> None:
+        panel = self._rng.choice(list(self._cluster.homes.values())).panel
+        panel.is_silent = True
+        await asyncio.sleep(duration_s)
+        panel.is_silent = False
+
+    async def _crash_engine(self, duration_s: float) -> None:
+        engine = self._rng.choice(self._rng.choice(list(self._cluster.homes.values())).engines)
+        engine.kill()
+        await asyncio.sleep(duration_s)
+        if engine.process.has_exited:
+            engine.start()
+
+    async def _ignore_cancels(self, duration_s: float) -> None:
+        engine = self._rng.choice(self._rng.choice(list(self._cluster.homes.values())).engines)
+        engine.config = msgspec.structs.replace(engine.config, ignore_cancels=True)
+        await asyncio.sleep(DURATION_S)
+        engine.config = msgspec.structs.replace(engine.config, ignore_cancels=False)
+
+    def _record_fault(self, action: ProcessAction, router_id: str) -> None:
+        now = self._cluster.runtime.get_wall_time()
+        self.records.append(FaultRecord(action, "router", router_id, now, now))

@@ -1,0 +1,116 @@
+"""The cluster, faults and requests of a seed.
+
+Each seed enables only some kinds of fault, so that rare combinations are not drowned by the rest.
+"""
+
+import random
+from collections.abc import Iterator
+
+from hearthline.testbed.scenario import (
+    Engines,
+    Event,
+    EventAction,
+    EventRole,
+    GpuClass,
+    Links,
+    Metro,
+    Scenario,
+    count_candidates,
+)
+from hearthline.testbed.simulator.configs import SimulationSettings
+from hearthline.testbed.workload.bodies import Request, plan_requests
+from hearthline.testbed.workload.trace import TraceRow
+
+DURATION_S = 15.0
+"""Requests arrive and faults begin within this time."""
+
+GPU_CLASSES = (
+    GpuClass("slow", 0.5, 2, 3000, 30, 0.1, 50, 40),
+    GpuClass("fast", 0.5, 6, 8000, 60, 0.05, 60, 50),
+)
+
+_FAULT_KINDS: tuple[tuple[EventAction, EventRole], ...] = (
+    ("reclaim", "node"),
+    ("kill", "agent"),
+    ("pause", "agent"),
+    *(
+        (action, role)
+        for action in ("kill", "pause", "partition", "degrade_link")
+        for role in ("node", "router", "journal", "journal_leader")
+    ),
+)
+_TENANTS = ("first", "second")
+
+
+def draw_duration_s(rng: random.Random) -> float:
+    """Return how long a fault lasts. Most end near a timeout of the system; a few outlast all."""
+    low_s, high_s = rng.choices([(0, 0.6), (0.6, 3.5), (3.5, 12), (28, 70)], [3, 5, 3, 0.25])[0]
+    return rng.uniform(low_s, high_s)
+
+
+def generate_scenario(seed: int) -> Scenario:
+    rng = random.Random(f"{seed} scenario")
+    metros = tuple(
+        Metro(name, rng.randint(2, 5), 0.3, rng.choice((1, 2, 2, 3, 3)), rng.choice((3, 3, 5)))
+        for name in ("east", "west")[: rng.choice((1, 1, 1, 2))]
+    )
+    return Scenario(
+        name="random-faults",
+        seed=seed,
+        duration_s=DURATION_S,
+        gpu_classes=GPU_CLASSES,
+        metros=metros,
+        links=Links((2, 60), (20, 40), inter_metro_rtt_ms=30),
+        events=tuple(_generate_events(metros, rng)),
+        engines=Engines(rng.choice((1.0, 1.0, 0.7)), rng.choice((0.0, 0.2)), 4096),
+        coalesce_ms=rng.choice((0, 400)),
+    )
+
+
+def generate_settings(seed: int) -> SimulationSettings:
+    rng = random.Random(f"{seed} settings")
+    return SimulationSettings(
+        token_interval_s=0.2,
+        is_exhaustive=True,
+        max_clock_skew_s=rng.choice((0.05, 120.0)),
+        drain_timeout_s=rng.choice((0.3, 2.0, 30.0)),
+    )
+
+
+def generate_requests(scenario: Scenario) -> list[Request]:
+    rng = random.Random(f"{scenario.seed} requests")
+    rows = [
+        TraceRow(
+            arrival_ms=1000 * rng.uniform(0, DURATION_S),
+            metro=rng.choice(scenario.metros).name,
+            tenant=rng.choice(_TENANTS),
+            conversation="",
+            prompt_tokens=rng.randint(1, rng.choice((200, 2500))),
+            output_tokens=rng.randint(1, rng.choice((3, 40, 300))),
+            is_streaming=rng.random() < 0.75,
+        )
+        for _ in range(rng.choice((30, 60, 120)))
+    ]
+    return plan_requests(sorted(rows, key=lambda row: row.arrival_ms), scenario.seed)
+
+
+def _generate_events(metros: tuple[Metro, ...], rng: random.Random) -> Iterator[Event]:
+    kinds = rng.sample(_FAULT_KINDS, rng.randint(1, 8))
+    if rng.random() < 0.5:
+        kinds.append((rng.choice(("kill", "pause", "partition")), "router"))
+    for _ in range(rng.randint(1, 14)):
+        metro, (action, role) = rng.choice(metros), rng.choice(kinds)
+        is_degradation = action == "degrade_link"
+        yield Event(
+            at_s=rng.uniform(0, DURATION_S),
+            action=action,
+            metro=metro.name,
+            role=role,
+            count=rng.choice((1, rng.randint(1, count_candidates(metro, role)))),
+            over_s=rng.choice((0, rng.uniform(0, 4))),
+            for_s=draw_duration_s(rng),
+            budget_fraction=rng.choice((0, rng.random())) if action == "reclaim" else None,
+            rtt_ms=rng.choice((80, 300, 900)) if is_degradation else None,
+            loss=rng.choice((0, 0.03, 0.2)) if is_degradation else None,
+            restart_disk=rng.choice(("intact", "empty")) if action == "kill" else None,
+        )

@@ -1,0 +1,166 @@
+"""One seed: a phase with faults, then a phase without in which everything must finish."""
+
+import asyncio
+import hashlib
+import traceback
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from hearthline.node.attempts import RETENTION_S
+from hearthline.testbed.checker import Violation, check_history
+from hearthline.testbed.checker.text import check_text
+from hearthline.testbed.checker.violation import create_violation
+from hearthline.testbed.faults import FaultRunner
+from hearthline.testbed.history import EngineRun, History, RequestRecord
+from hearthline.testbed.outcomes import get_last_call, get_status
+from hearthline.testbed.plan import build_plan
+from hearthline.testbed.simulator.audit import Audit
+from hearthline.testbed.simulator.cluster import SimulatedCluster
+from hearthline.testbed.simulator.leaks import wait_until_idle
+from hearthline.testbed.simulator.random_faults.clients import Customer, run_customer
+from hearthline.testbed.simulator.random_faults.disturbances import Disturbances
+from hearthline.testbed.simulator.random_faults.generator import (
+    generate_requests,
+    generate_scenario,
+    generate_settings,
+)
+from hearthline.testbed.simulator.scheduler import START_TIME_S, WALL_TIME_OFFSET_S
+from hearthline.testbed.workload.bodies import Request
+from hearthline.testbed.workload.trace import TraceRow
+
+_RECOVERY_S = 15.0
+"""After the last fault, how long until every request must be accepted and completed."""
+_IDLE_TIMEOUT_S = RETENTION_S + 30
+"""A node keeps a finished attempt for `RETENTION_S` if its confirmation was lost."""
+_EPOCH = WALL_TIME_OFFSET_S + START_TIME_S
+_PROBE_COUNT = 6
+_PROBE_INTERVAL_MS = 300
+
+
+@dataclass(slots=True)
+class TrialResult:
+    seed: int
+    failures: list[str] = field(default_factory=list)
+    counts: Counter[str] = field(default_factory=Counter)
+    """What the seed exercised."""
+    digest: str = ""
+    """A hash of the whole history, which is equal in every replay."""
+
+
+def run_trial(
+    seed: int, prepare_cluster: Callable[[SimulatedCluster], None] = lambda cluster: None
+) -> TrialResult:
+    cluster = SimulatedCluster(build_plan(generate_scenario(seed)), generate_settings(seed))
+    prepare_cluster(cluster)
+    trial = _Trial(cluster)
+    try:
+        history = cluster.scheduler.run(trial.run_phases())
+    except Exception:
+        return TrialResult(seed, [traceback.format_exc()])
+    violations = sorted(trial.find_violations(history), key=lambda each: each.observed_at)
+    failures = [
+        f"{each.promise} {each.kind} at {each.observed_at - _EPOCH:.3f} s: {each.evidence}"
+        for each in violations
+    ]
+    observations = history, [customer.records for customer in trial.customers]
+    digest = hashlib.sha256(msgspec.msgpack.encode(observations)).hexdigest()
+    return TrialResult(seed, failures, trial.count_coverage(history), digest)
+
+
+class _Trial:
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self.customers: list[Customer] = []
+        self._cluster = cluster
+        self._audit = Audit(cluster)
+        self._disturbances = Disturbances(cluster)
+
+    async def run_phases(self) -> History:
+        cluster, client = self._cluster, self._cluster.create_client()
+        requests = generate_requests(cluster.plan.scenario)
+        started_at = await cluster.wait_until_ready()
+        faults = FaultRunner(cluster.plan, cluster, cluster.runtime.get_wall_time)
+        start_task = cluster.scheduler.main_process.start_task
+        careful = start_task(client.replay(requests[::2], started_at))
+        erratic = [start_task(run_customer(cluster, request)) for request in requests[1::2]]
+        await asyncio.gather(faults.run(started_at), self._disturbances.run())
+
+        await self._recover()
+        probes = await client.replay(self._create_probes(), cluster.runtime.get_wall_time())
+        for record in probes:
+            if get_status(record) != "completed":
+                call = get_last_call(record)
+                finding = f"got {call.error_code or call.result} {_RECOVERY_S:g} s after the faults"
+                self._audit.violations.append(
+                    create_violation("P1", "no_recovery", record, call, finding)
+                )
+        records = await careful + probes
+        self.customers = [await task for task in erratic]
+        if counts := await wait_until_idle(cluster, _IDLE_TIMEOUT_S):
+            self._audit.add_violation("P1", "leak", f"left after {_IDLE_TIMEOUT_S:g} s: {counts}")
+        await client.fetch_again(records)
+        self._audit.check_usage()
+        fault_records = faults.records + self._disturbances.records
+        return cluster.collect_history(started_at, records, fault_records)
+
+    def find_violations(self, history: History) -> Iterator[Violation]:
+        yield from self._audit.violations
+        yield from check_history(self._cluster.plan, history)
+        for record in history.requests:
+            yield from self._audit.check_calls(record, may_be_deleted=False)
+        runs_by_label: defaultdict[str, list[EngineRun]] = defaultdict(list)
+        for run in history.engine_runs:
+            runs_by_label[run.label].append(run)
+        logged_tags = {run.run for run in history.engine_runs}
+        for customer in self.customers:
+            for record in customer.records:
+                yield from check_text(record, runs_by_label[record.label], logged_tags)
+                yield from self._audit.check_calls(record, may_be_deleted=customer.has_sent_delete)
+                yield from self._check_customer(customer, record)
+
+    def count_coverage(self, history: History) -> Counter[str]:
+        counts = self._disturbances.counts + Counter(
+            f"{fault.event.action}_{fault.event.role}" for fault in self._cluster.plan.faults
+        )
+        counts = Counter({f"fault {name}": count for name, count in counts.items()})
+        for trace in self._audit.traces.values():
+            failure = trace.outcome and trace.outcome.failure
+            counts[f"outcome {failure.code if failure else 'completed'}"] += 1
+            counts["requests moved"] += trace.records[-1][1].attempt > 1
+            counts["requests adopted"] += len({record.owner for _, record in trace.records}) > 1
+        for record in (*history.requests, *(r for each in self.customers for r in each.records)):
+            counts.update(f"reply {call.error_code}" for call in record.calls if call.error_code)
+        return counts
+
+    async def _recover(self) -> None:
+        """Restart the engines that a watchdog has killed, as a service manager would."""
+        for _ in range(3):
+            await asyncio.sleep(_RECOVERY_S / 3)
+            for home in self._cluster.homes.values():
+                for engine in home.engines:
+                    if engine.process.has_exited:
+                        engine.start()
+
+    def _create_probes(self) -> Sequence[Request]:
+        metros = list(self._cluster.plan.metros) * _PROBE_COUNT
+        return [
+            Request(
+                f"probe{i}", TraceRow(i * _PROBE_INTERVAL_MS, metro, "first", "", 9, 5, True), ""
+            )
+            for i, metro in enumerate(metros)
+        ]
+
+    def _check_customer(self, customer: Customer, record: RequestRecord) -> Iterator[Violation]:
+        for call in record.calls:
+            if call.started_at > customer.deleted_at and call.text:
+                finding = "got text after the request was deleted"
+                yield create_violation("P2", "deleted_text", record, call, finding)
+        trace = self._audit.traces.get(record.request_id or "")
+        is_detached = customer.idempotency_key or customer.is_background
+        if trace and trace.outcome and (failure := trace.outcome.failure):
+            was_cancelled = failure.code in ("request_cancelled", "request_not_acknowledged")
+            if was_cancelled and is_detached and not customer.has_cancelled:
+                finding = f"began a keyed or background request that ended with: {failure.message}"
+                yield create_violation("P1", "unrequested_cancel", record, record.calls[0], finding)

@@ -1,0 +1,67 @@
+"""The production watchdog in a simulated process."""
+
+import asyncio
+import signal
+from collections.abc import Sequence
+
+from hearthline.node.config import NodeConfig
+from hearthline.node.panel import POLL_INTERVAL_S
+from hearthline.node.state_files import EngineRecord
+from hearthline.node.watchdog.enforcer import Enforcer
+from hearthline.testbed.simulator.engine import SimulatedEngine
+from hearthline.testbed.simulator.panel import PanelClient, SimulatedPanel
+from hearthline.testbed.simulator.scheduler import Process, ProcessState, Program, Scheduler
+
+_GAUGE_DELAY_S = 0.001
+
+
+class EngineProbe:
+    """What agent and watchdog see of an engine: its gauge, its process and their shared record."""
+
+    def __init__(self, engine: SimulatedEngine) -> None:
+        self.record = EngineRecord()
+        self._engine = engine
+
+    def find_process_id(self) -> int | None:
+        process = self._engine.process
+        return None if process.has_exited else process.process_id
+
+    def send_signal(self, number: signal.Signals) -> None:
+        engine = self._engine
+        actions = {signal.SIGSTOP: engine.pause, signal.SIGCONT: engine.resume}
+        actions.get(number, engine.kill)()
+
+    async def fetch_count(self, timeout_s: float) -> int:
+        async with asyncio.timeout(timeout_s):
+            await asyncio.sleep(_GAUGE_DELAY_S)
+            while self._engine.process.state is ProcessState.PAUSED:
+                await asyncio.sleep(timeout_s / 10)
+        if self.find_process_id() is None:
+            raise ConnectionRefusedError("the engine is not running")
+        return len(self._engine.outputs)
+
+    async def fetch_active_count(self, timeout_s: float) -> int | None:
+        try:
+            return await self.fetch_count(timeout_s)
+        except OSError:
+            return None
+
+
+class SimulatedWatchdog(Program):
+    def __init__(
+        self,
+        scheduler: Scheduler,
+        config: NodeConfig,
+        panel: SimulatedPanel,
+        probes: Sequence[EngineProbe],
+    ) -> None:
+        self._scheduler = scheduler
+        self._config = config
+        self._panel = panel
+        self._probes = probes
+        self.start()
+
+    def start(self) -> None:
+        self.process = process = Process(self._scheduler, f"{self._config.node_id}-watchdog")
+        panel = PanelClient(self._panel, process, POLL_INTERVAL_S)
+        process.start_task(Enforcer(self._config, process.runtime, panel, self._probes).run())
