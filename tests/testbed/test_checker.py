@@ -218,13 +218,21 @@ def test_refused_request_must_not_run():
     assert find_kinds(create_refusal(), runs=[create_run()]) == ["P4 busy_but_accepted"]
 
 
-def test_first_attempt_must_reach_an_engine_by_its_deadline():
+def test_first_attempt_must_get_a_slot_by_its_deadline():
     late_runs = [create_run(12, 13)]
     record = create_record(create_stream())
     assert find_kinds(record, runs=late_runs) == ["P4 late_start"]
     assert find_kinds(record, runs=late_runs, faults=[(5, "degrade_link", "node", NODE_ID)]) == []
     assert find_kinds(create_record(create_stream(attempt=2)), runs=late_runs) == []
     assert find_kinds(create_record(create_stream(), deadline_ms=2500), runs=late_runs) == []
+
+
+def test_queue_in_the_engine_of_a_proxy_is_judged_by_its_wait():
+    record = create_record(create_stream(events=[]), request_id=None, acknowledged_at=None)
+    run = create_run(was_queued=True)
+    assert find_kinds(record, runs=[run]) == []
+    run.intervals = [(12, 13)]
+    assert find_kinds(record, runs=[run]) == ["P4 late_start"]
 
 
 def test_healthy_router_must_reply():

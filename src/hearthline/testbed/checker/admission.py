@@ -42,14 +42,15 @@ def check_admission(
                 yield create_violation("P4", "no_reply", record, call, finding)
         elif run := _find_first_attempt(record, call, runs):
             link = plan.homes[run.node_id].link
-            delay_s = run.started_at - call.started_at
+            slot_at = run.intervals[0][0] if run.intervals else run.started_at
+            delay_s = slot_at - call.started_at
             limit_s = deadline_s + _SLACK_S + _UPLOAD_ROUND_TRIPS * link.rtt_ms / 1000
             # A lossy link may delay a grant for any time, which is not queueing.
             if delay_s > limit_s and not (
-                link.loss or outages.is_disturbed(run.node_id, start, run.started_at)
+                link.loss or outages.is_disturbed(run.node_id, start, slot_at)
             ):
                 finding = (
-                    f"reached an engine of {run.node_id} after {delay_s:.3f} s, "
+                    f"got a slot of {run.node_id} after {delay_s:.3f} s, "
                     f"its deadline is {deadline_s:g} s"
                 )
                 yield create_violation("P4", "late_start", record, call, finding)

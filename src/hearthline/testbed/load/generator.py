@@ -19,8 +19,8 @@ from hearthline.testbed.load.http import Target
 from hearthline.testbed.load.worker import Counts, Job, Update
 from hearthline.testbed.workload.bodies import Request
 
-_TOKENS_PER_WORKER_S = 25_000
-"""Keeps a worker below half a core even if every token is a chunk of its own."""
+_TOKENS_PER_WORKER_S = 20_000
+"""Keeps a worker near half a core even if every token is a chunk of its own."""
 _REQUEST_COST_TOKENS = 20
 _PEAK_WINDOW_S = 2
 _PROGRESS_INTERVAL_S = 1.0

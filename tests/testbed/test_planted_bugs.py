@@ -1,0 +1,90 @@
+"""A bug for each promise is planted in the running system, and the checker must report it."""
+
+import asyncio
+import dataclasses
+
+import pytest
+
+from hearthline.protocol.errors import RequestError
+from hearthline.router import failures
+from hearthline.router.front import RouterService
+from hearthline.router.service import Cursor
+from hearthline.testbed.simulator.configs import SimulationSettings
+from hearthline.testbed.simulator.panel import PanelClient
+from hearthline.testbed.simulator.runner import simulate_scenario
+from tests.support.histories import create_plan
+
+
+def find_violation_kinds():
+    """Simulate an overloaded metro in which half of the homes lose their power."""
+    plan = create_plan(
+        duration_s=12,
+        workload={"requests_per_s": 8},
+        events=[{"at_s": 4, "action": "reclaim", "share": 0.5}],
+    )
+    report = simulate_scenario(plan.scenario, SimulationSettings())
+    return set(report["violation_counts"])
+
+
+def plant_forgetful_journal(monkeypatch):
+    async def fetch(service, tenant, request_id, wait_s):
+        raise RequestError(failures.NOT_FOUND)
+
+    monkeypatch.setattr(RouterService, "fetch", fetch)
+
+
+def plant_transparent_restart(monkeypatch):
+    original_follow = RouterService.follow
+
+    async def follow(service, tenant, request_id, cursor, sink):
+        while True:
+            try:
+                return await original_follow(service, tenant, request_id, cursor, sink)
+            except RequestError as error:
+                cursor = Cursor(error.failure.next_attempt)
+
+    monkeypatch.setattr(RouterService, "follow", follow)
+
+
+def plant_stale_budget(monkeypatch):
+    original_watch_budget = PanelClient.watch_budget
+
+    async def watch_budget(panel, handle_confirmation):
+        await original_watch_budget(panel, lambda watts, at: handle_confirmation(250, at))
+
+    monkeypatch.setattr(PanelClient, "watch_budget", watch_budget)
+
+
+def plant_admission_queue(monkeypatch):
+    original_submit = RouterService.submit
+
+    async def submit(service, submission):
+        while True:
+            try:
+                return await original_submit(service, submission)
+            except RequestError:
+                await asyncio.sleep(0.5)
+                now = asyncio.get_running_loop().time()
+                submission = dataclasses.replace(submission, received_at=now)
+
+    monkeypatch.setattr(RouterService, "submit", submit)
+
+
+def test_system_without_a_planted_bug_has_no_violation():
+    assert find_violation_kinds() == set()
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "expected"),
+    [
+        (plant_forgetful_journal, "P1 lost_request"),
+        (plant_transparent_restart, "P2 spliced_text"),
+        (plant_stale_budget, "P3 over_budget"),
+        (plant_admission_queue, "P4 late_start"),
+    ],
+)
+def test_planted_bug_breaks_its_promise_and_no_other(monkeypatch, plant_bug, expected):
+    plant_bug(monkeypatch)
+    kinds = find_violation_kinds()
+    assert expected in kinds
+    assert {kind[:2] for kind in kinds} == {expected[:2]}
