@@ -149,9 +149,10 @@ class Client:
     def _open_stream(
         self, position: _StreamPosition, parameters: dict[str, Any]
     ) -> openai.Stream[ChatCompletionChunk]:
-        stream: openai.Stream[ChatCompletionChunk]
         if not position.request_id:
-            stream = self._sdk.chat.completions.create(stream=True, **parameters)
+            stream: openai.Stream[ChatCompletionChunk] = self._sdk.chat.completions.create(
+                stream=True, **parameters
+            )
             position.request_id = stream.response.headers["x-request-id"]
             return stream
         query = {
@@ -159,14 +160,14 @@ class Client:
             "attempt": position.attempt,
             "starting_after": position.last_sequence,
         }
-        stream = self._sdk.get(
+        resumed: openai.Stream[ChatCompletionChunk] = self._sdk.get(
             f"/chat/completions/{position.request_id}",
             cast_to=ChatCompletionChunk,
             options={"params": query, "timeout": parameters["timeout"]},
             stream=True,
             stream_cls=openai.Stream[ChatCompletionChunk],
         )
-        return stream
+        return resumed
 
     def _prepare_retry(self, error: openai.APIError, retries: _RetryPolicy) -> None:
         """Wait and select the next router, or raise `error`."""

@@ -22,12 +22,12 @@ def build_outcome(events):
     return Outcome(INFO, 3, "node", 8.0, events=events, usage=json.dumps(USAGE).encode())
 
 
-def assemble_choice(*events):
-    return json.loads(encode_completion(build_outcome(list(events))))["choices"][0]
+async def assemble_choice(*events):
+    return json.loads(await encode_completion(build_outcome(list(events))))["choices"][0]
 
 
-def test_text_completion_has_the_standard_shape():
-    assert json.loads(encode_completion(build_outcome(build_text_events("a", "b", "c")))) == {
+async def test_text_completion_has_the_standard_shape():
+    assert json.loads(await encode_completion(build_outcome(build_text_events("a", "b", "c")))) == {
         "id": "req_1",
         "object": "chat.completion",
         "created": 7,
@@ -45,9 +45,9 @@ def test_text_completion_has_the_standard_shape():
     }
 
 
-def test_interleaved_tool_calls_are_merged_by_index():
+async def test_interleaved_tool_calls_are_merged_by_index():
     chunks = map(build_chunk, build_tool_call_deltas())
-    message = assemble_choice(*chunks, build_chunk({}, "tool_calls"))["message"]
+    message = (await assemble_choice(*chunks, build_chunk({}, "tool_calls")))["message"]
     assert message["content"] is None
     assert message["tool_calls"] == [
         {
@@ -59,15 +59,15 @@ def test_interleaved_tool_calls_are_merged_by_index():
     ]
 
 
-def test_repeated_tool_call_identity_is_not_concatenated():
+async def test_repeated_tool_call_identity_is_not_concatenated():
     fragment = {"index": 0, "id": "c", "type": "function", "function": {"name": "f"}}
     chunk = build_chunk({"tool_calls": [fragment]})
-    assert assemble_choice(chunk, chunk)["message"]["tool_calls"] == [
+    assert (await assemble_choice(chunk, chunk))["message"]["tool_calls"] == [
         {"id": "c", "type": "function", "function": {"name": "f"}}
     ]
 
 
-def test_reasoning_logprobs_and_unknown_fields_are_kept():
+async def test_reasoning_logprobs_and_unknown_fields_are_kept():
     def build_token(token, key):
         logprobs = {"content": [{"token": token, "logprob": -0.5}], "refusal": None}
         fields = build_chunk_fields({key: token}, logprobs=logprobs, token_ids=[ord(token)])
@@ -75,7 +75,7 @@ def test_reasoning_logprobs_and_unknown_fields_are_kept():
 
     events = [build_token("a", "reasoning"), build_token("b", "reasoning")]
     events += [build_token("c", "content"), build_chunk({}, "length", logprobs=None)]
-    completion = json.loads(encode_completion(build_outcome(events)))
+    completion = json.loads(await encode_completion(build_outcome(events)))
     choice = completion["choices"][0]
     assert choice["message"] == {"role": "assistant", "content": "c", "reasoning": "ab"}
     assert [entry["token"] for entry in choice["logprobs"]["content"]] == ["a", "b", "c"]
@@ -93,11 +93,11 @@ def generate_value(rng, depth):
     return {key: generate_value(rng, depth - 1) for key in rng.sample(keys, 4)}
 
 
-def test_deltas_of_any_shape_from_a_node_render_deterministically():
+async def test_deltas_of_any_shape_from_a_node_render_deterministically():
     rng = random.Random(1)
     for _ in range(200):
         deltas = [generate_value(rng, 4) for _ in range(6)]
         events = [build_chunk(delta) if isinstance(delta, dict) else "x" for delta in deltas]
         outcome = build_outcome([*events, build_chunk({}, "stop")])
-        assert encode_completion(outcome) == encode_completion(outcome)
-        assert render_outcome(outcome)["status"] == "completed"
+        assert await encode_completion(outcome) == await encode_completion(outcome)
+        assert (await render_outcome(outcome))["status"] == "completed"

@@ -42,6 +42,7 @@ async def test_malformed_json_is_a_400(http, body):
     [
         ({"model": 3}, "model"),
         ({"messages": []}, "messages"),
+        ({"messages": MESSAGES * 4097}, "messages"),
         ({"messages": "Hello"}, "messages"),
         ({"messages": [{"content": "Hello"}]}, "messages[0].role"),
         ({"messages": [*MESSAGES, {"role": "user"}]}, "messages[1].content"),
@@ -120,6 +121,19 @@ async def test_body_limit_is_exact(http, encoding):
 async def test_corrupt_compressed_body_is_a_400(http):
     response = await http.post(CHAT, data=b"not gzip", headers={"Content-Encoding": "gzip"})
     assert "Content-Encoding" in (await read_error(response, 400))["message"]
+
+
+async def test_unknown_content_encoding_is_a_415(http):
+    response = await http.post(CHAT, data=b"{}", headers={"Content-Encoding": "br"})
+    assert (await read_error(response, 415))["code"] == "unsupported_encoding"
+
+
+async def test_malformed_header_is_refused_and_its_key_is_not_logged(port, caplog):
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    writer.write(f"GET /v1/models HTTP/1.1\r\nAuthorization : Bearer {API_KEY}\r\n\r\n".encode())
+    assert b" 400 " in await reader.readline()
+    writer.close()
+    assert API_KEY not in caplog.text
 
 
 async def test_body_that_never_arrives_is_a_408(port, monkeypatch):

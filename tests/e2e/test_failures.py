@@ -12,7 +12,8 @@ import openai
 import pytest
 
 from hearthline.client import Client, Reconnect, Restart
-from tests.support.cluster import wait_until
+from hearthline.router.config import RouterConfig
+from tests.support.cluster import override_config, wait_until
 from tests.support.sdk import (
     MOVING_TOKEN_COUNT,
     assert_single_run,
@@ -144,6 +145,19 @@ def test_sigterm_drains_without_cutting_a_stream(client, other_client, first_rou
     chunks += stream
     assert_single_run(join_text(chunks), 200)
     assert fetch_text(other_client, chunks[0].id) == join_text(chunks)
+
+
+def test_stream_that_outlasts_the_drain_gets_an_error_frame_and_resumes(create_cluster):
+    adjust_config = override_config(RouterConfig, drain_timeout_s=0.2)
+    cluster = create_cluster(node_count=1, adjust_config=adjust_config)
+    with cluster.create_client(0) as client, cluster.create_client(1) as other_client:
+        stream = client.chat.completions.create(**build_chat_request(200, stream=True))
+        os.kill(cluster.description.routers[0].pid, signal.SIGTERM)
+        chunks, error = read_until_error(stream)
+        assert (error.code, error.body["is_transient"]) == ("router_draining", True)
+        request_id = error.body["request_id"]
+        chunks += resume_chat(other_client, request_id, attempt=1, starting_after=len(chunks) - 1)
+    assert_single_run(join_text(chunks), 200)
 
 
 def test_chat_example_shows_a_restart_and_a_reconnection(create_cluster):

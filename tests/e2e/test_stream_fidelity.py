@@ -200,6 +200,20 @@ def test_output_limit_separates_a_completion_from_an_explicit_failure(engine, cl
         create_chat(client, engine.add_script(build_text_stream(*texts)))
 
 
+def test_broken_engine_streams_fail_explicitly_and_leak_no_slot(cluster, engine, client):
+    script = engine.add_script([STREAM_HEAD, *map(encode_frame, map(build_text, "ab"))])
+    for _ in range(10):
+        with expect_error(502, "attempts_exhausted"):
+            create_chat(client, script)
+    assert len(script.requests) == 50
+    slot_count = cluster.description.nodes[0].engines[0].slots
+    all_started = threading.Barrier(slot_count, timeout=30)
+    head, first, *rest = build_text_stream("a")
+    script = engine.add_script([head, first, all_started.wait, *rest])
+    streams = [create_chat(client, script, stream=True) for _ in range(slot_count)]
+    assert [join_text(stream) for stream in streams] == ["a"] * slot_count
+
+
 def test_loss_before_the_first_token_is_invisible(engine, client):
     role_only = encode_frame(build_chunk_fields({"role": "assistant", "content": None}))
     script = engine.add_script([STREAM_HEAD, role_only], build_text_stream("B1 ", "B2"))

@@ -5,6 +5,8 @@ import json
 from dataclasses import dataclass, field
 from typing import Any
 
+from msgspec.structs import replace
+
 from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Chunk, Event
@@ -131,5 +133,6 @@ class ScriptedService:
             raise self.interruption
         common = (await self.describe(tenant, request_id), self.attempt, "node", 1_700_000_001.5)
         if self.failure:
-            return Outcome(*common, failure=self.failure)
+            failure = replace(self.failure, request_id=request_id, attempt=self.attempt)
+            return Outcome(*common, failure=failure)
         return Outcome(*common, events=self.events, usage=json.dumps(USAGE).encode())

@@ -4,6 +4,7 @@ import logging
 from typing import Any
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from hearthline.protocol.errors import Failure, RequestError
@@ -22,11 +23,23 @@ _logger = logging.getLogger(__name__)
 
 def create_application(service: RequestService, runtime: Runtime) -> web.Application:
     """Return the public API. Run it with `handler_cancellation=True`, to detect disconnects."""
-    application = web.Application(middlewares=[_send_response], client_max_size=MAX_BODY_BYTES)
+    _logger.addFilter(_is_safe_to_log)
+    application = web.Application(
+        middlewares=[_send_response],
+        client_max_size=MAX_BODY_BYTES,
+        # aiohttp would also inflate the bodies that it discards after a 401 or a 413.
+        handler_args={"auto_decompress": False, "logger": _logger},
+    )
     application.add_routes(ChatEndpoints(service, runtime).get_routes())
     application.add_routes(ResponsesEndpoints(service, runtime).get_routes())
     application.add_routes(_StatusEndpoints(service, runtime).get_routes())
     return application
+
+
+def _is_safe_to_log(record: logging.LogRecord) -> bool:
+    """An HTTP parser's error quotes the client's bytes, which may hold a key or a prompt."""
+    error = record.exc_info[1] if record.exc_info else None
+    return not isinstance(error, HttpProcessingError | web.RequestPayloadError)
 
 
 class _StatusEndpoints:

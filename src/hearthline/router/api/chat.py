@@ -16,6 +16,8 @@ from hearthline.router.api.inputs import RetrieveQuery, validate_fields
 from hearthline.router.service import Cursor
 
 DEFAULT_WAIT_S = 30.0
+MAX_MESSAGE_COUNT = 4096
+"""Bounds the time for which one request's validation and hashing block the event loop."""
 
 TokenLimit = Annotated[int, msgspec.Meta(ge=1)]
 
@@ -43,7 +45,7 @@ class ChatRequest(msgspec.Struct, gc=False):
     """
 
     model: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
-    messages: Annotated[list[_Message], msgspec.Meta(min_length=1)]
+    messages: Annotated[list[_Message], msgspec.Meta(min_length=1, max_length=MAX_MESSAGE_COUNT)]
     stream: bool | None = None
     stream_options: _StreamOptions | None = None
     n: Annotated[int, msgspec.Meta(ge=1)] | None = None
@@ -134,10 +136,10 @@ class ChatEndpoints(Endpoints):
     def _create_renderer(self, info: RequestInfo, starting_after: int) -> ChatRenderer:
         return ChatRenderer(info, starting_after)
 
-    def _encode_completion(self, outcome: Outcome) -> bytes:
-        return encode_completion(outcome)
+    async def _encode_completion(self, outcome: Outcome) -> bytes:
+        return await encode_completion(outcome)
 
-    def _encode_state(self, state: RequestInfo | Outcome) -> bytes:
+    async def _encode_state(self, state: RequestInfo | Outcome) -> bytes:
         if isinstance(state, RequestInfo):
             request_id, status = state.request_id, "in_progress"
         else:
@@ -147,4 +149,5 @@ class ChatEndpoints(Endpoints):
 
     async def _fetch(self, tenant: str, request_id: str, wait_s: float | None) -> web.Response:
         wait_s = DEFAULT_WAIT_S if wait_s is None else wait_s
-        return self._create_outcome_response(await self._service.fetch(tenant, request_id, wait_s))
+        outcome = await self._service.fetch(tenant, request_id, wait_s)
+        return await self._create_outcome_response(outcome)

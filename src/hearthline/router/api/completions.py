@@ -4,15 +4,17 @@ The result depends only on the outcome, so every router returns the same bytes f
 come from untrusted nodes: a field that changes its type between chunks is replaced.
 """
 
+import asyncio
 import itertools
-from collections.abc import Iterable, Iterator
-from typing import Any
+from collections.abc import AsyncIterator, Iterator, Sequence
+from typing import Any, cast
 
 import msgspec
 
 from hearthline.journal.records import Outcome
 from hearthline.protocol.events import Event
 
+_BATCH_EVENT_COUNT = 256
 _IDENTIFYING_KEYS = frozenset({"role", "id", "type", "name"})
 """Strings that some engines repeat in every delta. All other strings are fragments."""
 
@@ -29,13 +31,16 @@ class _Text:
 _encoder = msgspec.json.Encoder(enc_hook=lambda text: "".join(text.fragments))
 
 
-def join_text_events(events: Iterable[Event]) -> Iterator[Event]:
-    """Replace each run of `str` events by its concatenation."""
-    for event_type, run in itertools.groupby(events, type):
-        if event_type is str:
-            yield "".join(run)  # type: ignore[arg-type]
-        else:
-            yield from run
+async def iterate_batches(events: Sequence[Event]) -> AsyncIterator[list[Event]]:
+    """Yield `events` with runs of text joined, and let other streams run between batches."""
+    for start in range(0, len(events), _BATCH_EVENT_COUNT):
+        if start:
+            await asyncio.sleep(0)
+        batch: list[Event] = []
+        for event_type, run in itertools.groupby(events[start : start + _BATCH_EVENT_COUNT], type):
+            group = list(run)
+            batch += ["".join(cast(list[str], group))] if event_type is str else group
+        yield batch
 
 
 def get_tool_call_fragments(delta: dict[str, Any]) -> Iterator[tuple[int, dict[str, Any]]]:
@@ -47,26 +52,38 @@ def get_tool_call_fragments(delta: dict[str, Any]) -> Iterator[tuple[int, dict[s
             yield (index if isinstance(index, int) else position), fragment
 
 
-def encode_completion(outcome: Outcome) -> bytes:
-    extra_fields: dict[str, Any] = {}
-    choice: dict[str, Any] = {"logprobs": None, "finish_reason": None}
-    message: dict[str, Any] = {"role": "assistant", "content": None}
-    tool_calls: dict[int, dict[str, Any]] = {}
-    for event in join_text_events(outcome.events):
+class _CompletionBuilder:
+    def __init__(self) -> None:
+        self.extra_fields: dict[str, Any] = {}
+        self._choice: dict[str, Any] = {"logprobs": None, "finish_reason": None}
+        self._message: dict[str, Any] = {"role": "assistant", "content": None}
+        self._tool_calls: dict[int, dict[str, Any]] = {}
+
+    def add_event(self, event: Event) -> None:
         if isinstance(event, str):
-            _merge_fields(message, {"content": event}, joins_text=True)
-            continue
+            _merge_fields(self._message, {"content": event}, joins_text=True)
+            return
         chunk = msgspec.json.decode(event.json)
-        for chunk_choice in chunk.pop("choices"):
-            delta = chunk_choice.pop("delta", {})
+        for choice in chunk.pop("choices"):
+            delta = choice.pop("delta", {})
             for index, fragment in get_tool_call_fragments(delta):
-                _merge_fields(tool_calls.setdefault(index, {}), fragment, joins_text=True)
+                _merge_fields(self._tool_calls.setdefault(index, {}), fragment, joins_text=True)
             delta.pop("tool_calls", None)
-            _merge_fields(message, delta, joins_text=True)
-            _merge_fields(choice, chunk_choice, joins_text=False)
-        extra_fields.update((key, value) for key, value in chunk.items() if value is not None)
-    if tool_calls:
-        message["tool_calls"] = [tool_calls[index] for index in sorted(tool_calls)]
+            _merge_fields(self._message, delta, joins_text=True)
+            _merge_fields(self._choice, choice, joins_text=False)
+        self.extra_fields.update(item for item in chunk.items() if item[1] is not None)
+
+    def render_choice(self) -> dict[str, Any]:
+        calls = [self._tool_calls[index] for index in sorted(self._tool_calls)]
+        message = self._message | ({"tool_calls": calls} if calls else {})
+        return {**self._choice, "index": 0, "message": message}
+
+
+async def encode_completion(outcome: Outcome) -> bytes:
+    builder = _CompletionBuilder()
+    async for batch in iterate_batches(outcome.events):
+        for event in batch:
+            builder.add_event(event)
     info = outcome.info
     return _encoder.encode(
         {
@@ -74,9 +91,9 @@ def encode_completion(outcome: Outcome) -> bytes:
             "object": "chat.completion",
             "created": int(info.created_at),
             "model": info.model,
-            "choices": [{**choice, "index": 0, "message": message}],
+            "choices": [builder.render_choice()],
             "usage": msgspec.Raw(outcome.usage),
-            **extra_fields,
+            **builder.extra_fields,
             "hearthline": {"attempt": outcome.attempt},
         }
     )

@@ -14,7 +14,12 @@ from hearthline.journal.records import Mode, Outcome, RequestInfo
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from hearthline.router.api import inputs
-from hearthline.router.api.errors import INTERNAL_ERROR, attribute_failure, create_error_response
+from hearthline.router.api.errors import (
+    INTERNAL_ERROR,
+    attribute_failure,
+    create_error_response,
+    create_invalid_request_error,
+)
 from hearthline.router.api.event_stream import EventStream, Renderer
 from hearthline.router.api.prompts import build_prompt
 from hearthline.router.service import Cursor, RequestService, Submission
@@ -73,10 +78,10 @@ class Endpoints(abc.ABC):
     def _create_renderer(self, info: RequestInfo, starting_after: int) -> Renderer: ...
 
     @abc.abstractmethod
-    def _encode_completion(self, outcome: Outcome) -> bytes: ...
+    async def _encode_completion(self, outcome: Outcome) -> bytes: ...
 
     @abc.abstractmethod
-    def _encode_state(self, state: RequestInfo | Outcome) -> bytes:
+    async def _encode_state(self, state: RequestInfo | Outcome) -> bytes:
         """Describe an unfinished request or any outcome, as the body of a 200."""
 
     @abc.abstractmethod
@@ -87,29 +92,16 @@ class Endpoints(abc.ABC):
         tenant = authenticate(self._service, request)
         headers = inputs.parse_create_headers(request)
         body = await inputs.read_body(request)
-        received_at = self._runtime.get_time()
-        fields = inputs.decode_object(body)
-        parsed = self._parse_request(fields, body)
-        submission = Submission(
-            tenant=tenant,
-            model=parsed.engine_request["model"],
-            prompt=build_prompt(tenant, parsed.engine_request, parsed.engine_body),
-            mode=parsed.mode,
-            received_at=received_at,
-            deadline_ms=headers.deadline_ms,
-            include_usage=parsed.include_usage,
-            api_context=parsed.api_context,
-            idempotency_key=headers.idempotency_key,
-            body_hash=self._hash_request(fields) if headers.idempotency_key else b"",
-        )
+        try:
+            submission, is_streaming = self._build_submission(tenant, headers, body)
+        except RecursionError:
+            message = "The request body is nested too deeply."
+            raise create_invalid_request_error(message, code="invalid_json") from None
         info = await self._service.submit(submission)
-        is_streaming = parsed.is_streaming
-        # Long streams would otherwise keep several copies of the prompt alive.
-        del fields, parsed, submission
         if is_streaming:
             return await self._serve_stream(request, info, Cursor(is_fresh=True), -1)
         if info.mode is Mode.BACKGROUND:
-            return self._create_state_response(info)
+            return await self._create_state_response(info)
         return await self._wait_for_outcome(info)
 
     async def _handle_retrieve(self, request: web.Request) -> web.StreamResponse:
@@ -125,13 +117,34 @@ class Endpoints(abc.ABC):
     async def _handle_cancel(self, request: web.Request) -> web.Response:
         tenant = authenticate(self._service, request)
         outcome = await self._service.cancel(tenant, request.match_info["request_id"])
-        return self._create_state_response(outcome)
+        return await self._create_state_response(outcome)
 
     async def _handle_delete(self, request: web.Request) -> web.Response:
         tenant = authenticate(self._service, request)
         request_id = request.match_info["request_id"]
         await self._service.delete(tenant, request_id)
         return web.json_response({"id": request_id, "object": self.deleted_object, "deleted": True})
+
+    def _build_submission(
+        self, tenant: str, headers: inputs.CreateHeaders, body: bytes
+    ) -> tuple[Submission, bool]:
+        """Return the submission, and whether the client asked for a stream."""
+        received_at = self._runtime.get_time()
+        fields = inputs.decode_object(body)
+        parsed = self._parse_request(fields, body)
+        submission = Submission(
+            tenant=tenant,
+            model=parsed.engine_request["model"],
+            prompt=build_prompt(tenant, parsed.engine_request, parsed.engine_body),
+            mode=parsed.mode,
+            received_at=received_at,
+            deadline_ms=headers.deadline_ms,
+            include_usage=parsed.include_usage,
+            api_context=parsed.api_context,
+            idempotency_key=headers.idempotency_key,
+            body_hash=self._hash_request(fields) if headers.idempotency_key else b"",
+        )
+        return submission, parsed.is_streaming
 
     def _hash_request(self, fields: dict[str, Any]) -> bytes:
         """Hash the request's meaning: key order and white space do not matter."""
@@ -147,7 +160,7 @@ class Endpoints(abc.ABC):
             # The request goes on. Without an idempotency key, a retry would run it twice.
             failure = attribute_failure(error.failure, info.request_id, None)
             return create_error_response(failure, may_retry=bool(info.idempotency_hash))
-        return self._create_outcome_response(outcome)
+        return await self._create_outcome_response(outcome)
 
     async def _serve_stream(
         self, request: web.Request, info: RequestInfo, cursor: Cursor, starting_after: int
@@ -186,15 +199,15 @@ class Endpoints(abc.ABC):
         await stream.flush()
         return renderer.render_failure(failure, is_final=is_final)
 
-    def _create_outcome_response(self, outcome: Outcome) -> web.Response:
+    async def _create_outcome_response(self, outcome: Outcome) -> web.Response:
         """Return a completion as a 200, and a failure as its stored HTTP error."""
         if outcome.failure is None:
-            return _create_json_response(outcome.info, self._encode_completion(outcome))
+            return _create_json_response(outcome.info, await self._encode_completion(outcome))
         return create_error_response(outcome.failure)
 
-    def _create_state_response(self, state: RequestInfo | Outcome) -> web.Response:
+    async def _create_state_response(self, state: RequestInfo | Outcome) -> web.Response:
         info = state.info if isinstance(state, Outcome) else state
-        return _create_json_response(info, self._encode_state(state))
+        return _create_json_response(info, await self._encode_state(state))
 
 
 def authenticate(service: RequestService, request: web.Request) -> str:

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import zlib
 from typing import Annotated, Any, TypeVar
 
 import msgspec
@@ -12,14 +13,18 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router.api.errors import BODY_TIMED_OUT, create_invalid_request_error
 
 MAX_BODY_BYTES = 1 << 20
-"""Applies after decompression."""
+"""Applies before and after decompression."""
 BODY_TIMEOUT_S = 30.0
 MAX_DEADLINE_MS = 600_000
 MAX_WAIT_S = 600
 
 _MAX_MESSAGE_LENGTH = 300
+_DETECT_ZLIB_OR_GZIP = 32 + zlib.MAX_WBITS
 _BODY_TOO_LARGE = Failure(
     413, "request_too_large", f"The request body exceeds the limit of {MAX_BODY_BYTES} bytes."
+)
+_UNSUPPORTED_ENCODING = Failure(
+    415, "unsupported_encoding", "Content-Encoding must be `gzip`, `deflate` or `identity`."
 )
 _MISSING_API_KEY = Failure(
     401, "invalid_api_key", "Send an ASCII API key in the header `Authorization: Bearer KEY`."
@@ -73,21 +78,34 @@ async def read_body(request: web.Request) -> bytes:
         raise RequestError(_BODY_TOO_LARGE)
     try:
         async with asyncio.timeout(None if request.content.is_eof() else BODY_TIMEOUT_S):
-            return await request.read()
+            body = await request.read()
     except web.HTTPRequestEntityTooLarge:
         raise RequestError(_BODY_TOO_LARGE) from None
     except TimeoutError:
         raise RequestError(BODY_TIMED_OUT) from None
     except (web.RequestPayloadError, HttpProcessingError):
-        raise create_invalid_request_error(
-            "The request body does not match its Content-Encoding or Transfer-Encoding."
-        ) from None
+        raise create_invalid_request_error("The request body has invalid HTTP framing.") from None
+    encoding = request.headers.get("Content-Encoding", "identity").lower()
+    return body if encoding == "identity" else _decompress_body(body, encoding)
+
+
+def _decompress_body(body: bytes, encoding: str) -> bytes:
+    if encoding not in ("gzip", "deflate"):
+        raise RequestError(_UNSUPPORTED_ENCODING)
+    try:
+        body = zlib.decompressobj(_DETECT_ZLIB_OR_GZIP).decompress(body, MAX_BODY_BYTES + 1)
+    except zlib.error as error:
+        message = f"The request body does not match its Content-Encoding: {error}"
+        raise create_invalid_request_error(message) from None
+    if len(body) > MAX_BODY_BYTES:
+        raise RequestError(_BODY_TOO_LARGE)
+    return body
 
 
 def decode_object(body: bytes) -> dict[str, Any]:
     try:
         return _object_decoder.decode(body)
-    except (ValueError, RecursionError) as error:
+    except ValueError as error:
         raise create_invalid_request_error(
             f"The request body is not a valid JSON object: {error}", code="invalid_json"
         ) from None

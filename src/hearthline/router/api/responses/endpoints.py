@@ -32,12 +32,12 @@ class ResponsesEndpoints(Endpoints):
     def _create_renderer(self, info: RequestInfo, starting_after: int) -> ResponsesRenderer:
         return ResponsesRenderer(info, starting_after)
 
-    def _encode_completion(self, outcome: Outcome) -> bytes:
-        return msgspec.json.encode(render_outcome(outcome))
+    async def _encode_completion(self, outcome: Outcome) -> bytes:
+        return msgspec.json.encode(await render_outcome(outcome))
 
-    def _encode_state(self, state: RequestInfo | Outcome) -> bytes:
+    async def _encode_state(self, state: RequestInfo | Outcome) -> bytes:
         if isinstance(state, Outcome):
-            return self._encode_completion(state)
+            return await self._encode_completion(state)
         return msgspec.json.encode(render_response(state))
 
     async def _fetch(self, tenant: str, request_id: str, wait_s: float | None) -> web.Response:
@@ -47,5 +47,7 @@ class ResponsesEndpoints(Endpoints):
         except RequestError as error:
             if error.failure.code != failures.PENDING.code:
                 raise
-            return self._create_state_response(await self._service.describe(tenant, request_id))
-        return self._create_state_response(outcome)
+            return await self._create_state_response(
+                await self._service.describe(tenant, request_id)
+            )
+        return await self._create_state_response(outcome)

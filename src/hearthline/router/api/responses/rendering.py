@@ -8,7 +8,7 @@ import msgspec
 from hearthline.journal.records import Mode, Outcome, RequestInfo
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
-from hearthline.router.api.completions import join_text_events
+from hearthline.router.api.completions import iterate_batches
 from hearthline.router.api.endpoints import get_failure_status
 from hearthline.router.api.errors import render_error
 from hearthline.router.api.responses.items import OutputBuilder, StreamEvent
@@ -103,11 +103,12 @@ def render_response(info: RequestInfo, status: str = "in_progress") -> dict[str,
     }
 
 
-def render_outcome(outcome: Outcome) -> dict[str, Any]:
+async def render_outcome(outcome: Outcome) -> dict[str, Any]:
     if outcome.failure is not None:
         return _render_failed(outcome.info, outcome.failure)
     builder = OutputBuilder(outcome.info.request_id, outcome.attempt)
-    builder.add_events(join_text_events(outcome.events))
+    async for batch in iterate_batches(outcome.events):
+        builder.add_events(batch)
     return _render_finished(outcome, builder)
 
 

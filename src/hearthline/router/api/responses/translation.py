@@ -5,7 +5,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from hearthline.protocol.errors import RequestError
-from hearthline.router.api.chat import TokenLimit, validate_chat_request
+from hearthline.router.api.chat import MAX_MESSAGE_COUNT, TokenLimit, validate_chat_request
 from hearthline.router.api.endpoints import ParsedRequest
 from hearthline.router.api.errors import create_invalid_request_error
 from hearthline.router.api.inputs import validate_fields
@@ -43,7 +43,7 @@ class Settings(msgspec.Struct, kw_only=True):
 
 
 class _Request(msgspec.Struct):
-    input: str | Annotated[list[_Object], msgspec.Meta(min_length=1)]
+    input: str | Annotated[list[_Object], msgspec.Meta(min_length=1, max_length=MAX_MESSAGE_COUNT)]
     stream: bool | None = None
     background: bool | None = None
     include: list[str] | None = None

@@ -1,0 +1,113 @@
+"""The retry decisions of `hearthline.client`, against a server with scripted replies."""
+
+import asyncio
+import json
+
+import openai
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from msgspec.structs import replace
+
+from hearthline.client import Client, Reconnect, Restart
+from hearthline.router import failures
+from hearthline.router.api.errors import create_error_response, render_error
+from tests.support.api import API_KEY, MESSAGES, MODEL, REQUEST_ID, build_chunk_fields
+
+BUSY = replace(failures.FLEET_BUSY, retry_after_ms=1)
+ABANDONED = failures.describe_abandonment(REQUEST_ID, 1, 2)
+
+
+def build_frame(attempt, sequence, finish_reason=None):
+    fields = build_chunk_fields({"content": f"{attempt}.{sequence}"}, finish_reason)
+    return {"id": REQUEST_ID, **fields, "hearthline": {"attempt": attempt, "sequence": sequence}}
+
+
+def build_stream_response(*frames):
+    text = "".join(f"data: {json.dumps(frame)}\n\n" for frame in frames)
+    headers = {"x-request-id": REQUEST_ID}
+    return web.Response(text=text, content_type="text/event-stream", headers=headers)
+
+
+async def run_client(responses, requests, **options):
+    """Return the events of one stream, with each chunk as its text. Fills `requests`."""
+    remaining = iter(responses)
+
+    async def handle_request(request):
+        requests.append(request)
+        return next(remaining)
+
+    def read_events(base_urls):
+        with Client(base_urls, API_KEY, **options) as client:
+            return [
+                event if isinstance(event, Restart | Reconnect) else event.choices[0].delta.content
+                for event in client.stream_chat(model=MODEL, messages=MESSAGES)
+            ]
+
+    async with RawTestServer(handle_request) as server:
+        base_urls = [str(server.make_url(f"/{name}/v1")) for name in ("first", "second")]
+        return await asyncio.to_thread(read_events, base_urls)
+
+
+async def test_refused_call_is_repeated_on_the_next_router_with_the_same_key():
+    responses = [
+        create_error_response(failures.DRAINING),
+        web.Response(status=502, text="from a load balancer"),
+        build_stream_response(build_frame(1, 0, "stop")),
+    ]
+    requests = []
+    assert await run_client(responses, requests) == ["1.0"]
+    assert [request.url.parts[1] for request in requests] == ["first", "second", "first"]
+    assert len({request.headers["Idempotency-Key"] for request in requests}) == 1
+
+
+async def test_clean_end_without_a_finish_reason_is_resumed():
+    responses = [
+        build_stream_response(build_frame(3, 0)),
+        build_stream_response(build_frame(3, 1, "stop")),
+    ]
+    requests = []
+    first, reconnect, second = await run_client(responses, requests)
+    assert (first, type(reconnect), second) == ("3.0", Reconnect, "3.1")
+    assert requests[1].query == {"stream": "true", "attempt": "3", "starting_after": "0"}
+
+
+@pytest.mark.parametrize(
+    ("seen_frames", "expected"),
+    [([], ["2.0"]), ([build_frame(1, 0)], ["1.0", Restart(REQUEST_ID, 2), "2.0"])],
+    ids=["no-output", "output"],
+)
+async def test_restart_is_reported_only_after_output(seen_frames, expected):
+    responses = [
+        build_stream_response(*seen_frames, {"error": render_error(ABANDONED)}),
+        build_stream_response(build_frame(2, 0, "stop")),
+    ]
+    requests = []
+    assert await run_client(responses, requests) == expected
+    assert requests[1].query == {"stream": "true", "attempt": "2", "starting_after": "-1"}
+
+
+@pytest.mark.parametrize(
+    ("failure", "request_count"),
+    [(BUSY, 3), (failures.NO_CAPACITY, 1), (failures.INVALID_API_KEY, 1)],
+    ids=["busy", "final-503", "wrong-key"],
+)
+async def test_error_is_raised_after_a_bounded_number_of_calls(failure, request_count):
+    requests = []
+    with pytest.raises(openai.APIStatusError) as raised:
+        await run_client(iter(lambda: create_error_response(failure), None), requests)
+    assert (raised.value.code, len(requests)) == (failure.code, request_count)
+
+
+async def test_transient_error_is_raised_after_the_recovery_timeout():
+    responses = iter(lambda: create_error_response(failures.JOURNAL_UNAVAILABLE), None)
+    requests = []
+    with pytest.raises(openai.InternalServerError):
+        await run_client(responses, requests, recovery_timeout_s=0.2)
+    assert len(requests) > 1
+
+
+@pytest.mark.parametrize("base_urls", [[], "http://127.0.0.1/v1"])
+def test_base_urls_must_be_a_list(base_urls):
+    with pytest.raises(ValueError, match="base_urls"):
+        Client(base_urls, API_KEY)
