@@ -132,6 +132,7 @@ def test_stop_ends_paused_processes_and_restart_keeps_keys_and_outcomes(
         up.process.send_signal(stop_signal)
         assert up.process.wait() == (0 if stop_signal == signal.SIGINT else -stop_signal)
         wait_until(lambda: all(map(has_ended, descendants)))
+    assert not (tmp_path / "state" / "cluster.json").exists()
 
     other_journal = {"sqlite": "etcd", "etcd": "sqlite"}[journal]
     result = run_hearthline(
@@ -142,7 +143,6 @@ def test_stop_ends_paused_processes_and_restart_keeps_keys_and_outcomes(
     with run_up(tmp_path / "state", "--journal", journal) as up, create_client(up, 1) as client:
         assert up.description.api_keys == api_keys
         assert client.chat.completions.retrieve(completion.id).choices == completion.choices
-    assert not (tmp_path / "state" / "cluster.json").exists()
 
 
 def has_ended(process: psutil.Process) -> bool:

@@ -32,7 +32,8 @@ class UpProcess:
 
     def wait_for_output(self, text: str) -> str:
         wait_until(lambda: text in self.output_path.read_text() or self.process.poll() is not None)
-        assert text in (output := self.output_path.read_text())
+        output = self.output_path.read_text()
+        assert text in output
         return output
 
     def list_descendants(self) -> list[psutil.Process]:

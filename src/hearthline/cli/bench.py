@@ -66,7 +66,12 @@ def command(
         raise ConfigError(f"--state-dir {state_directory} is not empty")
     directory = state_directory or Path(tempfile.mkdtemp(prefix="hearthline-bench-"))
     benchmark = Benchmark(scenario, policy, load_factor, backend, homes_per_process)
-    report = run_benchmark(benchmark, directory)
+    try:
+        report = run_benchmark(benchmark, directory)
+    except ConfigError:
+        if not state_directory and not any(directory.rglob("*.log")):
+            shutil.rmtree(directory)
+        raise
     if report and (report["violations"] or report["unexpected_exits"]):
         click.echo(f"The logs and the history are in {directory}", err=True)
     elif not state_directory:

@@ -46,6 +46,8 @@ def command(
 ) -> None:
     """Run a local cluster with fake engines until SIGINT or SIGTERM."""
     scenario = load_scenario(scenario_path) if scenario_path else DEFAULT_SCENARIO
+    if scenario.events or scenario.needs_link_emulation:
+        click.echo("`up` ignores the scenario's links and events; `bench` applies them.", err=True)
     scenario = resize_scenario(scenario, nodes, routers)
 
     async def serve_cluster() -> None:

@@ -12,7 +12,8 @@ from typing import Any
 import msgspec
 import tomli_w
 
-from hearthline.config import Config
+from hearthline.config import Config, ConfigError
+from hearthline.journal.supervisor.config import REPLICA_COUNTS
 from hearthline.journal.supervisor.credentials import issue_journal_credentials
 from hearthline.journal.supervisor.etcd_process import find_etcd
 from hearthline.node.config import NodeConfig
@@ -52,6 +53,11 @@ class Deployment:
 
     def prepare_metro(self, metro: MetroLayout) -> Iterator[ProcessSpec]:
         if self._settings.uses_etcd:
+            if len(metro.replicas) not in REPLICA_COUNTS:
+                raise ConfigError(
+                    f"`journal_replicas` of {metro.plan.name} is {len(metro.replicas)}, "
+                    f"expected one of {REPLICA_COUNTS}"
+                )
             self._state.prepare_bootstrap(metro.plan.replica_ids)
             yield from (self.prepare_replica(metro, replica) for replica in metro.replicas)
         yield from (self.prepare_router(metro, router) for router in metro.routers)

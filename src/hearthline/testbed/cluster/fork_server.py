@@ -40,8 +40,13 @@ class _SpawnRequest:
 class ForkServer:
     """The launcher's end."""
 
-    def __init__(self, preloaded_modules: Sequence[str], lock_descriptor: int) -> None:
-        """Start the server, which keeps `lock_descriptor` open until its descendants are dead."""
+    def __init__(
+        self, preloaded_modules: Sequence[str], lock_descriptor: int, runtime_path: Path
+    ) -> None:
+        """Start the server.
+
+        Once its descendants are dead, it removes `runtime_path` and closes `lock_descriptor`.
+        """
         self._connection, server_end = Pipe()
         with server_end:
             descriptors = (server_end.fileno(), lock_descriptor)
@@ -49,6 +54,7 @@ class ForkServer:
                 [
                     *(sys.executable, "-P", "-c", f"from {__name__} import serve; serve()"),
                     *map(str, descriptors),
+                    runtime_path,
                     *preloaded_modules,
                 ],
                 pass_fds=descriptors,
@@ -95,7 +101,7 @@ def serve() -> None:
     for stop_signal in (signal.SIGINT, signal.SIGTERM):
         signal.signal(stop_signal, signal.default_int_handler)
     try:
-        for module in sys.argv[3:]:
+        for module in sys.argv[4:]:
             importlib.import_module(module)
         gc.freeze()  # A collection in a child would otherwise copy the shared pages.
         while True:
@@ -106,6 +112,7 @@ def serve() -> None:
     finally:
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
         _kill_descendants()
+        Path(sys.argv[3]).unlink(missing_ok=True)
 
 
 def _fork_child(request: _SpawnRequest, server_descriptors: list[int]) -> int:

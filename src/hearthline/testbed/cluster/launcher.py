@@ -126,7 +126,8 @@ async def run_cluster(
     layout: Layout, state: StateDirectory, settings: ClusterSettings
 ) -> AsyncIterator[Cluster]:
     """Run every member of `layout` while the context is open. No process outlives it."""
-    with contextlib.closing(ForkServer(PRELOADED_MODULES, state.lock_descriptor)) as fork_server:
+    fork_server = ForkServer(PRELOADED_MODULES, state.lock_descriptor, state.description_path)
+    with contextlib.closing(fork_server):
         api_keys = state.ensure_api_keys(settings.tenant_count)
         state.check_replica_counts(
             {

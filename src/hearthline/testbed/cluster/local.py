@@ -66,10 +66,7 @@ async def run_local_cluster(
         async with run_cluster(layout, state, settings) as cluster:
             published = await describe_cluster(cluster)
             state.publish_description(published)
-            try:
-                yield cluster, published
-            finally:
-                state.withdraw_description()
+            yield cluster, published
 
 
 async def describe_cluster(cluster: Cluster) -> description.ClusterDescription:

@@ -1,6 +1,7 @@
 """The processes of a cluster: starting, signalling and reaping them."""
 
 import asyncio
+import contextlib
 import functools
 import os
 import signal
@@ -47,7 +48,8 @@ class Process:
     def send_signal(self, signal_number: signal.Signals) -> None:
         self.is_exit_expected |= signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGKILL)
         if self.is_alive and not _signal_group(self.pid, signal_number) and self.exit_code is None:
-            os.kill(self.pid, signal_number)  # It has only just started, and has no group yet.
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.pid, signal_number)  # It has only just started, and has no group yet.
 
     def describe_exit(self) -> str:
         code = self.exit_code or 0

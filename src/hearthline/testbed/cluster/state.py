@@ -40,6 +40,10 @@ class StateDirectory:
     authority: Authority
     saved: SavedState
 
+    @property
+    def description_path(self) -> Path:
+        return self.path / DESCRIPTION_FILE
+
     def save_state(self) -> None:
         _write_json(self.path / _STATE_FILE, self.saved)
 
@@ -74,10 +78,7 @@ class StateDirectory:
         self.save_state()
 
     def publish_description(self, description: ClusterDescription) -> None:
-        _write_json(self.path / DESCRIPTION_FILE, description)
-
-    def withdraw_description(self) -> None:
-        (self.path / DESCRIPTION_FILE).unlink(missing_ok=True)
+        _write_json(self.description_path, description)
 
     def get_data_directory(self, member_id: str) -> Path:
         """Return the member's disk, which a fault may empty or roll back."""
@@ -92,7 +93,7 @@ class StateDirectory:
 
 @contextlib.contextmanager
 def open_state_directory(path: Path) -> Iterator[StateDirectory]:
-    """Create or reopen `path` and hold its lock. Remove a killed run's `cluster.json`."""
+    """Create or reopen `path` and hold its lock. Remove a stale `cluster.json`."""
     path = path.resolve()
     with contextlib.ExitStack() as stack:
         try:
