@@ -216,6 +216,29 @@ async def test_call_closes_only_after_the_engine_has_freed_its_slot(prompt_token
     assert (stats["active"], stats["peak_active"], stats["started"]) == (0, 1, 5)
 
 
+async def test_paused_output_arrives_on_resume_and_the_end_without_one():
+    writers, is_done = asyncio.Queue(), asyncio.Event()
+
+    async def respond(body, writer):
+        writers.put_nowait(writer)
+        await is_done.wait()
+
+    async with serve_script(respond) as url:
+        recorder = start_call(HttpEngine(build_engine_config(url=url), Runtime()))
+        writer = await writers.get()
+        recorder.call.pause_output()
+        writer.write(encode_stream(build_chunk_fields({"content": "a"}), end=b""))
+        await asyncio.sleep(0.05)
+        assert not recorder.output
+        recorder.call.resume_output()
+        assert recorder.output == ["a"]
+        recorder.call.pause_output()
+        writer.write(encode_stream(FINISH).removeprefix(STREAM_HEAD))
+        is_done.set()
+        await recorder.closed.wait()
+    assert recorder.finish == (FINISH, None)
+
+
 async def test_cancelled_call_stays_charged_while_the_gauge_counts_it():
     samples = asyncio.Queue()
 

@@ -72,6 +72,12 @@ class ScriptedCall:
         if self._engine.cancel_delay_s is not None:
             asyncio.get_running_loop().call_later(self._engine.cancel_delay_s, self.close)
 
+    def pause_output(self) -> None:
+        pass
+
+    def resume_output(self) -> None:
+        pass
+
     def emit_text(self, text: str = "token ", token_count: int = 1) -> None:
         self.listener.handle_text(text, token_count)
 
@@ -118,6 +124,8 @@ class ScriptedRouter:
     def send(self, message) -> None:
         if self.handler:
             self.received += FrameDecoder().decode_messages(encode_frame(message))
+
+    defer = send
 
     def close(self, reason: str = "closed by the test") -> None:
         if self.handler:

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 from hearthline.node.attempt import STOP_TIMEOUT_S, Attempt
 from hearthline.node.attempts import AttemptTable
+from hearthline.node.coalescer import Coalescer
 from hearthline.node.config import NodeConfig
 from hearthline.node.gpu import Gpu
 from hearthline.node.interfaces import Engine, Panel
@@ -39,6 +40,7 @@ from hearthline.runtime import Runtime
 CANCEL_LEAD_S = 0.25
 """Work is cancelled this long before its lease ends, so that the engine has stopped by then."""
 
+_BACKGROUND_COALESCE_S = 1.0
 _SWEEP_INTERVAL_S = 1.0
 _MIN_TIMER_DELAY_S = 0.001
 _STOP_POLL_INTERVAL_S = 0.01
@@ -64,6 +66,8 @@ class Agent:
         self._runtime = runtime
         self._panel = panel
         self._engines = engines
+        self._stream_coalescer = Coalescer(config.coalesce_ms / 1000)
+        self._background_coalescer = Coalescer(_BACKGROUND_COALESCE_S)
         self._tasks: list[asyncio.Task[None]] = []
         self._budget_watts = 0.0
         self._reported_slots = [0] * len(engines)
@@ -146,9 +150,9 @@ class Agent:
             link.send(Stopped(grant.handle, StopReason.REJECTED, "no slot meets the deadline"))
         else:
             engine = self._engines[reservation.gpu.index]
-            coalesce_s = self.config.coalesce_ms / 1000
+            coalescer = self._stream_coalescer if grant.is_streaming else self._background_coalescer
             self._attempts.add_attempt(
-                Attempt(grant, reservation, engine, coalesce_s, self._runtime, self._handle_change)
+                Attempt(grant, reservation, engine, coalescer, self._runtime, self._handle_change)
             )
         self._publish_changes(now)
 

@@ -9,18 +9,18 @@ import asyncio
 import enum
 from collections.abc import Callable
 
+from hearthline.node.coalescer import Coalescer
 from hearthline.node.interfaces import Engine, JsonObject
 from hearthline.node.ledger import Reservation, Route
 from hearthline.node.output import Output, OutputTooLargeError
 from hearthline.node.usage import build_usage
 from hearthline.protocol.link import Link
-from hearthline.protocol.messages import Events, Finish, Grant, Stopped, StopReason
+from hearthline.protocol.messages import Events, Finish, Grant, Message, Stopped, StopReason
 from hearthline.runtime import Runtime
 
 STOP_TIMEOUT_S = 1.0
 """After this long the router hears `Stopped` although the engine has not closed the call."""
 
-_BACKGROUND_COALESCE_S = 1.0
 _MAX_MESSAGE_LENGTH = 500
 _MIN_DECODE_SAMPLE_TOKENS = 16
 
@@ -40,7 +40,7 @@ class Attempt:
         grant: Grant,
         reservation: Reservation,
         engine: Engine,
-        coalesce_s: float,
+        coalescer: Coalescer,
         runtime: Runtime,
         handle_change: Callable[["Attempt"], None],
     ) -> None:
@@ -59,7 +59,8 @@ class Attempt:
         self.stop_reason = StopReason.UNKNOWN
         self.stop_message = ""
         self._is_streaming = grant.is_streaming
-        self._coalesce_s = coalesce_s if grant.is_streaming else _BACKGROUND_COALESCE_S
+        self._coalescer = coalescer
+        self._is_flush_scheduled = False
         self._prefill = reservation.prefill
         self._get_time = runtime.get_time
         self._handle_change = handle_change
@@ -67,7 +68,7 @@ class Attempt:
         self._usage = b""
         self._first_output_at = now
         self._last_output_decode_time = gpu.get_decode_time(now)
-        self._timer: asyncio.TimerHandle | None = None
+        self._stop_timer: asyncio.TimerHandle | None = None
         gpu.used_slots += 1
         gpu.started_count += 1
         # While `gpu.started_count` has this value, the attempt has had the GPU to itself.
@@ -92,19 +93,30 @@ class Attempt:
             link.send(Stopped(handle, StopReason.SUPERSEDED))
         self.route, self.revision, self._sent_count = route, revision, 0
 
-    def send_updates(self) -> None:
-        """Send the holder whatever it has not received."""
-        if self.route is None or self.state is State.STOPPING:
-            return
+    def take_update(self) -> tuple[Link, Message] | None:
+        """Return the events that the holder has not received, which the caller must send."""
+        events = self.output.events[self._sent_count :]
+        if self.route is None or not events:
+            return None
         link, handle = self.route
-        sequence, events = self._sent_count, self.output.events[self._sent_count :]
-        self._sent_count += len(events)
-        if self.state is State.STOPPED:
+        sequence, self._sent_count = self._sent_count, len(self.output.events)
+        if self.state is State.FINISHED:
+            return link, Finish(handle, sequence, events, self._usage)
+        return link, Events(handle, sequence, events)
+
+    def send_updates(self) -> None:
+        """Send the holder its missing events, or why the attempt has stopped."""
+        if update := self.take_update():
+            link, message = update
+            link.send(message)
+        elif self.route is not None and self.state is State.STOPPED:
+            link, handle = self.route
             link.send(Stopped(handle, self.stop_reason, self.stop_message))
-        elif self.state is State.FINISHED:
-            link.send(Finish(handle, sequence, events, self._usage))
-        elif events:
-            link.send(Events(handle, sequence, events))
+
+    def collect_output(self) -> None:
+        self._call.resume_output()
+        self._is_flush_scheduled = False
+        self._seal_text()
 
     def stop(self, reason: StopReason, message: str = "") -> None:
         """Discard the output and cancel the engine call. `Stopped` follows once it has closed."""
@@ -112,7 +124,8 @@ class Attempt:
         self.output = Output()
         if self.state is State.RUNNING:
             self._leave_running_state(State.STOPPING)
-            self._timer = asyncio.get_running_loop().call_later(STOP_TIMEOUT_S, self._mark_overdue)
+            loop = asyncio.get_running_loop()
+            self._stop_timer = loop.call_later(STOP_TIMEOUT_S, self._mark_overdue)
             self._call.cancel()
         elif self.state is not State.STOPPING:
             self.state = State.STOPPED
@@ -181,26 +194,23 @@ class Attempt:
             self.send_updates()
             self.gpu.predictor.finish_prefill(self._prefill, now)
             self._handle_change(self)
-        elif not self._coalesce_s:
-            self._flush_output()
-        elif self._timer is None:
-            self._timer = asyncio.get_running_loop().call_later(
-                self._coalesce_s, self._flush_output
-            )
+        elif not self._coalescer.delay_s:
+            self._seal_text()
+            self.send_updates()
+        elif not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._coalescer.schedule_flush(self)
+            self._call.pause_output()
         self._last_output_decode_time = self.gpu.get_decode_time(now)
 
-    def _flush_output(self) -> None:
-        self._timer = None
+    def _seal_text(self) -> None:
         try:
             self.output.seal_text()
         except OutputTooLargeError as error:
             self.stop(StopReason.OUTPUT_TOO_LARGE, str(error))
-        else:
-            self.send_updates()
 
     def _leave_running_state(self, state: State) -> None:
         self.state = state
-        self._cancel_timer()
         self.gpu.predictor.remove_prefill(self._prefill, self._get_time())
 
     def _mark_overdue(self) -> None:
@@ -209,11 +219,7 @@ class Attempt:
         self._handle_change(self)
 
     def _report_stop(self) -> None:
-        self._cancel_timer()
+        if self._stop_timer is not None:
+            self._stop_timer.cancel()
         self.state = State.STOPPED
         self.send_updates()
-
-    def _cancel_timer(self) -> None:
-        if self._timer is not None:
-            self._timer.cancel()
-            self._timer = None

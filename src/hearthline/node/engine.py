@@ -7,6 +7,7 @@ close shows when it has noticed.
 import asyncio
 import contextlib
 import logging
+import socket
 from collections.abc import Callable
 from typing import cast
 
@@ -27,6 +28,8 @@ _HEALTH_TIMEOUT_S = 2.0
 _HEALTHY_INTERVAL_S = 1.0
 _UNHEALTHY_INTERVAL_S = 0.25
 _MAX_ERROR_BODY_BYTES = 1 << 16
+_MAX_WITHHELD_BYTES = 1 << 15
+_READ_BYTES = 1 << 16
 _STREAM_FIELDS = {"stream": True, "stream_options": {"include_usage": True}}
 _decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 _logger = logging.getLogger(__name__)
@@ -42,6 +45,7 @@ class _HttpCall(asyncio.Protocol):
         self._decoder = SseDecoder()
         self._translator = ChunkTranslator(listener)
         self._transport: asyncio.Transport | None = None
+        self._socket: socket.socket | None = None
         self._status = 0
         self._error_body = b""
         self._is_settled = False
@@ -55,11 +59,28 @@ class _HttpCall(asyncio.Protocol):
             with contextlib.suppress(OSError):
                 self._transport.write_eof()
 
+    def pause_output(self) -> None:
+        # Unlike `pause_reading`, a low-water mark lets the engine's close wake the loop at once.
+        if self._socket is not None:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, _MAX_WITHHELD_BYTES)
+
+    def resume_output(self) -> None:
+        if self._socket is None:
+            return
+        try:
+            data = self._socket.recv(_READ_BYTES, socket.MSG_DONTWAIT)
+        except OSError:
+            data = b""  # Nothing was withheld, or the transport is about to see a reset.
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+        if data:
+            self.data_received(data)
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         if self._is_settled:
             transport.close()
         else:
+            self._socket = transport.get_extra_info("socket").dup()
             self._transport.write(self._request)
         self._request = b""
 
@@ -72,6 +93,9 @@ class _HttpCall(asyncio.Protocol):
             self.report_failure(EngineError(f"the engine sent invalid HTTP: {error}"))
 
     def connection_lost(self, exc: Exception | None) -> None:
+        if self._socket is not None:
+            self._socket.close()
+            self._socket = None
         if not self._is_closed:
             self._is_closed = True
             self._end_response()

@@ -42,6 +42,12 @@ class EngineCall(Protocol):
     def cancel(self) -> None:
         """Ask the engine to stop. Idempotent, and never calls the listener before it returns."""
 
+    def pause_output(self) -> None:
+        """Allow output to be withheld until `resume_output`, which saves a wake-up per token."""
+
+    def resume_output(self) -> None:
+        """Pass any withheld output to the listener before returning."""
+
 
 class Engine(Protocol):
     def start_call(self, body: bytes, listener: EngineListener) -> EngineCall:

@@ -39,6 +39,12 @@ class _TrackedCall:
         self.is_cancelled = True
         self._owner.publish_counts()
 
+    def pause_output(self) -> None:
+        self.inner_call.pause_output()
+
+    def resume_output(self) -> None:
+        self.inner_call.resume_output()
+
     def handle_text(self, text: str, token_count: int) -> None:
         self.listener.handle_text(text, token_count)
 
@@ -99,6 +105,8 @@ class TrackedEngine:
                 if self._is_suspended():
                     for call in [call for call in self._open_calls if not call.is_cancelled]:
                         call.handle_failure(StopReason.RECLAIMED, "stopped by the watchdog")
+                        # A call that has finished but not closed ignores the failure.
+                        call.cancel()
                 await asyncio.sleep(_RECORD_POLL_INTERVAL_S)
 
     def get_obstacle(self) -> str | None:

@@ -68,6 +68,12 @@ class EngineConnection:
     def cancel(self) -> None:
         self._send_request(0, self._engine.cancel_run, self)
 
+    def pause_output(self) -> None:
+        """Tokens arrive in batches anyway."""
+
+    def resume_output(self) -> None:
+        """Nothing was withheld."""
+
     def refuse(self, reason: StopReason, message: str) -> None:
         self.send_response(0, self.listener.handle_failure, reason, message)
         self.close()
