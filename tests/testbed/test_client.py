@@ -133,7 +133,9 @@ def test_dead_router_gets_only_probes():
 
     records = run_client(respond, request_count=1000)
     assert Counter(map(get_status, records)) == {"completed": 1000}
-    assert 5 <= sum(record.calls[0].result == "unreachable" for record in records) <= 20
+    calls = [call for record in records for call in record.calls]
+    assert 5 <= sum(call.result == "unreachable" for call in calls) <= 30
+    assert all(record.calls[-1].kind == "check" for record in records)
 
 
 def test_load_is_open_loop():

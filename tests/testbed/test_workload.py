@@ -50,7 +50,7 @@ def join_contents(messages):
     "content",
     [
         TRACE.encode(),
-        gzip.compress(TRACE.encode()),
+        gzip.compress(TRACE.encode(), mtime=0),
         TRACE.replace("\n", "\r\n").encode("utf-8-sig"),
         TRACE.replace(",", ";").encode(),
         TRACE.replace(",", "\t").encode(),
@@ -58,6 +58,7 @@ def join_contents(messages):
         ("Export of Monday\n\n" + TRACE.replace(HEADER, HEADER.upper())).encode(),
         TRACE.replace(",1\n", ",TRUE\n").replace("200", '"200.0"').encode(),
     ],
+    ids=["plain", "gzip", "windows", "semicolons", "tabs", "padded", "title", "typed"],
 )
 def test_trace_is_read_as_spreadsheets_save_it(tmp_path, content):
     (tmp_path / "trace").write_bytes(content)
@@ -80,8 +81,9 @@ def test_trace_is_read_as_spreadsheets_save_it(tmp_path, content):
         (TRACE.replace(",0\n", ",2\n").encode(), "row 3: `stream` is '2'"),
         (TRACE.replace(",0\n", "\n").encode(), "row 3: has 6 cells"),
         (TRACE.encode("utf-16"), "not UTF-8"),
-        (gzip.compress(TRACE.encode())[:-12], "ended before"),
+        (gzip.compress(TRACE.encode(), mtime=0)[:-12], "ended before"),
     ],
+    ids=lambda value: "file" if isinstance(value, bytes) else None,
 )
 def test_trace_error_names_the_file_the_row_and_the_cause(tmp_path, content, expected):
     (tmp_path / "trace").write_bytes(content)

@@ -46,9 +46,10 @@ class _RouterChooser:
 
     def choose_router(self, avoided_id: str | None) -> str:
         now = self._runtime.get_time()
-        others = [other for other in self._router_ids if other != avoided_id] or self._router_ids
-        usable = [other for other in others if self._probe_times.get(other, now) <= now]
-        router_id = self._runtime.rng.choice(usable or others)
+        usable = [each for each in self._router_ids if self._probe_times.get(each, now) <= now]
+        candidates = usable or self._router_ids
+        others = [each for each in candidates if each != avoided_id]
+        router_id = self._runtime.rng.choice(others or candidates)
         if router_id in self._probe_times:
             self._probe_times[router_id] = now + _PROBE_INTERVAL_S
         return router_id

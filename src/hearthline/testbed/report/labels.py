@@ -42,8 +42,9 @@ def list_figures(report: Report) -> list[tuple[str, str]]:
 
 
 def describe_run(report: Report) -> str:
+    suffixes = {"policy": " (model)"} if report.get("is_policy_model") else {}
     details = [
-        f"{key.replace('_', ' ')} {report[key]}"
+        f"{key.replace('_', ' ')} {report[key]}{suffixes.get(key, '')}"
         for key in ("policy", "load_factor", "links", "seed")
         if key in report
     ]
