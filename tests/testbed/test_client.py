@@ -94,7 +94,9 @@ def test_broken_stream_is_resumed_from_its_cursor_through_another_router(ending)
     )
     submit, resume, check = record.calls
     assert (resume.requested_attempt, resume.requested_sequence) == (1, 4)
-    assert submit.router_id != resume.router_id != check.router_id
+    assert resume.router_id != submit.router_id
+    # Of two routers, the check uses the other one unless that one is draining.
+    assert check.router_id == (resume if ending == "router_draining" else submit).router_id
     assert get_status(record) == "completed"
     assert get_ttft_ms(record) == pytest.approx(100, abs=1)
     assert list_violation_kinds([record]) == []
