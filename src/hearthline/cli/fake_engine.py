@@ -4,11 +4,11 @@ from pathlib import Path
 
 import click
 
-from hearthline.cli._serving import serve_until_signal
 from hearthline.config import load_config
-from hearthline.process import run_process
+from hearthline.process import run_until_signal
 from hearthline.testbed.fake_engine.config import FakeEngineConfig
 from hearthline.testbed.fake_engine.server import serve_engine
+from hearthline.testbed.http_server import serve_forever
 
 _FILE = click.Path(dir_okay=False, resolve_path=True, path_type=Path)
 
@@ -27,4 +27,4 @@ _FILE = click.Path(dir_okay=False, resolve_path=True, path_type=Path)
 def command(config_path: Path | None, **overrides: object) -> None:
     """Run an OpenAI-compatible server that emits tokens at the pace of a GPU."""
     config = load_config(config_path, FakeEngineConfig, overrides)
-    run_process(serve_until_signal(serve_engine(config)))
+    run_until_signal(serve_forever(serve_engine(config)))

@@ -4,10 +4,10 @@ from pathlib import Path
 
 import click
 
-from hearthline.cli._serving import serve_until_signal
 from hearthline.config import load_config
-from hearthline.process import run_process
+from hearthline.process import run_until_signal
 from hearthline.testbed.fake_panel import FakePanelConfig, serve_panels
+from hearthline.testbed.http_server import serve_forever
 
 
 @click.command()
@@ -16,4 +16,4 @@ from hearthline.testbed.fake_panel import FakePanelConfig, serve_panels
 def command(config_path: Path, listen: str | None) -> None:
     """Serve the power budgets of any number of homes."""
     config = load_config(config_path, FakePanelConfig, {"listen": listen})
-    run_process(serve_until_signal(serve_panels(config)))
+    run_until_signal(serve_forever(serve_panels(config)))

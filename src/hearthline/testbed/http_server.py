@@ -6,6 +6,7 @@ and a small import cost, because a benchmark runs 500 engine processes.
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -23,6 +24,7 @@ _RESPONSE = b"HTTP/1.1 %d %b\r\nContent-Type: %b\r\nContent-Length: %d\r\n\r\n%b
 _STREAM_HEAD = (
     b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nTransfer-Encoding: chunked\r\n\r\n"
 )
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(slots=True)
@@ -164,3 +166,10 @@ async def serve_http(address: str, handle_request: RequestHandler) -> AsyncItera
         server.close()
         for connection in list(connections):
             connection.close()
+
+
+async def serve_forever(server: contextlib.AbstractAsyncContextManager[str]) -> None:
+    """Log the URL of `server` and keep it open until cancelled."""
+    async with server as url:
+        _logger.info("listening", extra={"url": url})
+        await asyncio.Event().wait()

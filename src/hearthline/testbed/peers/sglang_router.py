@@ -1,4 +1,4 @@
-"""sglang-router, with the policy and thresholds that did best. See journal/peers.md."""
+"""sglang-router, with the policy that did best. See journal/peers.md."""
 
 import importlib.util
 import sys
@@ -8,8 +8,6 @@ from hearthline.testbed.peers.config import ProxyConfig
 
 _OPTIONS = {
     "policy": "cache_aware",
-    "balance-abs-threshold": 0,
-    "balance-rel-threshold": 1.0,
     "health-check-interval-secs": 1,
     "health-check-timeout-secs": 1,
     "health-failure-threshold": 1,
@@ -29,7 +27,8 @@ def find_program() -> list[str]:
         raise ConfigError(
             "policy sglang-router needs the extra `peers`: pip install sglang-router==0.3.2"
         )
-    environment = ["HF_HUB_OFFLINE=1"]
+    # One thread, like a Hearthline router. A thread for each core costs 70% more CPU time.
+    environment = ["HF_HUB_OFFLINE=1", "TOKIO_WORKER_THREADS=1"]
     return ["env", *environment, sys.executable, "-m", "sglang_router.launch_router"]
 
 
