@@ -29,6 +29,7 @@ class Case:
     ignores_cancels: bool = False
     has_gauge: bool = True
     is_suspended: bool = False
+    restart_disk: str = "intact"
 
 
 CASES = {
@@ -38,6 +39,9 @@ CASES = {
     "silent panel": Case(budget_watts=None),
     "agent killed": Case("kill"),
     "agent killed without gauge": Case("kill", has_gauge=False, is_suspended=True),
+    "agent killed, empty disk": Case(
+        "kill", has_gauge=False, is_suspended=True, restart_disk="empty"
+    ),
     "agent paused": Case("pause", is_suspended=True),
     "agent paused, partial cut": Case("pause", ONE_SLOT_WATTS, is_suspended=True),
     "agent paused, silent panel": Case("pause", None, is_suspended=True),
@@ -103,7 +107,7 @@ class Outage:
             self.cluster.set_panel_silent(node_id, False)
             self.cluster.set_power(node_id, self.nodes[node_id].full_draw_watts)
             if case.agent_fault == "kill":
-                self.cluster.restart_member("agent", node_id)
+                self.cluster.restart_member("agent", node_id, case.restart_disk)
             elif case.agent_fault == "pause":
                 self.cluster.resume_member("agent", node_id)
 

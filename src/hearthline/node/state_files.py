@@ -6,7 +6,7 @@ import enum
 import fcntl
 import mmap
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -72,8 +72,11 @@ def open_state_file(path: Path) -> BinaryIO:
 
 
 @contextlib.contextmanager
-def lock_pid_file(path: Path) -> Iterator[None]:
-    """Record this process in `path`, or raise `ConfigError` if a live process holds it."""
+def lock_pid_file(path: Path) -> Iterator[Callable[[], bool]]:
+    """Record this process in `path`, or raise `ConfigError` if a live process holds it.
+
+    Yields a function that returns whether `path` is still the file that was locked.
+    """
     with open_state_file(path) as file:
         try:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -82,7 +85,7 @@ def lock_pid_file(path: Path) -> Iterator[None]:
         file.truncate()
         file.write(b"%d\n" % os.getpid())
         try:
-            yield
+            yield lambda: _is_same_file(path, file)
         finally:
             file.truncate(0)
 
@@ -101,3 +104,10 @@ def find_process(pid_path: Path) -> psutil.Process | None:
     except (OSError, ValueError, psutil.Error):
         return None
     return process
+
+
+def _is_same_file(path: Path, file: BinaryIO) -> bool:
+    try:
+        return os.path.samestat(path.stat(), os.fstat(file.fileno()))
+    except OSError:
+        return False

@@ -9,13 +9,14 @@ from pathlib import Path
 import psutil
 
 from hearthline.config import ConfigError
-from hearthline.node.config import NodeConfig
-from hearthline.node.gauge import ActivityGauge, create_gauge
+from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.node.gauge import create_gauge
 from hearthline.node.panel import HttpPanel
 from hearthline.node.state_files import (
     AGENT_PID_FILE,
     WATCHDOG_PID_FILE,
     EngineRecord,
+    Phase,
     find_process,
     lock_pid_file,
     map_engine_record,
@@ -23,22 +24,30 @@ from hearthline.node.state_files import (
 from hearthline.node.watchdog.enforcer import Enforcer
 from hearthline.runtime import Runtime
 
-_EXIT_CHECK_INTERVAL_S = 0.5
+_FILE_CHECK_INTERVAL_S = 1.0
 _logger = logging.getLogger(__name__)
 
 
 class _EngineProcess:
-    def __init__(self, pid_path: Path, record: EngineRecord, gauge: ActivityGauge | None) -> None:
+    def __init__(self, config: EngineConfig, pid_path: Path, record: EngineRecord) -> None:
         self.record = record
         self.process: psutil.Process | None = None
+        self._slots = config.slots
         self._pid_path = pid_path
-        self._gauge = gauge
+        self._gauge = create_gauge(config)
 
     def find_process_id(self) -> int | None:
         # A process that was found stays the engine while it lives, even if the file is deleted.
-        if not (self.process and _is_alive(self.process)):
-            self.process = find_process(self._pid_path)
-        return self.process.pid if self.process else None
+        if self.process and _get_status(self.process) != psutil.STATUS_ZOMBIE:
+            return self.process.pid
+        self.process = process = find_process(self._pid_path)
+        if process is None:
+            return None
+        if _get_status(process) == psutil.STATUS_STOPPED and self.record.phase != Phase.SUSPENDED:
+            # An earlier watchdog suspended it, and its record was lost.
+            self.record.process_id, self.record.phase = process.pid, Phase.SUSPENDED
+            self.record.suspended_count = self._slots
+        return process.pid
 
     def send_signal(self, number: signal.Signals) -> None:
         if self.process is None:
@@ -76,29 +85,34 @@ async def serve_watchdog(config: NodeConfig) -> None:
 
     One that an agent spawned also returns once the agent and all engines are gone.
     """
+    while await _watch_home(config):
+        _logger.warning("state_directory was replaced", extra={"node": config.node_id})
+
+
+async def _watch_home(config: NodeConfig) -> bool:
+    """Return True when an agent runs on other state files, and False when the home is gone."""
     runtime, directory = Runtime(), config.state_directory
     engines = [
-        _EngineProcess(
-            path, map_engine_record(directory, index), create_gauge(config.engines[index])
-        )
-        for index, path in enumerate(get_pid_paths(config))
+        _EngineProcess(config.engines[index], pid_path, map_engine_record(directory, index))
+        for index, pid_path in enumerate(get_pid_paths(config))
     ]
     enforcer = Enforcer(config, runtime, HttpPanel(config.panel_url, runtime), engines)
-    with lock_pid_file(directory / WATCHDOG_PID_FILE):
-        if config.watchdog != "spawn":
-            await enforcer.run()
-            return
+    agent_pid_path = directory / AGENT_PID_FILE
+    with lock_pid_file(directory / WATCHDOG_PID_FILE) as is_file_current:
         async with asyncio.TaskGroup() as tasks:
             enforcing = tasks.create_task(enforcer.run())
-            for engine in engines:
-                engine.find_process_id()
-            while any(e.process for e in engines) or find_process(directory / AGENT_PID_FILE):
-                await asyncio.sleep(_EXIT_CHECK_INTERVAL_S)
+            while True:
+                await asyncio.sleep(_FILE_CHECK_INTERVAL_S)
+                is_replaced = not is_file_current() and find_process(agent_pid_path) is not None
+                is_needed = config.watchdog != "spawn" or any(e.process for e in engines)
+                if is_replaced or not (is_needed or find_process(agent_pid_path)):
+                    break
             enforcing.cancel()
+    return is_replaced
 
 
-def _is_alive(process: psutil.Process) -> bool:
+def _get_status(process: psutil.Process) -> str:
     try:
-        return process.status() != psutil.STATUS_ZOMBIE
+        return process.status()
     except psutil.Error:
-        return False
+        return psutil.STATUS_ZOMBIE
