@@ -147,7 +147,7 @@ def test_a_missing_requirement_is_named(prefix, preparation, expected_message):
 
 
 @requires_links
-def test_a_stalled_delay_line_reports_its_drops_and_lateness():
+def test_a_stalled_delay_line_reports_its_drops_and_lateness_until_a_reset():
     with open_links("tun", METROS) as links:
         (delay_line,) = find_delay_lines(os.getpid())
         links.set_profile("home", LinkProfile(rtt_ms=400))
@@ -164,6 +164,8 @@ def test_a_stalled_delay_line_reports_its_drops_and_lateness():
         while count_delivered(links, "home", "router", 1) == 0:
             pass
         statistics = links.get_statistics()
+        links.reset_statistics()
+        assert links.get_statistics().overflow_count == 0
     assert statistics.overflow_count > 20_000
     assert statistics.lateness_p50_ms >= 100
     assert "dropped" in statistics.invalid_reason and "late" in statistics.invalid_reason
@@ -179,10 +181,8 @@ def test_a_dead_delay_line_invalidates_the_run():
 
 
 def test_rare_drops_and_delays_leave_a_run_valid():
-    counters = [
-        ShaperCounters(1, Counter({0.5: 50_000, 1.0: 9_500})),
-        ShaperCounters(2, Counter({1.0: 40_000, 80.0: 500})),
-    ]
-    statistics = summarize_counters(counters, packet_count=100_000, device_drop_count=4)
+    first = ShaperCounters(59_500, 3, Counter({0.5: 50_000, 1.0: 9_500}))
+    second = ShaperCounters(40_500, 4, Counter({1.0: 40_000, 80.0: 500}))
+    statistics = summarize_counters(first + second, ShaperCounters())
     assert (statistics.lateness_p50_ms, statistics.lateness_p99_ms) == (0.5, 1.0)
     assert (statistics.overflow_count, statistics.invalid_reason) == (7, None)

@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 
 from hearthline.process import raise_descriptor_limit
+from hearthline.testbed.links.device_pair import ShaperCounters
 from hearthline.testbed.links.interface import (
     Backend,
     Endpoint,
@@ -52,6 +53,7 @@ class _ShapedLinks:
         self.backend = backend
         self._topology = topology
         self._partitioned: set[str] = set()
+        self._initial_counters = ShaperCounters()
 
     def get_endpoint(self, name: str) -> Endpoint:
         return self._topology.endpoints[name]
@@ -69,12 +71,16 @@ class _ShapedLinks:
         self._partitioned ^= {name}
 
     def get_statistics(self) -> LinkStatistics:
-        transmissions = [pair.count_transmissions() for pair in self._topology.shapers]
-        return summarize_counters(
-            [shaper.read_counters() for shaper in self._topology.shapers.values()],
-            packet_count=sum(packet_count for packet_count, _ in transmissions),
-            device_drop_count=sum(drop_count for _, drop_count in transmissions),
-        )
+        return summarize_counters(self._read_counters(), self._initial_counters)
+
+    def reset_statistics(self) -> None:
+        self._initial_counters = self._read_counters()
+
+    def _read_counters(self) -> ShaperCounters:
+        total = ShaperCounters()
+        for pair, shaper in self._topology.shapers.items():
+            total += pair.read_counters() + shaper.read_counters()
+        return total
 
 
 class _LoopbackLinks:
@@ -91,3 +97,6 @@ class _LoopbackLinks:
 
     def get_statistics(self) -> LinkStatistics:
         return LinkStatistics()
+
+    def reset_statistics(self) -> None:
+        pass

@@ -20,6 +20,23 @@ _VETH_OPTIONS = "address 02:00:00:00:00:01 gso_max_segs 1"
 
 
 @dataclass(frozen=True, slots=True)
+class ShaperCounters:
+    packet_count: int = 0
+    overflow_count: int = 0
+    lateness_histogram_ms: Counter[float] = field(default_factory=Counter)
+    """Packet counts by upper bound of lateness."""
+    failure: str | None = None
+
+    def __add__(self, other: "ShaperCounters") -> "ShaperCounters":
+        return ShaperCounters(
+            self.packet_count + other.packet_count,
+            self.overflow_count + other.overflow_count,
+            self.lateness_histogram_ms + other.lateness_histogram_ms,
+            self.failure or other.failure,
+        )
+
+
+@dataclass(frozen=True, slots=True)
 class DevicePair:
     """Two devices called `name`. The uplink runs from `inner` to `outer`."""
 
@@ -41,7 +58,7 @@ class DevicePair:
             ],
         )
 
-    def count_transmissions(self) -> tuple[int, int]:
+    def read_counters(self) -> ShaperCounters:
         """Return the numbers of packets that the two devices transmitted and dropped."""
         packet_count = drop_count = 0
         for namespace in (self.inner, self.outer):
@@ -50,15 +67,7 @@ class DevicePair:
             columns = next(row for row in map(str.split, lines) if row[0] == f"{self.name}:")
             packet_count += int(columns[10])
             drop_count += int(columns[12])
-        return packet_count, drop_count
-
-
-@dataclass(frozen=True, slots=True)
-class ShaperCounters:
-    overflow_count: int = 0
-    lateness_histogram_ms: Counter[float] = field(default_factory=Counter)
-    """Packet counts by upper bound of lateness."""
-    failure: str | None = None
+        return ShaperCounters(packet_count, drop_count)
 
 
 class Shaper(Protocol):

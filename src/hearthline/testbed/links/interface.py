@@ -74,7 +74,7 @@ class Endpoint:
 
 @dataclass(frozen=True, slots=True)
 class LinkStatistics:
-    """How faithful the emulation has been since it started."""
+    """How faithful the emulation has been since its start or the last reset."""
 
     packet_count: int = 0
     overflow_count: int = 0
@@ -104,3 +104,6 @@ class Links(Protocol):
         """
 
     def get_statistics(self) -> LinkStatistics: ...
+
+    def reset_statistics(self) -> None:
+        """Count from now on, for example to leave out the start of a cluster."""

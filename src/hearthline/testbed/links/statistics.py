@@ -1,7 +1,6 @@
 """Decides from the shapers' counters whether the emulation was faithful."""
 
 from collections import Counter
-from collections.abc import Sequence
 
 from hearthline.testbed.links.device_pair import ShaperCounters
 from hearthline.testbed.links.interface import LinkStatistics
@@ -10,13 +9,12 @@ _MAX_OVERFLOW_SHARE = 1e-4
 _MAX_LATENESS_P99_MS = 20.0
 
 
-def summarize_counters(
-    counters: Sequence[ShaperCounters], packet_count: int, device_drop_count: int
-) -> LinkStatistics:
-    overflow_count = device_drop_count + sum(item.overflow_count for item in counters)
-    histogram = sum((item.lateness_histogram_ms for item in counters), Counter[float]())
+def summarize_counters(final: ShaperCounters, initial: ShaperCounters) -> LinkStatistics:
+    packet_count = final.packet_count - initial.packet_count
+    overflow_count = final.overflow_count - initial.overflow_count
+    histogram = final.lateness_histogram_ms - initial.lateness_histogram_ms
     p50_ms, p99_ms = _find_quantile(histogram, 0.5), _find_quantile(histogram, 0.99)
-    reasons = [item.failure for item in counters if item.failure]
+    reasons = [final.failure] if final.failure else []
     if overflow_count > packet_count * _MAX_OVERFLOW_SHARE:
         reasons.append(f"the link emulator dropped {overflow_count} packets through overload")
     if p99_ms is not None and p99_ms > _MAX_LATENESS_P99_MS:

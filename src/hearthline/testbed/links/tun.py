@@ -73,7 +73,11 @@ class _DelayLine:
         }
         status = self._process.poll()
         failure = None if status is None else f"a delay line exited with status {status}"
-        return ShaperCounters(self._shared.overflow_count, Counter(histogram), failure)
+        return ShaperCounters(
+            overflow_count=self._shared.overflow_count,
+            lateness_histogram_ms=Counter(histogram),
+            failure=failure,
+        )
 
 
 @contextmanager
