@@ -168,4 +168,4 @@ def test_chat_example_shows_a_restart_and_a_reconnection(create_cluster):
     _, _, second_attempt = output.stdout.partition("attempt 2 replaces the text above]")
     assert "the same answer continues" in second_attempt
     lines = [line for line in second_attempt.splitlines() if not line.startswith(("[", ">"))]
-    assert_single_run("".join(lines), 600)
+    assert_single_run("".join(lines), MOVING_TOKEN_COUNT)
