@@ -9,13 +9,24 @@ from contextlib import contextmanager, suppress
 import pytest
 
 from hearthline.testbed.links import Endpoint, Links
+from hearthline.testbed.links.namespaces import create_namespace
 
 HARNESS = "harness"
 """Stands for the control namespace wherever a host name is expected."""
 
-# An unprivileged pytest process would stay in a user namespace for all later tests.
+
+def can_emulate_links() -> bool:
+    try:
+        with create_namespace():
+            return os.access("/dev/net/tun", os.R_OK | os.W_OK)
+    except OSError:
+        return False
+
+
+# Without the rights, `open_links` would move pytest into a user namespace for all later tests.
 requires_links = pytest.mark.skipif(
-    os.geteuid() != 0, reason="needs root: run under `unshare --map-root-user --net`"
+    not can_emulate_links(),
+    reason="needs network namespaces and /dev/net/tun: run as root",
 )
 
 

@@ -1,8 +1,10 @@
 """The namespaces, addresses and routes of an emulated network.
 
-    homes ==shapers== gateway --veth-- server (a namespace for each)
-      |                |    \\\\
-      +---- control ---+     shaper == backbone (to the other metros' gateways)
+                     server (a namespace for each)
+                        |
+    homes ==shapers== gateway ==shaper== backbone ==shaper== gateways of other metros
+      |                 |
+      +---- control ----+
 
 Metro N has a gateway and owns 10.N.0.0/16: servers from 10.N.0.1 and homes from 10.N.128.0. The
 harness is 10.0.0.1 in the control namespace. No device leads outside these namespaces.
