@@ -1,6 +1,7 @@
 """Group commit: transactions that arrive during one commit share the next."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
@@ -34,6 +35,9 @@ class _Submission(NamedTuple):
 class CommitQueue:
     """Commits one batch at a time, and starts the next early only when that batch stalls.
 
+    A transaction's `max_delay_s` counts from the start of the previous batch, so an idle queue
+    never delays it.
+
     No transaction has a condition on, or writes, a key that an earlier one of its batch writes.
     A store may therefore evaluate all conditions of a batch before it applies any write.
     """
@@ -45,11 +49,15 @@ class CommitQueue:
         self._queue: deque[_Submission] = deque()
         self._tasks: set[asyncio.Task[None]] = set()
         self._current_task: asyncio.Task[None] | None = None
+        self._started_at = -math.inf
+        self._delay_s = math.inf
+        """The least `max_delay_s` in the queue."""
+        self._start_timer: asyncio.TimerHandle | None = None
         self._is_closed = False
 
     def submit(self, transaction: Transaction) -> asyncio.Future[Result]:
         """Queue `transaction`. Raises `ValueError` if it breaks a limit of the interface."""
-        written_keys, size_bytes = _validate_transaction(transaction)
+        written_keys, size_bytes = validate_transaction(transaction)
         if self._is_closed:
             raise StoreUnavailableError("the store is closed")
         if len(self._queue) >= MAX_QUEUED_TRANSACTIONS:
@@ -57,8 +65,10 @@ class CommitQueue:
         future: asyncio.Future[Result] = self._loop.create_future()
         expires_at = self._loop.time() + TRANSACTION_TIMEOUT_S
         self._queue.append(_Submission(transaction, written_keys, size_bytes, expires_at, future))
-        if self._current_task is None:
-            self._start_batch()
+        if transaction.max_delay_s < self._delay_s:
+            self._delay_s = transaction.max_delay_s
+            if self._current_task is None:
+                self._schedule_batch()
         return future
 
     async def wait_for_started_batches(self) -> None:
@@ -69,11 +79,26 @@ class CommitQueue:
     async def close(self) -> None:
         """Fail the queued transactions and wait for the started ones."""
         self._is_closed = True
+        self._cancel_start_timer()
         while self._queue:
             _resolve(self._queue.popleft(), StoreUnavailableError("the store is closed"))
         await self.wait_for_started_batches()
 
+    def _schedule_batch(self) -> None:
+        self._cancel_start_timer()
+        remaining_s = self._started_at + self._delay_s - self._loop.time()
+        if remaining_s > 0:
+            self._start_timer = self._loop.call_later(remaining_s, self._start_batch)
+        else:
+            self._start_batch()
+
+    def _cancel_start_timer(self) -> None:
+        if self._start_timer:
+            self._start_timer.cancel()
+            self._start_timer = None
+
     def _start_batch(self) -> None:
+        self._started_at = self._loop.time()
         self._current_task = self._loop.create_task(self._run_batch())
         self._tasks.add(self._current_task)
 
@@ -81,7 +106,7 @@ class CommitQueue:
         if self._current_task is task:
             self._current_task = None
             if self._queue:
-                self._start_batch()
+                self._schedule_batch()
 
     async def _run_batch(self) -> None:
         task = asyncio.current_task()
@@ -119,6 +144,7 @@ class CommitQueue:
                 break
             written_keys |= submission.written_keys
             batch.append(self._queue.popleft())
+        self._delay_s = 0.0 if self._queue else math.inf
         return batch
 
 
@@ -131,7 +157,7 @@ def _resolve(submission: _Submission, result: Result | Exception) -> None:
         submission.future.set_result(result)
 
 
-def _validate_transaction(transaction: Transaction) -> tuple[set[bytes], int]:
+def validate_transaction(transaction: Transaction) -> tuple[set[bytes], int]:
     """Return the written keys and their size with the values.
 
     An invalid transaction is refused here, because etcd would refuse its whole batch.

@@ -28,7 +28,15 @@ from hearthline.journal.records import (
     decode_value,
     encode_value,
 )
-from hearthline.journal.store import ABSENT, PRESENT, Result, Store, Transaction, select_prefix
+from hearthline.journal.store import (
+    ABSENT,
+    BATCH_DELAY_S,
+    PRESENT,
+    Result,
+    Store,
+    Transaction,
+    select_prefix,
+)
 
 _SCAN_PAGE_SIZE = 250
 
@@ -52,7 +60,9 @@ class RequestJournal:
     def __init__(self, store: Store) -> None:
         self._store = store
 
-    async def create(self, work: Work, record: Record, body_hash: bytes) -> VersionedRecord:
+    async def create(
+        self, work: Work, record: Record, body_hash: bytes, max_delay_s: float = 0.0
+    ) -> VersionedRecord:
         """Commit a new request, and claim its idempotency key if it has one."""
         request_id = work.info.request_id
         name = request_id.encode()
@@ -67,7 +77,7 @@ class RequestJournal:
             puts.append((claim_key, encode_value(IdempotencyClaim(request_id, body_hash))))
             conflict_reads.append(claim_key)
         result = await self._store.transact(
-            Transaction(conditions, puts, conflict_reads=conflict_reads)
+            Transaction(conditions, puts, conflict_reads=conflict_reads, max_delay_s=max_delay_s)
         )
         if result.entries and result.entries[0].key.startswith(keys.IDEMPOTENCY):
             raise DuplicateKeyError
@@ -104,6 +114,7 @@ class RequestJournal:
                 puts=[(keys.OUTCOME + name, value), (keys.RECEIPT + name, receipt)],
                 deletes=[keys.RECORD + name, keys.WORK + name],
                 conflict_reads=[keys.OUTCOME + name],
+                max_delay_s=BATCH_DELAY_S,
             )
         )
         return _get_own_revision(result, value)

@@ -15,6 +15,7 @@ from collections.abc import Callable, Sequence
 from hearthline.journal import keys
 from hearthline.journal.records import Stored, decode_value, encode_value
 from hearthline.journal.store import (
+    BATCH_DELAY_S,
     PRESENT,
     Entry,
     Store,
@@ -111,6 +112,7 @@ class Membership:
                 conditions=[(key, PRESENT)] if known_id else [],
                 puts=[(key, encode_value(self._member))],
                 reads=[select_prefix(keys.SESSION, MAX_SESSION_COUNT)] if should_read else [],
+                max_delay_s=BATCH_DELAY_S,
             )
         )
         if self.session_id != known_id:

@@ -14,6 +14,9 @@ MAX_TRANSACTION_OPERATIONS = 2048
 
 MAX_TRANSACTION_BYTES = 8 << 20
 
+BATCH_DELAY_S = 0.025
+"""The `max_delay_s` of a transaction that no first token waits for. See journal/store.md."""
+
 ABSENT = 0
 """As a condition's revision: the key does not exist."""
 
@@ -55,6 +58,8 @@ class Transaction(msgspec.Struct, frozen=True):
     """Read after the writes, if the conditions hold."""
     conflict_reads: Sequence[bytes | KeyRange] = ()
     """Read instead, if a condition fails."""
+    max_delay_s: float = 0.0
+    """How long a store may hold the transaction back, to commit it together with others."""
 
 
 class Result(msgspec.Struct, frozen=True):

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from hearthline.journal.records import Mode, Outcome, Record, Work
 from hearthline.journal.requests import DuplicateKeyError, OwnershipLostError, VersionedRecord
-from hearthline.journal.store import StoreUnavailableError
+from hearthline.journal.store import BATCH_DELAY_S, StoreUnavailableError
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Adopt, Confirm, Grant, Priority, StopReason
 from hearthline.router import failures
@@ -94,9 +94,14 @@ class OwnedRequest:
                 send_cancel(offer.gpu.node, self.info.request_id, 1, 0)
 
         # The commit hides behind the prefill, except where a repeat must not start work twice.
+        max_delay_s = 0.0
         if not is_keyed:
+            now = self._context.runtime.get_time()
+            max_delay_s = min(BATCH_DELAY_S, (offer.predict_first_token(now) - now) / 4)
             self._grant_offer(offer)
-        create = functools.partial(self._context.journal.create, self._work, self.record, body_hash)
+        create = functools.partial(
+            self._context.journal.create, self._work, self.record, body_hash, max_delay_s
+        )
         try:
             self._current = await self._repeat_write(create, refuse_request)
         except DuplicateKeyError as error:

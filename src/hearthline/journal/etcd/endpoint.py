@@ -12,7 +12,7 @@ import httptools
 
 from hearthline.journal.store import StoreFullError, StoreUnavailableError
 
-MAX_IDLE_CONNECTIONS = 4
+MAX_IDLE_CONNECTIONS = 8
 MAX_RESPONSE_BYTES = 256 << 20
 
 
@@ -39,12 +39,12 @@ class _Connection(asyncio.Protocol):
         try:
             self._parser.feed_data(data)
         except httptools.HttpParserError:
-            self.transport.abort()
+            self._abort_after_read()
 
     def on_body(self, chunk: bytes) -> None:
         self._body += chunk
         if len(self._body) > MAX_RESPONSE_BYTES:
-            self.transport.abort()
+            self._abort_after_read()
 
     def on_message_complete(self) -> None:
         response, body, self._body = self._response, self._body, bytearray()
@@ -59,13 +59,17 @@ class _Connection(asyncio.Protocol):
         if self._parser.should_keep_alive() and len(self._idle_connections) < MAX_IDLE_CONNECTIONS:
             self._idle_connections.append(self)
         else:
-            self.transport.abort()
+            self._abort_after_read()
 
     def connection_lost(self, exc: Exception | None) -> None:
         if self in self._idle_connections:
             self._idle_connections.remove(self)
         if self._response and not self._response.done():
             self._response.set_exception(StoreUnavailableError(f"{self._url}: connection lost"))
+
+    def _abort_after_read(self) -> None:
+        # uvloop's TLS transport logs a fatal error if it is aborted inside `data_received`.
+        asyncio.get_running_loop().call_soon(self.transport.abort)
 
     def _abort_if_cancelled(self, response: asyncio.Future[bytearray]) -> None:
         if response.cancelled():

@@ -1,0 +1,61 @@
+"""How transactions are grouped into batches."""
+
+import asyncio
+
+import pytest
+
+from hearthline.journal.commit_queue import MAX_QUEUED_TRANSACTIONS, CommitQueue
+from hearthline.journal.store import Result, StoreUnavailableError, Transaction
+
+HOUR_S = 3600.0
+
+
+def create_queue(batch_sizes):
+    async def commit_batch(batch):
+        batch_sizes.append(len(batch))
+        return [Result(True, len(batch_sizes))] * len(batch)
+
+    return CommitQueue(commit_batch, lambda: HOUR_S)
+
+
+async def test_delayed_transaction_joins_the_next_urgent_one_unless_the_queue_was_idle():
+    queue = create_queue(batch_sizes := [])
+    await queue.submit(Transaction(max_delay_s=HOUR_S))
+    delayed = queue.submit(Transaction(max_delay_s=HOUR_S))
+    await asyncio.sleep(0.01)
+    assert await queue.submit(Transaction()) == await delayed
+    await queue.submit(Transaction(max_delay_s=0.01))
+    assert batch_sizes == [1, 2, 1]
+
+
+async def test_writes_to_one_key_commit_in_separate_batches_and_in_order():
+    queue = create_queue([])
+    results = await asyncio.gather(*(queue.submit(Transaction(deletes=[b"k"])) for _ in range(3)))
+    assert [result.revision for result in results] == [1, 2, 3]
+
+
+async def test_stalled_batch_does_not_hold_up_the_next():
+    is_released = asyncio.Event()
+
+    async def commit_batch(batch):
+        if batch[0].reads:
+            await is_released.wait()
+        return [Result(True, 1)]
+
+    queue = CommitQueue(commit_batch, lambda: 0.01)
+    stalled = queue.submit(Transaction(reads=[b"k"]))
+    await asyncio.sleep(0)
+    await queue.submit(Transaction())
+    assert not stalled.done()
+    is_released.set()
+    await stalled
+
+
+async def test_full_queue_refuses_at_once():
+    queue = create_queue([])
+    futures = [queue.submit(Transaction()) for _ in range(MAX_QUEUED_TRANSACTIONS)]
+    with pytest.raises(StoreUnavailableError, match="already queued"):
+        queue.submit(Transaction())
+    await queue.close()
+    results = await asyncio.gather(*futures, return_exceptions=True)
+    assert all(isinstance(result, StoreUnavailableError) for result in results)
