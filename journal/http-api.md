@@ -55,9 +55,10 @@ is refused.
 
 ## Wrong guesses
 
-- **The status says whether to retry.** The first version sent `x-should-retry: true` with a 503. But
-  `no_capacity` is a 503 and a final outcome, which an SDK would have fetched again in vain. Transient
-  errors are now listed by code. They are also marked in the body, because an error event has no headers.
+- **The status says whether to retry.** The first version derived `x-should-retry` from the status. But
+  `no_capacity` is a 503 and a final outcome, so each path that returns a stored outcome needed an
+  exception. Transient errors are now listed by code. They are also marked in the body, because an error
+  event has no headers.
 - **aiohttp's decompression is enough.** It enforces the body limit, but it also inflates a body that
   it discards after a 401 or a 413, and it answers an encoding that it lacks in plain text. The API now
   inflates bodies itself, after authentication and up to the limit.
