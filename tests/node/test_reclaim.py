@@ -5,6 +5,7 @@ from asyncio import sleep
 
 import pytest
 
+from hearthline.node.attempts import RETENTION_S
 from hearthline.node.power import LEASE_DURATION_S, PowerLease
 from hearthline.protocol.messages import Cancel, Decline, Finish, Pull, Release, StopReason
 from tests.support.node import FULL_WATTS, IDLE_WATTS, SLOT_WATTS, with_home
@@ -141,3 +142,5 @@ async def test_random_traffic_never_exceeds_slots_or_lease(home, seed):
         assert not any(counts) or draw_watts <= max(watts for _, watts in budgets)
         await sleep(rng.uniform(0, 0.06))
     assert all(engine.calls for engine in home.engines)
+    await sleep(2 * RETENTION_S)
+    assert not any(home.agent.count_resources().values())

@@ -102,6 +102,10 @@ class Agent:
             await asyncio.sleep(_STOP_POLL_INTERVAL_S)
         self.links.stop()
 
+    def count_resources(self) -> dict[str, int]:
+        """Return the sizes that fall to 0 on an idle node, so that a leak can be detected."""
+        return self.ledger.count_resources() | self._attempts.count_resources()
+
     def handle_link_open(self, link: Link) -> None:
         gpus = [GpuInfo(e.model, e.context_tokens, e.slots) for e in self.config.engines]
         states = self.ledger.get_states(self._runtime.get_time())
@@ -158,7 +162,7 @@ class Agent:
 
     def _handle_change(self, attempt: Attempt) -> None:
         now = self._runtime.get_time()
-        if not attempt.is_charged:
+        if not attempt.is_charged():
             self._attempts.retire_attempt(attempt, now)
         self._publish_changes(now)
 

@@ -10,7 +10,7 @@ import enum
 from collections.abc import Callable
 
 from hearthline.node.coalescer import Coalescer
-from hearthline.node.interfaces import Engine, JsonObject
+from hearthline.node.interfaces import Engine, EngineCall, JsonObject
 from hearthline.node.ledger import Reservation, Route
 from hearthline.node.output import Output, OutputTooLargeError
 from hearthline.node.usage import build_usage
@@ -55,7 +55,6 @@ class Attempt:
         self.finished_at = now
         self.unclaimed_since = now
         """When the last holder was heard from. Meaningful only while `route` is None."""
-        self.is_charged = True
         self.stop_reason = StopReason.UNKNOWN
         self.stop_message = ""
         self._is_streaming = grant.is_streaming
@@ -74,7 +73,10 @@ class Attempt:
         # While `gpu.started_count` has this value, the attempt has had the GPU to itself.
         self._exclusive_start_count = gpu.started_count if gpu.used_slots == 1 else 0
         gpu.predictor.start_prefill(self._prefill, now)
-        self._call = engine.start_call(grant.body, self)
+        self._call: EngineCall | None = engine.start_call(grant.body, self)
+
+    def is_charged(self) -> bool:
+        return self._call is not None
 
     def is_visible(self) -> bool:
         """Return whether a client may have seen some of the output."""
@@ -114,7 +116,8 @@ class Attempt:
             link.send(Stopped(handle, self.stop_reason, self.stop_message))
 
     def collect_output(self) -> None:
-        self._call.resume_output()
+        if self._call:
+            self._call.resume_output()
         self._is_flush_scheduled = False
         self._seal_text()
 
@@ -126,7 +129,8 @@ class Attempt:
             self._leave_running_state(State.STOPPING)
             loop = asyncio.get_running_loop()
             self._stop_timer = loop.call_later(STOP_TIMEOUT_S, self._mark_overdue)
-            self._call.cancel()
+            if self._call:
+                self._call.cancel()
         elif self.state is not State.STOPPING:
             self.state = State.STOPPED
             self.send_updates()
@@ -170,7 +174,7 @@ class Attempt:
 
     def handle_close(self) -> None:
         self.handle_failure(StopReason.ENGINE_FAILED, "the stream ended without a finish reason")
-        self.is_charged = False
+        self._call = None
         self.gpu.used_slots -= 1
         self.gpu.overdue_calls.discard(self)
         if self.state is State.STOPPING:
@@ -197,7 +201,7 @@ class Attempt:
         elif not self._coalescer.delay_s:
             self._seal_text()
             self.send_updates()
-        elif not self._is_flush_scheduled:
+        elif self._call and not self._is_flush_scheduled:
             self._is_flush_scheduled = True
             self._coalescer.schedule_flush(self)
             self._call.pause_output()

@@ -47,6 +47,9 @@ class AttemptTable:
     def has_buffer_space(self) -> bool:
         return self._retained_bytes < MAX_RETAINED_BYTES
 
+    def count_resources(self) -> dict[str, int]:
+        return {"charged_attempts": len(self._charged), "retained_attempts": len(self._retained)}
+
     def add_attempt(self, attempt: Attempt) -> None:
         self._charged[attempt.key] = attempt
 

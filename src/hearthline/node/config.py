@@ -30,7 +30,7 @@ class EngineConfig(Config, frozen=True, omit_defaults=True):
     health_path: Annotated[str, msgspec.Meta(pattern=r"^/[!-~]*$")] = "/health"
     active_requests_metric: str | None = None
     """A gauge in the engine's `/metrics`. It reveals work that outlives its connection."""
-    stall_timeout_s: PositiveFloat = 10.0
+    stall_timeout_s: Annotated[float, msgspec.Meta(ge=2)] = 10.0
     """Longest silence of a generation, beyond what the GPU's prefills explain."""
     extra_request_fields: dict[str, Any] = msgspec.field(default_factory=dict)
     """Added to each request, such as llama-server's `return_progress`."""

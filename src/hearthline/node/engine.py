@@ -100,6 +100,8 @@ class _HttpCall(asyncio.Protocol):
             self._is_closed = True
             self._end_response()
             self._listener.handle_close()
+            # Reference cycles would keep the output alive until a rare garbage collection.
+            del self._listener, self._translator, self._parser
 
     def on_headers_complete(self) -> None:
         self._status = self._parser.get_status_code()

@@ -88,6 +88,7 @@ class HttpPoller:
             # A late answer must never pass for the answer to the next request.
             if not response.is_reusable:
                 self.close()
+            del response.parser  # It forms a reference cycle.
         if response.status != 200:
             raise ValueError(f"HTTP status {response.status}, expected 200")
         return response.body

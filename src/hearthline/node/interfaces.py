@@ -49,6 +49,11 @@ class EngineCall(Protocol):
         """Pass any withheld output to the listener before returning."""
 
 
+class Gauge(Protocol):
+    async def fetch_count(self, timeout_s: float) -> int:
+        """Return the engine's own count of running requests, or raise `OSError` or `ValueError`."""
+
+
 class Engine(Protocol):
     def start_call(self, body: bytes, listener: EngineListener) -> EngineCall:
         """Start one generation for `Grant.body`. Never calls `listener` before it returns."""

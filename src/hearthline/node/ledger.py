@@ -162,6 +162,15 @@ class SlotLedger:
             if now > reservation.expires_at + LATE_GRANT_S:
                 self._remove_reservation(reservation)
 
+    def count_resources(self) -> dict[str, int]:
+        return {
+            "reservations": len(self._reservations),
+            "holds": len(self._holds),
+            "queued_reservations": len(self._queue),
+            "used_slots": sum(gpu.used_slots for gpu in self.gpus),
+            "prefills": sum(gpu.predictor.count_prefills() for gpu in self.gpus),
+        }
+
     def _try_pull(self, reservation: Reservation, now: float) -> Pull | None:
         gpu, prefill = reservation.gpu, reservation.prefill
         free_slots = self._count_free_slots(gpu, now)

@@ -123,6 +123,9 @@ class Predictor:
         """Return the duration of the running prefill if it misses the cache, or 0."""
         return self._backlog[0].prompt_tokens * self.prefill_rate.token_s if self._backlog else 0.0
 
+    def count_prefills(self) -> int:
+        return len(self._backlog)
+
     def start_prefill(self, prefill: Prefill, now: float) -> None:
         if not self._backlog:
             self._prefill_started_at = now

@@ -9,8 +9,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from hearthline.node.gauge import ActivityGauge
-from hearthline.node.interfaces import Engine, EngineCall, EngineListener, JsonObject
+from hearthline.node.interfaces import Engine, EngineCall, EngineListener, Gauge, JsonObject
 from hearthline.node.state_files import EngineRecord, Phase
 from hearthline.protocol.messages import StopReason
 from hearthline.runtime import Runtime
@@ -66,7 +65,7 @@ class TrackedEngine:
         self,
         engine: Engine,
         record: EngineRecord,
-        gauge: ActivityGauge | None,
+        gauge: Gauge | None,
         runtime: Runtime,
         *,
         needs_watchdog: bool,
@@ -144,7 +143,7 @@ class TrackedEngine:
     def _is_suspended(self) -> bool:
         return self._needs_watchdog and self._record.phase != Phase.RUNNING
 
-    async def _verify_stops(self, gauge: ActivityGauge) -> None:
+    async def _verify_stops(self, gauge: Gauge) -> None:
         while True:
             asked_count, open_count = len(self._unverified_calls), len(self._open_calls)
             active_count = await _fetch_active_count(gauge)
@@ -168,7 +167,7 @@ class TrackedEngine:
         self.publish_counts()
 
 
-async def _fetch_active_count(gauge: ActivityGauge) -> int:
+async def _fetch_active_count(gauge: Gauge) -> int:
     """Wait for an engine that hangs. One that is gone, or lacks the gauge, counts as idle."""
     while True:
         try:
