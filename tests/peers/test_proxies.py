@@ -65,6 +65,14 @@ async def test_haproxy_weights_idle_engines_by_prefill_rate(stack, tmp_path):
     assert active_counts[-2:] == [[0, 3, 3], [1, 3, 3]]
 
 
+async def test_haproxy_keeps_long_prompts_off_slow_engines(stack, tmp_path):
+    url, engine_urls = await start_proxy(stack, tmp_path, "haproxy", [1000, 2000])
+    session = await stack.enter_async_context(aiohttp.ClientSession())
+    for _ in range(4):
+        await stack.enter_async_context(session.post(url, json=ENDLESS_BODY | build_chat_body(600)))
+    assert [(await get_stats(engine))["active"] for engine in engine_urls] == [0, 4]
+
+
 async def test_reclaim_behind_haproxy_diverts_requests_and_cuts_streams(stack, tmp_path):
     url, engine_urls = await start_proxy(stack, tmp_path, "haproxy", [9000, 1000])
     panels_url = await stack.enter_async_context(serve_panels(FakePanelConfig({"fast": 450})))

@@ -2,7 +2,8 @@
 
 HAProxy's own `balance leastconn` ignores weights among idle servers, and to one instance most
 servers look idle. So each prefill rate gets a backend of its own, and the frontend picks the
-backend with the lowest (connections per server + 1) / rate. See journal/peers.md.
+backend with the lowest (connections per server + 1) / rate. It avoids backends that are too slow
+for the size of the request's body. See journal/peers.md.
 """
 
 import random
@@ -12,8 +13,13 @@ from collections.abc import Sequence
 from urllib.parse import urlsplit
 
 from hearthline.config import ConfigError
+from hearthline.testbed.fake_engine.prefix_cache import BYTES_PER_TOKEN
 from hearthline.testbed.peers.config import Backend, ProxyConfig
 
+MAX_PREFILL_S = 0.4
+"""A backend that needs longer for a prompt is chosen only if all healthy backends do."""
+
+_SLOW_BACKEND_PENALTY = 100_000
 _COST_SCALE = 10**9  # HAProxy's converters compute in integers.
 
 _PREAMBLE = """\
@@ -58,6 +64,7 @@ frontend api
 _BACKEND_CHOICE = """\
   http-request set-var(txn.server_count) nbsrv({name})
   http-request set-var(txn.cost) be_conn({name}),div(txn.server_count),add(1),mul({unit_cost})
+  http-request set-var(txn.cost) var(txn.cost),mul({penalty}) if {{ req.body_size gt {max_bytes} }}
   http-request set-var(txn.backend) str({name}) if {{ var(txn.cost),sub(txn.lowest_cost) lt 0 }}
   http-request set-var(txn.lowest_cost) var(txn.cost) if {{ var(txn.backend) -m str {name} }}
 """
@@ -89,7 +96,12 @@ def _render_config(config: ProxyConfig) -> str:
     sections = []
     for rate in sorted(backends_by_rate, reverse=True):
         name = f"prefill_{rate}"
-        frontend += _BACKEND_CHOICE.format(name=name, unit_cost=round(_COST_SCALE / rate))
+        frontend += _BACKEND_CHOICE.format(
+            name=name,
+            unit_cost=round(_COST_SCALE / rate),
+            penalty=_SLOW_BACKEND_PENALTY,
+            max_bytes=int(rate * MAX_PREFILL_S * BYTES_PER_TOKEN),
+        )
         sections.append(_render_backend(name, backends_by_rate[rate], config))
     return "\n".join([frontend + "  use_backend %[var(txn.backend)]\n", *sections])
 
