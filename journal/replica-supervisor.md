@@ -1,0 +1,89 @@
+# The replica supervisor
+
+## Problem
+
+Raft assumes that a disk never forgets. Ours may come back empty or restored from an old copy. Kill
+C, let A and B acknowledge some writes, kill both, roll B back and start B and C: they elect a
+leader and serve without those writes. With our start rule replaced by "always start", that sequence
+lost 61 acknowledged writes on etcd 3.4.23, and the model tests of the rule failed too. Earlier
+prototypes lost every such write on etcd 3.5 and on NATS.
+
+## Which replicas may start without a leader
+
+The invariant is that the started voters that lack an acknowledged write never form a majority.
+Each supervisor decides for itself (`supervisor/decisions.py`). It announces its start and decides
+again, so that two cannot both rely on the other staying out.
+
+| Option | Result |
+|---|---|
+| Start exactly the most advanced majority | Rejected on paper. If one of them was in the middle of a membership change, it is not a majority of the real voters. Every other replica must also copy the whole database. |
+| Start the most advanced disk alone with `--force-new-cluster` | Rejected on paper. Two supervisors that see different sets of four replicas can each found a group, and writes are acknowledged from one disk for a while. Kept as the operator's override. |
+| Start all but the least advanced stopped replica | Chosen. If a bad disk lacks a write, every lower log lacks it too, and one of those stays out. Logs that tie for the lead all start, with no copy. |
+
+The first version compared positions only. On five real replicas, three equally stale logs each
+considered themselves the least advanced, and 4 of 5 never started. Names now break ties. The safety
+property could not have shown this, so the model tests also check liveness.
+
+## Reading a disk
+
+| Option | Result |
+|---|---|
+| Start etcd alone and read its start-up log, as an earlier prototype did | A started member dials its peers and can vote. Prototypes took 4 to 15 s to restart with 2 to 8 GB. |
+| Do that on a copy | Safe only if the copy is also isolated, and it copies gigabytes during an outage. |
+| Parse the last two log segments and verify their checksums | Chosen. It only reads, starts no term, and works on a running member too. It depends on etcd's file format, so a test compares its result with etcd's own index. |
+
+## Testimony
+
+The first plan was to compare each disk's revision with the highest that a router acknowledged. That
+fails in the case that matters: a replica learns of a commit only with the next message, so after a
+crash the last acknowledged write is in its log but not yet in its revision. Finding out would need
+an election, which is what the check is meant to permit.
+
+Instead, each request to etcd deletes a unique key that does not exist. The store needed such a
+write anyway, to send reads through the log. The key's bytes are in the log entry, so the proof is a
+substring search in the verified part of the log. It is unique for each try, because an earlier copy
+of a retried request proves less.
+
+No clocks are compared. A router process that has seen any commit started before the majority was
+lost, and that commit follows all that its predecessor saw. One that has seen none cannot testify.
+Complete testimony also vetoes the ranking rule, which protects against a second bad disk.
+
+## Rejoining
+
+- The order is: lock, remove the member, move the old data aside, add a learner, catch up, delete
+  the `learner` file, promote, delete the old data. If the data moved before the removal, a crash
+  would leave a voter without its disk. If the file outlived the promotion, a crash would hide a log
+  that had counted towards commits.
+- etcd's strict reconfiguration check refuses a new member while any other is down, so two restarted
+  replicas of five would block each other. It is off, and the rule is that voters never number fewer
+  than the replicas less one.
+- `--force-new-cluster` drops the entries after the stored commit index, which lags. The override
+  therefore first appends a record that commits the whole log.
+
+## Which process stands for the replica
+
+Stopping the supervisor would leave etcd serving, so `cluster.json` gives etcd's PID. The supervisor
+exits when etcd is killed, the kernel kills etcd when the supervisor dies, and a running voter is
+restarted only by the operator's override, so the PID stays valid.
+
+## Keeping homes out
+
+We first used the homes' authority with `--client-cert-allowed-hostname`. On etcd 3.4.23 the JSON
+gateway then failed the handshake with its own gRPC port, and served nothing. Each metro's journal
+now has its own authority, and a supervisor refuses to start with any other kind of credential.
+
+## Evidence and known gaps
+
+docs/journal.md has the timings and the random fault runs. With three replicas on a 1.2 GB tmpfs
+that was then filled, all three etcd processes exited; writes resumed, with none lost, once the space
+was freed.
+
+- A random run found one state that needs the operator: in a group of three, a disk is lost while
+  another replica is a learner. One voter's log is left, so no majority can form. Forcing recovery
+  automatically would acknowledge writes from a single disk, so the supervisor waits instead.
+- A replica that dies while rejoining holds the only vacancy until it, or a replacement, returns.
+- A voter that is running but unreachable is invisible to the testimony rule; docs/journal.md states
+  the condition. The rule also assumes that the last acknowledged entry was committed in its own term.
+- A majority lost between deleting the `learner` file and the promotion can leave a learner counted
+  as a voter. That is safe, but without testimony it may need the operator.
+- These tests kill processes. They do not drop unsynced writes.

@@ -1,0 +1,83 @@
+# The journal's store
+
+## Problem
+
+A request needs two conditional, durable writes, and a metro sends up to 900 requests/s. A read must
+never miss an acknowledged write, losing the leader must fit inside the 800 ms first-token budget,
+and the client's CPU time counts towards the router's.
+
+## etcd, not NATS JetStream
+
+These figures come from prototypes made before this code, with three replicas on loopback.
+
+| | etcd 3.5.30 | NATS 2.15.1 |
+|---|---|---|
+| p99 of a create at 1,000 requests/s | 27 ms | 41 ms |
+| Slowest create when the leader fails | 0.26-0.55 s | 4.3-8.2 s, fixed in its source |
+| Stale reads from a paused leader | none | 33 of 160 |
+| A write conditional on a second key (the session) | yes | no |
+| Disk for a million outcomes | 2.1 GB | 1.2 GB |
+
+Both lose writes to an old disk, which replica-supervisor.md deals with. SQLite implements the same
+interface so that a single machine needs nothing but Python. One conformance suite, with a seeded
+model-based test, runs on both and on the simulator's store.
+
+## Client CPU
+
+The prototypes found etcd's JSON gateway 20-38% cheaper for a Python client than gRPC, so we started
+there. The table gives client CPU per request (two transactions) over TLS, as the range of three
+runs of `scripts/journal-bench cost` on a busy machine, less the generator's own cost. For the first
+two rows a temporary adapter replaced the store.
+
+| Client | 60 requests/s | 300 requests/s |
+|---|---|---|
+| aiohttp, one call per transaction | 2.10-2.33 ms | 1.28-1.34 ms |
+| Own HTTP client on httptools, one call per transaction | 1.00-1.32 ms | 6.0-6.2 ms |
+| Plus group commit, retries and timeouts (`--max-delay-s 0`) | 0.97-1.08 ms | 0.27-0.29 ms |
+| Plus waiting up to 25 ms for a batch | 0.55-0.66 ms | 0.13-0.18 ms |
+
+The 6 ms is a failure: without group commit, more calls were in flight than the pool kept (four, at
+the time), so it kept closing connections and repeating TLS handshakes.
+
+We expected the remaining cost to be in tasks and timers, and planned a version made of callbacks.
+But the bare client, which has neither, costs as much as the whole store at 60 requests/s. The cost is
+per round trip, so the only real lever is to make fewer.
+
+Hence `Transaction.max_delay_s`. Outcomes and heartbeats wait up to 25 ms. A create waits up to a
+quarter of the predicted first-token time, because it hides behind the prefill, and not at all if it
+has an idempotency key, because then the grant waits for it. The delay counts from the previous
+batch, so an idle router adds none. Alone, this cut the replicas' CPU per request from 14.2-14.9 ms
+to 9.5-9.7 ms at 60 requests/s, and from 4.6-5.1 ms to 2.9-3.2 ms at 300. It raised the median commit
+time at 60 requests/s from 7-9 ms to 23 ms, which a client sees at the end of a stream.
+
+In one run at 300 requests/s, before the delay existed, `GOMAXPROCS=2` took etcd from 6.7 to 6.1 ms
+per request, and `GOMAXPROCS=1` to 5.0 ms. We set neither, because one large request or a compaction
+would then compete with Raft's heartbeats.
+
+## Retries
+
+A proposal forwarded to a dead leader hangs for over 5 s, so a try gets 100 ms before the next member
+is asked. Abandoning the first try would make a slow disk look like an outage, so it stays open and
+the first answer wins. The timeout follows the recent latency, up to 500 ms, and grows with each try
+and with the size. A member that failed goes to the back of the list, and a status poll moves the
+leader to the front. The price is that a transaction can apply twice, even after the call has
+returned, so every write above the store is conditional.
+
+## Reads
+
+Debian's etcd builds predate the fix for stale reads after a process pause (etcd issue 20418). Every
+batch therefore deletes a key that does not exist, which sends it through the Raft log without a new
+revision. A range read then runs in etcd's apply loop, so callers keep ranges short.
+
+## Space
+
+Two wrong assumptions, both found by tests on real etcd:
+
+- etcd checks its quota only against top-level puts. Our batches are nested transactions, so they
+  filled the file without limit, on 3.4.23 and 3.5.16. A batch with puts now carries a put in the
+  outer branch that never runs.
+- After deletes and a compaction, the size in use did not fall, and a full store stayed full. Freed
+  pages are counted only after later writes. `reclaim_space` now makes a small write of its own.
+
+The quota that routers see applies to the size in use, and is enforced by the client. etcd's quota
+applies to the file, which only a blocking defragmentation shrinks, so it is set higher as a backstop.
