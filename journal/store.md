@@ -50,6 +50,11 @@ batch, so an idle router adds none. Alone, this cut the replicas' CPU per reques
 to 9.5-9.7 ms at 60 requests/s, and from 4.6-5.1 ms to 2.9-3.2 ms at 300. It raised the median commit
 time at 60 requests/s from 7-9 ms to 23 ms, which a client sees at the end of a stream.
 
+In whole clusters (`hearthline bench`, 100 homes, 2 routers, 75 requests/s, three pairs of runs side by
+side) the delay took the routers' CPU per request from 8.76, 8.50 and 7.97 ms to 8.69, 8.11 and
+7.76 ms, and moved the first-token p50 and p99 by at most 4 ms. At 37 requests/s for each router,
+few transactions find a partner, and the journal is a small part of the total.
+
 In one run at 300 requests/s, before the delay existed, `GOMAXPROCS=2` took etcd from 6.7 to 6.1 ms
 per request, and `GOMAXPROCS=1` to 5.0 ms. We set neither, because one large request or a compaction
 would then compete with Raft's heartbeats.
