@@ -27,7 +27,7 @@ def find_program() -> list[str]:
         raise ConfigError(
             "policy sglang-router needs the extra `peers`: pip install sglang-router==0.3.2"
         )
-    # One thread, like a Hearthline router. A thread for each core costs 70% more CPU time.
+    # One thread, like a Hearthline router. The default costs about 70% more CPU time.
     environment = ["HF_HUB_OFFLINE=1", "TOKIO_WORKER_THREADS=1"]
     return ["env", *environment, sys.executable, "-m", "sglang_router.launch_router"]
 
