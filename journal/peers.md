@@ -5,8 +5,8 @@ A win over a badly configured peer means nothing, so each one was tuned on the r
 **Method.** `hearthline bench --homes-per-process 25`, TUN links, on a quarter of the reference
 metro: 100 homes, 5 proxies, 75 requests/s at 1x, 40 s with 8 s of warm-up, and a 15% reclaim from
 second 12 to 32. Each figure is one run of about 2,400 requests at 1x, with three or four runs at a time
-on a busy shared machine. Repeats of one configuration differed by up to 2 points for sglang-router and
-0.2 for HAProxy, so smaller differences mean little. These figures chose configurations; they are not the
+on a busy shared machine. Runs that differed only in threads or packing were 2 points apart for
+sglang-router and 0.2 for HAProxy, so smaller differences mean little. These figures chose configurations; they are not the
 published comparison. "Share" is the share of first tokens within 800 ms.
 
 ## HAProxy
@@ -34,7 +34,7 @@ What did not help:
 - A retry cannot leave its backend. A `backup` server that led back to the frontend was never used:
   HAProxy 2.6 retried the same server three times and marked it down only after the final response.
 
-`option http-no-delay` is needed, or the kernel holds tokens back. `tune.bufsize` must hold a whole
+`option http-no-delay` is needed, or the kernel holds tokens back (seen in an earlier prototype). `tune.bufsize` must hold a whole
 prompt, or the request is not retried.
 
 ## sglang-router 0.3.2
