@@ -1,0 +1,57 @@
+# The power lease and its enforcement
+
+## Problem
+
+A home must be within its budget 3 s after a cut, also when its uplink is down, its panel is silent, its
+agent is paused or dead, or its engine ignores a cancel. Every second of the notice that streams cannot
+use means more restarted streams. The measured stop times are in [docs/homes.md](../docs/homes.md).
+
+## One rule
+
+Each answer of the panel leases its watts for 2.5 s from when it was asked for. New work must fit the
+newest lease, and running work any unexpired one.
+
+| Option | Why not |
+|---|---|
+| The panel pushes a cut | A lost message means unlimited power, so silence needs a second mechanism |
+| A router grants the lease | The home could not stop while cut off |
+| Count from when the answer is read | An agent that wakes from a pause would take an old answer for a new lease |
+| Stop everything at the notice | It restarts the streams that would have finished in 2 s |
+
+The agent and the watchdog poll at different instants, up to 0.25 s apart. With equal leases the watchdog
+could act before the agent on an ordinary reclaim. So the agent cancels 0.25 s before the lease ends and
+the watchdog waits 0.2 s beyond it. In the worst phase the engine has 0.2 s to obey, and the signal comes
+2.85 s after the cut, including 0.15 s for the gauge. These are computed bounds.
+
+## Knowing that an engine has stopped
+
+| Evidence | Verdict |
+|---|---|
+| We closed the socket | None. In an earlier prototype llama-server went on with a long prefill for 6 to 8 s |
+| The engine closes its side after our half-close | Used. A server whose HTTP layer closes at once, whatever its scheduler does, defeats it |
+| A gauge in `/metrics` | Used where configured, and read only after a cancel or before a signal. In the same prototype, fast polling of llama-server's `/slots` kept it from noticing disconnects |
+| The process's CPU time | Not tried: it says little about a GPU, and nothing about the number of slots |
+
+The gauge also avoids a needless signal. When the agent is killed its sockets close and a sound engine goes
+idle, but the shared count stays high. Without a gauge the watchdog has to assume the worst.
+
+## Which signal
+
+| Option | Verdict |
+|---|---|
+| Always `SIGKILL` | A paused agent would cost a model load and the prefix cache |
+| `SIGSTOP`, and `SIGCONT` with any new lease | The old work resumes, and duplicates requests that have moved |
+| `SIGSTOP`; `SIGCONT` once the work is cancelled and covered; `SIGKILL` if it persists | Chosen. It works on the fake engine and on llama-server |
+
+A resumed engine computes until it reads the cancels, so the lease must cover that work. The price is that
+an engine suspended under a partial cut is idle until the cut ends.
+
+## What failed
+
+- **The watchdog killed a healthy engine.** An agent restarted without a gauge assumed that its
+  predecessor's calls lasted 2.5 s, and the watchdog took that for work that persisted beyond its own 2 s.
+  The real-process test found it. The second timeout is now defined by the first.
+- **An agent restarted on an empty disk could never have served.** The watchdog kept the deleted files
+  mapped. It now reopens them, and treats a stopped engine without a record as one that it suspended.
+- **The first stall rule restarted its timeout with each prefill**, so a busy GPU could hide a hung
+  stream for good. Silence is now measured on a clock that leaves out prefills.
