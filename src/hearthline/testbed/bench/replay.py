@@ -7,13 +7,14 @@ from dataclasses import dataclass
 
 import click
 
+from hearthline.testbed.bench.cores import isolate_cores
 from hearthline.testbed.bench.resources import ResourceUsage, measure_resources
 from hearthline.testbed.cluster.injector import ClusterInjector
 from hearthline.testbed.cluster.launcher import Cluster
 from hearthline.testbed.cluster.settings import MODEL
 from hearthline.testbed.faults import FaultRunner
 from hearthline.testbed.history import BudgetChange, EngineRun, History
-from hearthline.testbed.links import Links
+from hearthline.testbed.links import Links, LinkStatistics
 from hearthline.testbed.load.generator import LoadGenerator
 from hearthline.testbed.load.http import Target
 from hearthline.testbed.logs import read_engine_log, read_panel_log
@@ -28,6 +29,8 @@ _START_DELAY_S = 0.25
 class Observations:
     history: History
     resources: ResourceUsage
+    home_core_count: int
+    link_statistics: LinkStatistics
     unexpected_exits: list[str]
 
 
@@ -46,6 +49,8 @@ async def replay_scenario(
         LoadGenerator(requests, _build_target(cluster, requests)) as load,
         asyncio.TaskGroup() as group,
     ):
+        home_core_count = isolate_cores(cluster)
+        links.reset_statistics()
         started_at = time.time() + _START_DELAY_S
         background_tasks = [
             group.create_task(faults.run(started_at)),
@@ -58,6 +63,7 @@ async def replay_scenario(
             started_at + plan.scenario.duration_s,
         )
         await replay
+        link_statistics = links.get_statistics()
         records = await load.fetch_again()
         for task in background_tasks:
             task.cancel()
@@ -71,7 +77,7 @@ async def replay_scenario(
         faults=faults.records,
         router_cpu_s=routers.cpu_s if routers else None,
     )
-    return Observations(history, resources, unexpected_exits)
+    return Observations(history, resources, home_core_count, link_statistics, unexpected_exits)
 
 
 def _build_target(cluster: Cluster, requests: Sequence[Request]) -> Target:

@@ -9,6 +9,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from pathlib import Path
 
 import psutil
 
@@ -30,6 +31,8 @@ class RoleUsage:
     cores: float
     busiest_process_cores: float
     peak_process_rss_mb: float
+    longest_run_queue_share: float
+    """The largest share of the time that one main thread was runnable and had no core."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,7 +60,9 @@ class ResourceUsage:
 class _ProcessUsage:
     role: str
     initial_cpu_s: float
+    initial_run_queue_s: float
     cpu_s: float = 0.0
+    run_queue_s: float = 0.0
     peak_rss_bytes: int = 0
 
 
@@ -130,12 +135,13 @@ class _Sampler:
     def _sample_processes(self, processes: Iterable[psutil.Process], is_baseline: bool) -> None:
         for process in processes:
             with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
-                cpu_s = sum(process.cpu_times()[:2])
+                cpu_s, run_queue_s = sum(process.cpu_times()[:2]), _read_run_queue_time(process.pid)
                 if process not in self._usages:
-                    role = self._find_role(process)
-                    self._usages[process] = _ProcessUsage(role, cpu_s if is_baseline else 0.0)
+                    initial_times = (cpu_s, run_queue_s) if is_baseline else (0.0, 0.0)
+                    self._usages[process] = _ProcessUsage(self._find_role(process), *initial_times)
                 usage = self._usages[process]
                 usage.cpu_s = max(usage.cpu_s, cpu_s - usage.initial_cpu_s)
+                usage.run_queue_s = max(usage.run_queue_s, run_queue_s - usage.initial_run_queue_s)
                 usage.peak_rss_bytes = max(usage.peak_rss_bytes, process.memory_info().rss)
 
     def _find_role(self, process: psutil.Process) -> str:
@@ -152,4 +158,12 @@ def _summarize_usages(usages: list[_ProcessUsage], duration_s: float) -> RoleUsa
         cores=round(cpu_s / duration_s, 2),
         busiest_process_cores=round(max(usage.cpu_s for usage in usages) / duration_s, 2),
         peak_process_rss_mb=round(max(usage.peak_rss_bytes for usage in usages) / 1e6, 1),
+        longest_run_queue_share=round(max(usage.run_queue_s for usage in usages) / duration_s, 3),
     )
+
+
+def _read_run_queue_time(pid: int) -> float:
+    """Return 0 on a kernel without scheduler statistics."""
+    with contextlib.suppress(FileNotFoundError):
+        return int(Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9
+    return 0.0

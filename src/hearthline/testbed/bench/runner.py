@@ -56,10 +56,10 @@ def run_benchmark(benchmark: Benchmark, state_directory: Path) -> Report | None:
         open_state_directory(state_directory) as state,
     ):
         observations = run_until_signal(_observe_cluster(plan, requests, settings, links, state))
-        statistics = links.get_statistics()
     if observations is None:
         return None
     write_history(state_directory / HISTORY_FILE, observations.history)
+    statistics = observations.link_statistics
     details = {
         "policy": benchmark.policy,
         "load_factor": benchmark.load_factor,
@@ -67,6 +67,7 @@ def run_benchmark(benchmark: Benchmark, state_directory: Path) -> Report | None:
         "congestion_control": None if links.backend == "none" else CONGESTION_CONTROL,
         "link_statistics": dataclasses.asdict(statistics),
         "homes_per_process": benchmark.homes_per_process,
+        "isolated_home_cores": observations.home_core_count,
         "resources": dataclasses.asdict(observations.resources),
         "unexpected_exits": observations.unexpected_exits,
     }

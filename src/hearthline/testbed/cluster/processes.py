@@ -6,7 +6,7 @@ import functools
 import os
 import signal
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, TypeAlias
@@ -67,12 +67,16 @@ class ProcessTable:
         """Every process that was started, in order."""
         self.unexpected_exits: list[Process] = []
         """Processes that ended without a signal from `send_signal`, in order."""
+        self.select_cores: Callable[[ProcessSpec], Sequence[int]] | None = None
+        """The CPU affinity of processes that start from now on."""
         self._fork_server = fork_server
         self._processes_by_pid: dict[int, Process] = {}
 
     def start_process(self, spec: ProcessSpec) -> Process:
         main = functools.partial(run_in_endpoint, spec.endpoint, spec.main)
         pid = self._fork_server.spawn_process(main, spec.role, spec.log_path)
+        if self.select_cores:
+            os.sched_setaffinity(pid, self.select_cores(spec))
         process = self._processes_by_pid[pid] = Process(spec, pid)
         self.processes.append(process)
         return process
