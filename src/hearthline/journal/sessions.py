@@ -56,6 +56,7 @@ class Membership:
         handle_member_change: Callable[[], None],
     ) -> None:
         self.session_id: str | None = None
+        self.session_started_at = -math.inf
         self.members: dict[str, Member] = {}
         """Live sessions by ID, in sorted order."""
         self.is_journal_available = False
@@ -124,6 +125,8 @@ class Membership:
         if self._runtime.get_time() - self._renewed_at > _MAX_HEARTBEAT_GAP_S:
             self._unchanged_since.clear()
         self.session_id, self._renewed_at = session_id, started_at
+        if not known_id:
+            self.session_started_at = started_at
         if should_read:
             self._read_at = started_at
             self._review_sessions(result.entries, started_at)

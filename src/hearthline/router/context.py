@@ -10,6 +10,8 @@ from hearthline.router.metrics import Metrics
 from hearthline.router.placement import Placer
 from hearthline.runtime import Runtime
 
+_REDIAL_S = 2.0
+
 
 @dataclass(slots=True)
 class RouterContext:
@@ -26,3 +28,9 @@ class RouterContext:
     """The router takes no new work."""
     is_stopping: bool = False
     """The router also ends the calls in progress."""
+
+    @property
+    def knows_fleet(self) -> bool:
+        """False just after a start or a pause, when homes may not have dialled this router yet."""
+        session_age_s = self.runtime.get_time() - self.membership.session_started_at
+        return self.membership.is_session_certain and session_age_s > _REDIAL_S

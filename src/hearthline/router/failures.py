@@ -25,6 +25,9 @@ METRO_UNAVAILABLE = Failure(
     503, "metro_unavailable", "No router of the metro that accepted this request is reachable."
 )
 DRAINING = Failure(503, "router_draining", "This router is stopping. Use another router.")
+NOT_READY = Failure(
+    503, "not_ready", "The router is starting or draining, or has no journal session or no node."
+)
 FLEET_BUSY = Failure(429, "fleet_busy", "No GPU can start this request within its deadline.")
 RATE_LIMITED = Failure(429, "rate_limit_exceeded", "The tenant is above its request rate limit.")
 

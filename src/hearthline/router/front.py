@@ -27,7 +27,7 @@ class RouterService:
         context = self._context
         return (
             not context.is_draining
-            and context.membership.session_id is not None
+            and context.knows_fleet
             and context.membership.is_journal_available
             and any(not node.health.is_unresponsive for node in context.fleet.nodes.values())
         )

@@ -6,7 +6,7 @@ import hashlib
 from hearthline.journal.records import Mode, Record, RequestInfo, Work
 from hearthline.journal.requests import DuplicateKeyError, VersionedRecord
 from hearthline.journal.store import StoreUnavailableError
-from hearthline.protocol.errors import RequestError
+from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Priority
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
 from hearthline.router import failures
@@ -46,6 +46,8 @@ class Intake:
             failure = failures.FLEET_BUSY
         except RequestError as error:
             failure = error.failure
+        if failure is failures.FLEET_BUSY:
+            failure = self._explain_missing_offer()
         if idempotency_hash and failure is not failures.JOURNAL_UNAVAILABLE:
             try:
                 claim = await self._context.journal.read_claim(idempotency_hash)
@@ -61,6 +63,12 @@ class Intake:
         request = self._requests.get_request(request_id)
         if request and not request.info.idempotency_hash:
             request.fail(failures.CLIENT_GONE)
+
+    def _explain_missing_offer(self) -> Failure:
+        """Busy means load. If the cause may be this router, its client should try another."""
+        if self._context.is_draining:
+            return failures.DRAINING
+        return failures.FLEET_BUSY if self._context.knows_fleet else failures.NOT_READY
 
     def _get_session_id(self) -> str:
         """Return the session that would own a new request, or raise why there can be none."""
@@ -78,7 +86,7 @@ class Intake:
         pool = fleet.get_pool(submission.model)
         if not pool:
             models = fleet.list_models()
-            if models and submission.model not in models:
+            if models and submission.model not in models and self._context.knows_fleet:
                 raise RequestError(failures.describe_unknown_model(submission.model, models))
             raise RequestError(failures.FLEET_BUSY)
         token_count = submission.prompt.token_count

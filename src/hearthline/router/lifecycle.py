@@ -58,6 +58,7 @@ class OwnedRequest:
         self._attempt: Attempt | None = None
         self._stall_detector: StallDetector | None = None
         self._was_hedged = False
+        self._is_finalizing = False
         self._may_be_visible = False
         """Whether a client may have seen an event of the record's attempt."""
         self._failure: Failure | None = None
@@ -69,6 +70,11 @@ class OwnedRequest:
     @property
     def record(self) -> Record:
         return self._current.record
+
+    @property
+    def may_be_final(self) -> bool:
+        """Whether the journal may hold an outcome that this router has not learned of."""
+        return self._is_finalizing or not self._context.membership.is_session_certain
 
     async def run_new(
         self,
@@ -316,6 +322,7 @@ class OwnedRequest:
         context, record, request_id = self._context, self.record, self.info.request_id
         outcome, usage = build_outcome(self._work, record, ending, context.runtime.get_wall_time())
         finalize = functools.partial(context.journal.finalize, self._current, outcome, usage)
+        self._is_finalizing = True
         revision = await self._repeat_write(finalize)
         self.readers.finish_readers(outcome)
         context.metrics.outcomes.labels(usage.status).inc()

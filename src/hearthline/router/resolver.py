@@ -75,15 +75,21 @@ class Resolver:
                 if not self._context.is_stopping:
                     raise
         elif request := self._requests.get_request(query.request_id):
-            return await _ask_request(request, query, sink)
+            try:
+                return await _ask_request(request, query, sink)
+            except TimeoutError:
+                raise RequestError(failures.PENDING) from None
         raise OwnershipLostError
 
     async def _ask_own_metro(self, query: Query, sink: Sink | None, created_at: float) -> Answer:
         context, runtime = self._context, self._context.runtime
         timeout_at = self._get_timeout_at(query)
         while not context.is_stopping:
+            if outcome := await self._find_unnoticed_outcome(query.request_id):
+                return Answer(outcome.info, outcome)
             if request := self._requests.get_request(query.request_id):
-                with contextlib.suppress(OwnershipLostError):
+                # After a timeout, only the journal can confirm that the request is pending.
+                with contextlib.suppress(OwnershipLostError, TimeoutError):
                     return await _ask_request(request, self._shorten_wait(query, timeout_at), sink)
             found = await context.journal.read_request(query.request_id)
             if isinstance(found, Outcome):
@@ -100,6 +106,18 @@ class Resolver:
                 raise RequestError(failures.PENDING)
             await asyncio.sleep(runtime.add_jitter(_RETRY_DELAY_S))
         raise RequestError(failures.DRAINING)
+
+    async def _find_unnoticed_outcome(self, request_id: str) -> Outcome | None:
+        """Return the outcome of a request that this router still holds, as after a pause.
+
+        Another router may have served or deleted it. Without the journal, streams go on regardless.
+        """
+        request, context = self._requests.get_request(request_id), self._context
+        if request and request.may_be_final and context.membership.is_journal_available:
+            with contextlib.suppress(StoreUnavailableError):
+                found = await context.journal.read_request(request_id)
+                return found if isinstance(found, Outcome) else None
+        return None
 
     async def _ask_metro(self, metro: str, query: Query, sink: Sink | None) -> Answer:
         addresses = self.metro_addresses.get(metro)
@@ -130,6 +148,7 @@ class Resolver:
 
 
 async def _ask_request(request: OwnedRequest, query: Query, sink: Sink | None) -> Answer:
+    """Raises `TimeoutError` after `query.wait_s`."""
     if request.info.tenant != query.tenant:
         raise RequestError(failures.NOT_FOUND)
     if query.operation is Operation.DESCRIBE:
@@ -139,8 +158,5 @@ async def _ask_request(request: OwnedRequest, query: Query, sink: Sink | None) -
     if query.operation in (Operation.CANCEL, Operation.DELETE):
         request.fail(failures.CANCELLED)
     stream = Stream(query.cursor, sink) if query.cursor and sink else None
-    try:
-        async with asyncio.timeout(query.wait_s):
-            return Answer(request.info, await request.wait_for_outcome(stream))
-    except TimeoutError:
-        raise RequestError(failures.PENDING) from None
+    async with asyncio.timeout(query.wait_s):
+        return Answer(request.info, await request.wait_for_outcome(stream))

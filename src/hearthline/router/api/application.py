@@ -11,10 +11,11 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.api.chat import ChatEndpoints
 from hearthline.router.api.endpoints import authenticate
-from hearthline.router.api.errors import INTERNAL_ERROR, NOT_READY, create_error_response
+from hearthline.router.api.errors import INTERNAL_ERROR, create_error_response
 from hearthline.router.api.event_stream import WRITE_BUFFER_BYTES, write_body_end
 from hearthline.router.api.inputs import MAX_BODY_BYTES
 from hearthline.router.api.responses.endpoints import ResponsesEndpoints
+from hearthline.router.failures import NOT_READY
 from hearthline.router.service import RequestService
 from hearthline.runtime import Runtime
 

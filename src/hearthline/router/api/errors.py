@@ -9,9 +9,6 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 
 INTERNAL_ERROR = Failure(500, "internal_error", "The router failed to handle the request.")
-NOT_READY = Failure(
-    503, "not_ready", "The router is draining, or has no journal session or no node."
-)
 BODY_TIMED_OUT = Failure(408, "request_body_timeout", "The request body did not arrive in time.")
 
 # The status does not decide this: a stored outcome can be a 503, and never changes.
@@ -20,11 +17,11 @@ _TRANSIENT_CODES = frozenset(
     for failure in (
         BODY_TIMED_OUT,
         INTERNAL_ERROR,
-        NOT_READY,
         failures.DRAINING,
         failures.FLEET_BUSY,
         failures.JOURNAL_UNAVAILABLE,
         failures.METRO_UNAVAILABLE,
+        failures.NOT_READY,
         failures.PENDING,
         failures.RATE_LIMITED,
     )
