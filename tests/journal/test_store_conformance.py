@@ -1,6 +1,7 @@
 """The behaviour that `journal/store.py` specifies, on every store."""
 
 import asyncio
+import functools
 import os
 import random
 import secrets
@@ -21,7 +22,9 @@ from hearthline.journal.store import (
     select_prefix,
 )
 from hearthline.journal.stores import open_store
+from hearthline.testbed.simulator.database import MemoryDatabase
 from tests.support.journal import run_replica_group, wait_for_result
+from tests.support.simulator import MemoryStore
 
 
 @pytest.fixture(scope="module")
@@ -30,11 +33,13 @@ def etcd_group(tmp_path_factory):
         yield group
 
 
-@pytest.fixture(params=["sqlite", "etcd"])
+@pytest.fixture(params=["sqlite", "etcd", "simulator"])
 def create_client(request, tmp_path):
     """Return an async function of `quota_bytes` that opens a client of one shared store."""
     if request.param == "etcd":
         return request.getfixturevalue("etcd_group").open_store
+    if request.param == "simulator":
+        return functools.partial(MemoryStore.open, MemoryDatabase(quota_bytes=0))
     path = tmp_path / "journal.db"
     return lambda quota_bytes: open_store(JournalConfig(path, quota_bytes=quota_bytes))
 

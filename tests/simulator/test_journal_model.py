@@ -69,7 +69,7 @@ def test_faulty_writes_run_twice_commit_unseen_and_commit_late():
 
 
 def test_full_store_refuses_puts_until_a_delete_frees_space():
-    scheduler, _, store = create_journal(quota_bytes=10)
+    scheduler, _, store = create_journal(quota_bytes=8)
 
     async def main():
         await store.transact(WRITE)

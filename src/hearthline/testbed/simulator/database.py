@@ -3,10 +3,9 @@
 import bisect
 from collections.abc import Sequence
 
+from hearthline.journal.commit_queue import validate_transaction
 from hearthline.journal.store import (
     ABSENT,
-    MAX_TRANSACTION_BYTES,
-    MAX_TRANSACTION_OPERATIONS,
     PRESENT,
     Entry,
     KeyRange,
@@ -31,9 +30,8 @@ class MemoryDatabase:
         return StoreStatus(self._used_bytes, self.quota_bytes)
 
     def apply_transaction(self, transaction: Transaction) -> Result:
-        put_bytes = sum(len(key) + len(value) for key, value in transaction.puts)
-        _validate_transaction(transaction, put_bytes)
-        if put_bytes and self._used_bytes + put_bytes > self.quota_bytes:
+        validate_transaction(transaction)
+        if transaction.puts and self._used_bytes >= self.quota_bytes:
             raise StoreFullError(f"the quota of {self.quota_bytes} bytes is exhausted")
         if not all(self._check_condition(*condition) for condition in transaction.conditions):
             return Result(False, self._revision, self.read_entries(transaction.conflict_reads))
@@ -49,7 +47,7 @@ class MemoryDatabase:
             else:
                 bisect.insort(self._sorted_keys, key)
             self.entries[key] = Entry(key, value, self._revision)
-        self._used_bytes += put_bytes
+            self._used_bytes += len(key) + len(value)
         return Result(True, self._revision, self.read_entries(transaction.reads))
 
     def read_entries(self, reads: Sequence[bytes | KeyRange]) -> list[Entry]:
@@ -66,15 +64,3 @@ class MemoryDatabase:
     def _check_condition(self, key: bytes, revision: int) -> bool:
         entry = self.entries.get(key)
         return revision in (PRESENT, entry.revision) if entry else revision == ABSENT
-
-
-def _validate_transaction(transaction: Transaction, put_bytes: int) -> None:
-    """Raise for what a real store refuses, so that a simulation exposes the caller's bug."""
-    written_keys = [key for key, _ in transaction.puts] + list(transaction.deletes)
-    if len(set(written_keys)) != len(written_keys):
-        raise ValueError("transaction writes a key twice")
-    operations = (transaction.conditions, written_keys, transaction.reads)
-    if max(map(len, operations)) > MAX_TRANSACTION_OPERATIONS:
-        raise ValueError(f"transaction has more than {MAX_TRANSACTION_OPERATIONS} operations")
-    if put_bytes > MAX_TRANSACTION_BYTES:
-        raise ValueError(f"transaction has {put_bytes} bytes, the limit is {MAX_TRANSACTION_BYTES}")

@@ -148,8 +148,15 @@ class SimulatedStore:
         self._host = host
         self._process = process
         self._rng = journal.process.runtime.rng
+        self._batch_at = 0.0
 
     async def transact(self, transaction: Transaction) -> Result:
+        # As in `CommitQueue`, a transaction that may wait joins the next batch.
+        now = self._process.time()
+        if self._batch_at <= now:
+            self._batch_at = max(now, self._batch_at + transaction.max_delay_s)
+        if delay_s := min(self._batch_at - now, transaction.max_delay_s):
+            await asyncio.sleep(delay_s)
         return await self._call_journal(partial(self._apply_transaction, transaction))
 
     async def get_status(self) -> StoreStatus:

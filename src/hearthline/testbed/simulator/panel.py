@@ -18,6 +18,7 @@ class SimulatedPanel:
         self.budget_watts = budget_watts
         self.is_silent = False
         self.records: list[BudgetChange] = []
+        """Silence is recorded as a budget of 0, because a lease that is not renewed lapses."""
         self.change_observers: dict[Callable[[], None], None] = {}
         """Called just before the budget changes."""
         self._scheduler = scheduler
@@ -28,7 +29,15 @@ class SimulatedPanel:
         for observer in self.change_observers:
             observer()
         self.budget_watts = budget_watts
+        self._record_change()
+
+    def set_silent(self, is_silent: bool) -> None:
+        self.is_silent = is_silent
+        self._record_change()
+
+    def _record_change(self) -> None:
         changed_at = self._scheduler.now + WALL_TIME_OFFSET_S
+        budget_watts = 0.0 if self.is_silent else self.budget_watts
         self.records.append(BudgetChange(self._node_id, changed_at, budget_watts))
 
 

@@ -13,7 +13,9 @@ from typing import Any
 
 from hearthline.node.panel import POLL_INTERVAL_S
 from hearthline.protocol.messages import StopReason
+from hearthline.testbed.fake_engine.prefix_cache import BYTES_PER_TOKEN
 from hearthline.testbed.load.transport import CallRecorder
+from hearthline.testbed.peers.haproxy import MAX_PREFILL_S
 from hearthline.testbed.peers.power import GRACE_S, PeerEngine, compute_slot_limits
 from hearthline.testbed.simulator.configs import MODEL
 from hearthline.testbed.simulator.engine import EngineConnection, SimulatedEngine
@@ -35,13 +37,13 @@ class _Backend:
     connection_count: int = 0
 
 
-def _choose_least_connections(backends: Sequence[_Backend]) -> _Backend:
-    """sglang-router's `cache_aware`, which does this whenever any two loads differ."""
+def _choose_least_connections(backends: Sequence[_Backend], body_bytes: int) -> _Backend:
+    """sglang-router's `cache_aware` for a prefix that it has not seen. Affinity is left out."""
     return min(backends, key=lambda backend: backend.connection_count)
 
 
-def _choose_weighted_least_connections(backends: Sequence[_Backend]) -> _Backend:
-    """HAProxy: the class with the lowest (connections per server + 1) / prefill rate."""
+def _choose_weighted_least_connections(backends: Sequence[_Backend], body_bytes: int) -> _Backend:
+    """HAProxy: of the classes fast enough, the lowest (connections per server + 1) / rate."""
     classes: defaultdict[float, list[_Backend]] = defaultdict(list)
     for backend in backends:
         classes[backend.engine.config.prefill_tokens_per_s].append(backend)
@@ -51,10 +53,11 @@ def _choose_weighted_least_connections(backends: Sequence[_Backend]) -> _Backend
             sum(each.connection_count for each in classes[rate]) // len(classes[rate]) + 1
         ) / rate
 
-    return _choose_least_connections(classes[min(classes, key=compute_cost)])
+    rates = [rate for rate in classes if body_bytes / BYTES_PER_TOKEN / rate <= MAX_PREFILL_S]
+    return _choose_least_connections(classes[min(rates or classes, key=compute_cost)], body_bytes)
 
 
-PROXY_MODELS: Mapping[str, Callable[[Sequence[_Backend]], _Backend]] = {
+PROXY_MODELS: Mapping[str, Callable[[Sequence[_Backend], int], _Backend]] = {
     "haproxy": _choose_weighted_least_connections,
     "sglang-router": _choose_least_connections,
 }
@@ -128,7 +131,7 @@ class SimulatedProxy(Program):
             if not (healthy := [backend for backend in self._backends if backend.is_healthy]):
                 break
             backend, relay = (
-                self._choose_backend(healthy),
+                self._choose_backend(healthy, len(body)),
                 _Relay(exchange, is_streaming=is_streaming),
             )
             await self._call_backend(backend, body, relay)

@@ -8,12 +8,15 @@ from typing import Any
 
 import msgspec
 
+from hearthline.journal import keys
+from hearthline.journal.store import Result, Transaction
 from hearthline.testbed.history import FaultRecord, ProcessAction
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.random_faults.generator import DURATION_S, draw_duration_s
-from hearthline.testbed.simulator.scheduler import ProcessState
+from hearthline.testbed.simulator.scheduler import Process, ProcessState
 
 _DRAIN_POLL_INTERVAL_S = 0.1
+_WRITE_TIMEOUT_S = 3.0
 _logger = logging.getLogger(__name__)
 
 
@@ -32,6 +35,7 @@ class Disturbances:
     async def run(self) -> None:
         faults = (
             self._drain_router,
+            self._interrupt_router,
             self._reset_link,
             self._disturb_store,
             self._fill_store,
@@ -58,11 +62,47 @@ class Disturbances:
         router.drain()
         while not process.has_exited:
             await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
-        self._record_fault("kill", router.host.name)
+        if router.process is process:
+            await self._restart_router(process, duration_s)
+
+    async def _interrupt_router(self, duration_s: float) -> None:
+        """Stop a router between a write and its answer, which a random time would rarely hit."""
+        journal = self._rng.choice(list(self._quotas))
+        prefix = self._rng.choice((keys.RECORD, keys.OUTCOME))
+        senders: asyncio.Queue[Process] = asyncio.Queue()
+
+        def observe_write(sender: Process, transaction: Transaction, result: Result) -> None:
+            if any(key.startswith(prefix) for key, _ in transaction.puts):
+                senders.put_nowait(sender)
+
+        journal.observers.append(observe_write)
+        try:
+            async with asyncio.timeout(_WRITE_TIMEOUT_S):
+                process = await senders.get()
+        except TimeoutError:
+            return
+        finally:
+            journal.observers.remove(observe_write)
+        if process.state is not ProcessState.RUNNING:
+            return
+        if self._rng.random() < 0.5:
+            process.kill()
+            await self._restart_router(process, duration_s)
+            return
+        process.pause()
+        self._record_fault("pause", process.name)
         await asyncio.sleep(duration_s)
+        if not process.has_exited:
+            process.resume()
+            self._record_fault("resume", process.name)
+
+    async def _restart_router(self, process: Process, delay_s: float) -> None:
+        self._record_fault("kill", process.name)
+        await asyncio.sleep(delay_s)
+        router = self._cluster.routers[process.name]
         if router.process is process:
             router.start()
-        self._record_fault("restart", router.host.name)
+            self._record_fault("restart", process.name)
 
     async def _reset_link(self, duration_s: float) -> None:
         router = self._rng.choice(list(self._cluster.routers.values()))
@@ -85,9 +125,9 @@ class Disturbances:
 
     async def _silence_panel(self, duration_s: float) -> None:
         panel = self._rng.choice(list(self._cluster.homes.values())).panel
-        panel.is_silent = True
+        panel.set_silent(True)
         await asyncio.sleep(duration_s)
-        panel.is_silent = False
+        panel.set_silent(False)
 
     async def _crash_engine(self, duration_s: float) -> None:
         engine = self._rng.choice(self._rng.choice(list(self._cluster.homes.values())).engines)
@@ -103,5 +143,6 @@ class Disturbances:
         engine.config = msgspec.structs.replace(engine.config, ignore_cancels=False)
 
     def _record_fault(self, action: ProcessAction, router_id: str) -> None:
+        _logger.info("%s router %s", action, router_id)
         now = self._cluster.runtime.get_wall_time()
         self.records.append(FaultRecord(action, "router", router_id, now, now))

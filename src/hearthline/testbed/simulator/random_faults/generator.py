@@ -5,6 +5,7 @@ Each seed enables only some kinds of fault, so that rare combinations are not dr
 
 import random
 from collections.abc import Iterator
+from typing import TypeAlias
 
 from hearthline.testbed.scenario import (
     Engines,
@@ -29,7 +30,8 @@ GPU_CLASSES = (
     GpuClass("fast", 0.5, 6, 8000, 60, 0.05, 60, 50),
 )
 
-_FAULT_KINDS: tuple[tuple[EventAction, EventRole], ...] = (
+_FaultKind: TypeAlias = tuple[EventAction, EventRole]
+_FAULT_KINDS: tuple[_FaultKind, ...] = (
     ("reclaim", "node"),
     ("kill", "agent"),
     ("pause", "agent"),
@@ -39,6 +41,13 @@ _FAULT_KINDS: tuple[tuple[EventAction, EventRole], ...] = (
         for role in ("node", "router", "journal", "journal_leader")
     ),
 )
+_RELATED_KINDS: tuple[tuple[_FaultKind, ...], ...] = (
+    (("kill", "router"), ("pause", "router"), ("partition", "router")),
+    (("reclaim", "node"), ("pause", "agent"), ("kill", "agent")),
+    (("reclaim", "node"), ("pause", "router"), ("kill", "router")),
+    (("reclaim", "node"), ("pause", "journal_leader"), ("partition", "node")),
+)
+"""Faults whose handling interacts. Each seed enables one group."""
 _TENANTS = ("first", "second")
 
 
@@ -86,7 +95,7 @@ def generate_requests(scenario: Scenario) -> list[Request]:
             tenant=rng.choice(_TENANTS),
             conversation="",
             prompt_tokens=rng.randint(1, rng.choice((200, 2500))),
-            output_tokens=rng.randint(1, rng.choice((3, 40, 300))),
+            output_tokens=rng.randint(1, rng.choice((3, 60, 400))),
             is_streaming=rng.random() < 0.75,
         )
         for _ in range(rng.choice((30, 60, 120)))
@@ -95,14 +104,15 @@ def generate_requests(scenario: Scenario) -> list[Request]:
 
 
 def _generate_events(metros: tuple[Metro, ...], rng: random.Random) -> Iterator[Event]:
-    kinds = rng.sample(_FAULT_KINDS, rng.randint(1, 8))
-    if rng.random() < 0.5:
-        kinds.append((rng.choice(("kill", "pause", "partition")), "router"))
-    for _ in range(rng.randint(1, 14)):
+    kinds = [*rng.choice(_RELATED_KINDS), *rng.sample(_FAULT_KINDS, rng.randint(0, 6))]
+    at_s = rng.uniform(0, DURATION_S)
+    for _ in range(rng.randint(2, 14)):
+        # Half of the faults strike while the system still handles the previous one.
+        at_s = (at_s + rng.uniform(0, rng.choice((2.5, DURATION_S)))) % DURATION_S
         metro, (action, role) = rng.choice(metros), rng.choice(kinds)
         is_degradation = action == "degrade_link"
         yield Event(
-            at_s=rng.uniform(0, DURATION_S),
+            at_s=at_s,
             action=action,
             metro=metro.name,
             role=role,

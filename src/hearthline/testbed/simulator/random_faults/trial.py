@@ -110,6 +110,7 @@ class _Trial:
         yield from check_history(self._cluster.plan, history)
         for record in history.requests:
             yield from self._audit.check_calls(record, may_be_deleted=False)
+            yield from self._check_cancellation(record)
         runs_by_label: defaultdict[str, list[EngineRun]] = defaultdict(list)
         for run in history.engine_runs:
             runs_by_label[run.label].append(run)
@@ -157,10 +158,13 @@ class _Trial:
             if call.started_at > customer.deleted_at and call.text:
                 finding = "got text after the request was deleted"
                 yield create_violation("P2", "deleted_text", record, call, finding)
+        if (customer.idempotency_key or customer.is_background) and not customer.has_cancelled:
+            yield from self._check_cancellation(record)
+
+    def _check_cancellation(self, record: RequestRecord) -> Iterator[Violation]:
+        """For a request that its client neither cancelled nor left for good."""
         trace = self._audit.traces.get(record.request_id or "")
-        is_detached = customer.idempotency_key or customer.is_background
-        if trace and trace.outcome and (failure := trace.outcome.failure):
-            was_cancelled = failure.code in ("request_cancelled", "request_not_acknowledged")
-            if was_cancelled and is_detached and not customer.has_cancelled:
-                finding = f"began a keyed or background request that ended with: {failure.message}"
-                yield create_violation("P1", "unrequested_cancel", record, record.calls[0], finding)
+        failure = trace.outcome.failure if trace and trace.outcome else None
+        if failure and failure.code in ("request_cancelled", "request_not_acknowledged"):
+            finding = f"was acknowledged, and ended with: {failure.message}"
+            yield create_violation("P1", "unrequested_cancel", record, record.calls[0], finding)

@@ -1,0 +1,148 @@
+"""The owner of a request fails at every step of that request."""
+
+import asyncio
+
+import pytest
+
+from hearthline.journal import keys
+from hearthline.protocol.messages import Directory, Hello, Ping, Report, Welcome
+from hearthline.testbed.history import FaultRecord
+from hearthline.testbed.outcomes import get_status
+from tests.support.simulator import METRO, create_cluster, create_request, run_requests
+
+FAULT_DURATION_S = 8.0
+MAX_ADOPTION_DELAY_S = 4.0
+
+
+class StepFault:
+    """Counts the messages and writes of a request, and fails its router right after one."""
+
+    def __init__(self, cluster, action, step_index):
+        self.steps = []
+        self.records = []
+        self.router = None
+        self.failed_at = None
+        self._cluster = cluster
+        self._action = action
+        self._step_index = step_index
+        cluster.fabric.observers.append(self._observe_message)
+        cluster.journals[METRO].observers.append(self._observe_transaction)
+
+    async def undo_fault(self):
+        await asyncio.sleep(5 + FAULT_DURATION_S)
+        self.router.host.is_partitioned = False
+        self.router.resume()
+        if self.router.process.has_exited:
+            self.router.start()
+        await asyncio.sleep(5)
+        return self.records
+
+    def _observe_message(self, link, message):
+        if not isinstance(message, Hello | Welcome | Directory | Ping | Report):
+            self._count_step(type(message).__name__, link.peer.name)
+
+    def _observe_transaction(self, sender, transaction, result):
+        for key, _ in transaction.puts:
+            if key.startswith((keys.RECORD, keys.OUTCOME)):
+                self._count_step(f"commit {key.partition(b'/')[0].decode()}", sender.name)
+
+    def _count_step(self, name, sender_id):
+        self.router = self.router or self._cluster.routers[sender_id]
+        if len(self.steps) == self._step_index:
+            self.failed_at = self._cluster.runtime.get_wall_time()
+            record = FaultRecord("pause", "router", self.router.host.name, *[self.failed_at] * 2)
+            self.records.append(record)
+            if self._action == "partition":
+                self.router.host.is_partitioned = True
+            else:
+                getattr(self.router, self._action)()
+        self.steps.append(name)
+
+
+def run_with_fault(action, step_index, drain_timeout_s=30.0):
+    cluster = create_cluster(drain_timeout_s=drain_timeout_s)
+    fault = StepFault(cluster, action, step_index)
+    return fault, run_requests(cluster, [create_request()], fault.undo_fault)
+
+
+@pytest.fixture(scope="module")
+def steps():
+    fault, _ = run_with_fault("kill", step_index=None)
+    return fault.steps
+
+
+def test_steps_cover_the_life_of_a_request(steps):
+    expected = ["Reserve", "Pull", "commit record", "Grant", "Events", "Finish", "commit outcome"]
+    assert [step for step in dict.fromkeys(steps) if step in expected] == expected
+
+
+@pytest.mark.parametrize(
+    ("action", "drain_timeout_s"),
+    [("kill", 30), ("pause", 30), ("partition", 30), ("drain", 30), ("drain", 0.01)],
+)
+def test_request_completes_without_regeneration(steps, action, drain_timeout_s):
+    for step_index, step in enumerate(steps):
+        fault, run = run_with_fault(action, step_index, drain_timeout_s)
+        context = f"{action} after step {step_index}, {step}"
+        (record,) = run.history.requests
+        assert (run.violations, run.leaks) == ([], {}), context
+        assert get_status(record) == "completed", context
+        trace = run.audit.traces[record.request_id]
+        assert trace.outcome.attempt == 1, context
+        labels = [engine_run.label for engine_run in run.history.engine_runs]
+        assert len(labels) == len(set(labels)), context
+        for committed_at, version in trace.records[1:]:
+            assert version.owner != trace.records[0][1].owner, context
+            assert committed_at - fault.failed_at < MAX_ADOPTION_DELAY_S, context
+
+
+@pytest.mark.parametrize("wake_delay_s", [3.0, 4.5, 12.0])
+def test_router_that_wakes_changes_nothing(wake_delay_s):
+    """The old owner wakes during or after the adopted stream, with a cancel in its queue."""
+    cluster = create_cluster()
+    late_writes = []
+
+    async def pause_owner():
+        await asyncio.sleep(1)
+        (owner,) = [router for router in cluster.routers.values() if router.router.requests]
+        (record_key,) = [k for k in journal.database.entries if k.startswith(keys.RECORD)]
+        request_id = record_key.removeprefix(keys.RECORD).decode()
+        owner.pause()
+        await asyncio.sleep(wake_delay_s)
+        owner.process.deliver(owner.router.service.abandon, request_id)
+
+        def observe_transaction(sender, transaction, result):
+            if sender is owner.process and any(
+                request_id.encode() in k for k, _ in transaction.puts
+            ):
+                late_writes.append(result.is_applied)
+
+        journal.observers.append(observe_transaction)
+        owner.resume()
+
+    journal = cluster.journals[METRO]
+    run = run_requests(cluster, [create_request(output_tokens=400)], pause_owner)
+    assert (run.violations, run.leaks) == ([], {})
+    assert get_status(run.history.requests[0]) == "completed"
+    assert len(run.history.engine_runs) == 1
+    assert not any(late_writes)
+
+
+@pytest.mark.parametrize("drain_timeout_s", [0.5, 30])
+def test_rolling_restart_loses_no_stream(drain_timeout_s):
+    cluster = create_cluster(drain_timeout_s=drain_timeout_s)
+
+    async def restart_routers():
+        for router in cluster.routers.values():
+            await asyncio.sleep(3)
+            router.drain()
+            while not router.process.has_exited:
+                await asyncio.sleep(0.1)
+            router.start()
+
+    requests = [create_request(index, 500 * index) for index in range(40)]
+    run = run_requests(cluster, requests, restart_routers)
+    assert (run.violations, run.leaks) == ([], {})
+    assert {trace.outcome.attempt for trace in run.audit.traces.values()} == {1}
+    statuses = [get_status(record) for record in run.history.requests]
+    assert statuses == ["completed"] * len(requests)
