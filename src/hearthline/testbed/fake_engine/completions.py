@@ -71,7 +71,7 @@ class ChatRequest(msgspec.Struct):
 
 def format_tokens(tag: str, start: int, end: int) -> str:
     """Return the text of the tokens `start` to `end - 1` of the run `tag`."""
-    return "".join([f"{tag}.{index} " for index in range(start, end)])
+    return f"{tag}.%d " * (end - start) % tuple(range(start, end))
 
 
 def build_usage(run: Run) -> dict[str, object]:

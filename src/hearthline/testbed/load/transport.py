@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import Protocol
 
+from hearthline.testbed.fake_engine.completions import format_tokens
 from hearthline.testbed.history import Call, EventSpan, RequestRecord, TextSpan
 from hearthline.testbed.workload.bodies import Request
 
@@ -93,8 +94,13 @@ class CallRecorder:
         call.last_token_at = self.last_activity_at = self._get_wall_time()
         if call.first_token_at is None:
             call.first_token_at = call.last_token_at
-        *tokens, remainder = text.split(" ")
         span = call.text[-1] if call.text else TextSpan(_MALFORMED, 0, 0)
+        # One comparison settles the usual case, in which the text continues the last span.
+        start, token_count = span.first_index + span.token_count, text.count(" ")
+        if span.run and text == format_tokens(span.run, start, start + token_count):
+            span.token_count += token_count
+            return
+        *tokens, remainder = text.split(" ")
         for token in [*tokens, _MALFORMED] if remainder else tokens:
             if token == f"{span.run}.{span.first_index + span.token_count}":
                 span.token_count += 1

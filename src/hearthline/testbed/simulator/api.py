@@ -116,7 +116,9 @@ class _Handler:
             self.write_error(outcome.failure, may_retry=False)
         else:
             self._write_acknowledgement(outcome.info)
-            self._exchange.write(CallRecorder.record_text, extract_text(outcome.events))
+            # The recorder is fastest on text that continues a first token.
+            for events in (outcome.events[:1], outcome.events[1:]):
+                self._exchange.write(CallRecorder.record_text, extract_text(events))
             self._exchange.write(CallRecorder.record_completion)
 
     def _write_acknowledgement(self, info: RequestInfo) -> None:

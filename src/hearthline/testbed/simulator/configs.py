@@ -23,7 +23,7 @@ class SimulationSettings:
     """What a scenario leaves open. The defaults are for measuring a large fleet."""
 
     policy: str = "hearthline"
-    token_interval_s: float = 0.5
+    token_interval_s: float = 1.0
     """How often an engine sends the tokens between a run's first and last."""
     is_exhaustive: bool = False
     """Decode every frame, and run every watchdog and panel poll, at a cost in time."""

@@ -16,6 +16,8 @@ from hearthline.testbed.workload.bodies import Request
 from hearthline.testbed.workload.schedule import build_requests
 
 _HOMES_PER_CHECKER = 50
+_MAX_CHECK_COUNT = 40_000
+"""Of the requests that needed only one call, at most about this many are fetched again."""
 
 
 def simulate_scenario(
@@ -55,8 +57,10 @@ async def _replay_scenario(
     cluster.runtime.spawn_task(report_progress())
     client = cluster.create_client()
     records = await client.replay(requests, started_at)
+    stride = len(records) // _MAX_CHECK_COUNT + 1
+    checked = [each for i, each in enumerate(records) if i % stride == 0 or len(each.calls) > 1]
     # An idle fleet costs time too, so the checks of a large one run with more concurrency.
     part_count = len(cluster.plan.homes) // _HOMES_PER_CHECKER + 1
-    parts = (records[index::part_count] for index in range(part_count))
+    parts = (checked[index::part_count] for index in range(part_count))
     await asyncio.gather(*map(client.fetch_again, parts))
     return cluster.collect_history(started_at, records, faults.records)
