@@ -23,9 +23,7 @@ from hearthline.testbed.cluster.local import (
     resize_scenario,
     run_local_cluster,
 )
-from hearthline.testbed.cluster.panels import update_panel
 from hearthline.testbed.cluster.settings import ClusterSettings, JournalKind
-from hearthline.testbed.fake_panel import PanelUpdate
 from hearthline.testbed.history import TargetRole
 from hearthline.testbed.links import open_links
 from hearthline.testbed.scenario import RestartDisk, Scenario
@@ -72,8 +70,7 @@ class RunningCluster:
         self._run_coroutine(self._injector.set_budget(node_id, watts))
 
     def set_panel_silent(self, node_id: str, is_silent: bool) -> None:
-        panel_url = self.description.find_node(node_id).panel_url
-        self._run_coroutine(update_panel(panel_url, PanelUpdate(silent=is_silent)))
+        self._run_coroutine(self._injector.set_panel_silent(node_id, is_silent))
 
     def kill_member(self, role: TargetRole, member_id: str) -> None:
         self._run_coroutine(self._injector.kill(role, member_id))

@@ -8,6 +8,9 @@ import msgspec
 from hearthline.config import Config, PositiveFloat, PositiveInt
 from hearthline.journal.etcd.security import check_url_security
 
+DEFAULT_RETENTION_S = 3600.0
+DEFAULT_QUOTA_BYTES = 8 << 30
+
 Url = Annotated[str, msgspec.Meta(pattern=r"^https?://[^\s/]+:\d{1,5}$")]
 
 
@@ -18,8 +21,8 @@ class JournalConfig(Config, frozen=True):
     """The client URL of every replica."""
     credentials_directory: Path | None = None
     """A journal credential, required for `https` endpoints."""
-    retention_s: PositiveFloat = 3600.0
-    quota_bytes: PositiveInt = 8 << 30
+    retention_s: PositiveFloat = DEFAULT_RETENTION_S
+    quota_bytes: PositiveInt = DEFAULT_QUOTA_BYTES
 
     def __post_init__(self) -> None:
         if bool(self.sqlite_path) == bool(self.etcd_endpoints):

@@ -1,7 +1,7 @@
 """Runs a plan's faults against a real or simulated cluster, and logs what was done.
 
 Faults that overlap on one target compose: the lowest budget and the worst link apply, a kill
-outranks a pause, and the target recovers only when its last fault is undone.
+outranks a drain and a drain a pause, and the target recovers only when its last fault is undone.
 """
 
 import asyncio
@@ -10,11 +10,17 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import Literal, Protocol, TypeAlias
 
-from hearthline.testbed.history import FaultRecord, LinkAction, ProcessAction, TargetRole
+from hearthline.testbed.history import (
+    FaultRecord,
+    LinkAction,
+    PanelAction,
+    ProcessAction,
+    TargetRole,
+)
 from hearthline.testbed.plan import Fault, LinkState, Plan
 from hearthline.testbed.scenario import Event, RestartDisk
 
-_ProcessState: TypeAlias = Literal["running", "paused", "killed"]
+_ProcessState: TypeAlias = Literal["running", "paused", "draining", "killed"]
 
 
 class FaultInjector(Protocol):
@@ -29,13 +35,18 @@ class FaultInjector(Protocol):
 
     async def set_budget(self, node_id: str, budget_watts: float) -> None: ...
 
+    async def set_panel_silent(self, node_id: str, is_silent: bool) -> None: ...
+
     async def set_link(self, target_id: str, link: LinkState) -> None:
         """Replace the link of a home, router or replica."""
 
     async def kill(self, role: TargetRole, target_id: str) -> None: ...
 
     async def restart(self, role: TargetRole, target_id: str, disk: RestartDisk) -> None:
-        """Start a killed target, without waiting for it to become ready."""
+        """Start a killed or draining target anew, without waiting for it to become ready."""
+
+    async def drain(self, role: TargetRole, target_id: str) -> None:
+        """Send SIGTERM to a router, without waiting for it to exit."""
 
     async def pause(self, role: TargetRole, target_id: str) -> None: ...
 
@@ -49,12 +60,17 @@ class FaultRunner:
     """`records` grows while `run` runs, and stays valid if `run` is cancelled."""
 
     def __init__(
-        self, plan: Plan, injector: FaultInjector, get_wall_time: Callable[[], float]
+        self,
+        plan: Plan,
+        injector: FaultInjector,
+        get_wall_time: Callable[[], float],
+        on_record: Callable[[FaultRecord], object] = lambda record: None,
     ) -> None:
         self.records: list[FaultRecord] = []
         self._plan = plan
         self._injector = injector
         self._get_wall_time = get_wall_time
+        self._on_record = on_record
         self._active_events: defaultdict[str, list[Event]] = defaultdict(list)
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._states: dict[tuple[TargetRole, str], _ProcessState] = {}
@@ -88,6 +104,10 @@ class FaultRunner:
                 self._active_events[target_id].remove(event)
                 await self._reconcile(event, role, target_id)
 
+    def _add_record(self, record: FaultRecord) -> None:
+        self.records.append(record)
+        self._on_record(record)
+
     async def _sleep_until(self, wall_time: float) -> None:
         await asyncio.sleep(max(0.0, wall_time - self._get_wall_time()))
 
@@ -95,6 +115,8 @@ class FaultRunner:
         """Bring the aspect of the target that `event` affects in line with its active events."""
         if event.action == "reclaim":
             await self._reconcile_budget(target_id)
+        elif event.action == "silence_panel":
+            await self._reconcile_silence(target_id)
         elif event.action in ("degrade_link", "partition"):
             await self._reconcile_link(role, target_id)
         elif role in ("node", "agent"):
@@ -109,9 +131,16 @@ class FaultRunner:
         started_at = self._get_wall_time()
         budget_watts = fraction * self._plan.homes[node_id].full_draw_watts
         await self._injector.set_budget(node_id, budget_watts)
-        self.records.append(
+        self._add_record(
             FaultRecord("set_budget", "node", node_id, started_at, self._get_wall_time())
         )
+
+    async def _reconcile_silence(self, node_id: str) -> None:
+        is_silent = any(event.action == "silence_panel" for event in self._active_events[node_id])
+        started_at = self._get_wall_time()
+        await self._injector.set_panel_silent(node_id, is_silent)
+        action: PanelAction = "silence_panel" if is_silent else "restore_panel"
+        self._add_record(FaultRecord(action, "node", node_id, started_at, self._get_wall_time()))
 
     async def _reconcile_link(self, role: TargetRole, target_id: str) -> None:
         home = self._plan.homes.get(target_id)
@@ -131,7 +160,7 @@ class FaultRunner:
         action: LinkAction = "degrade_link" if degradations else "heal_link"
         if link.is_partitioned or link.loss == 1:
             action = "partition"
-        self.records.append(FaultRecord(action, role, target_id, started_at, self._get_wall_time()))
+        self._add_record(FaultRecord(action, role, target_id, started_at, self._get_wall_time()))
 
     def _degrade_link(self, link: LinkState, event: Event) -> LinkState:
         if event.rtt_ms is None and event.loss is None:
@@ -152,11 +181,14 @@ class FaultRunner:
         if "kill" in actions:
             if state != "killed":
                 await self._change_process("kill", role, target_id, "killed")
+        elif "drain" in actions:
+            if state in ("running", "paused"):
+                await self._change_process("drain", role, target_id, "draining")
         elif "pause" in actions:
             if state == "running":
                 await self._change_process("pause", role, target_id, "paused")
         elif state != "running":
-            action: ProcessAction = "restart" if state == "killed" else "resume"
+            action: ProcessAction = "resume" if state == "paused" else "restart"
             await self._change_process(action, role, target_id, "running")
 
     async def _change_process(
@@ -170,7 +202,7 @@ class FaultRunner:
         else:
             await getattr(self._injector, action)(role, target_id)
         finished_at = self._get_wall_time()
-        self.records.append(FaultRecord(action, role, target_id, started_at, finished_at, disk))
+        self._add_record(FaultRecord(action, role, target_id, started_at, finished_at, disk))
         self._states[role, target_id] = state
         # An operation on a home includes its agent, but only a restart revives a dead one.
         is_agent_dead = self._states.get(("agent", target_id)) == "killed"

@@ -14,7 +14,8 @@ from hearthline.config import ConfigError
 from hearthline.testbed.scenario import RestartDisk
 
 TargetRole: TypeAlias = Literal["node", "agent", "router", "journal"]
-ProcessAction: TypeAlias = Literal["kill", "restart", "pause", "resume"]
+ProcessAction: TypeAlias = Literal["kill", "restart", "pause", "resume", "drain"]
+PanelAction: TypeAlias = Literal["set_budget", "silence_panel", "restore_panel"]
 LinkAction: TypeAlias = Literal["partition", "degrade_link", "heal_link"]
 CallKind: TypeAlias = Literal["submit", "resume", "fetch", "check"]
 CallResult: TypeAlias = Literal["completed", "error", "broken", "unreachable"]
@@ -118,7 +119,7 @@ class BudgetChange(Record):
 class FaultRecord(Record):
     """An operation of the harness, which took effect between `started_at` and `finished_at`."""
 
-    action: ProcessAction | LinkAction | Literal["set_budget"]
+    action: ProcessAction | LinkAction | PanelAction
     role: TargetRole
     target_id: str
     started_at: float

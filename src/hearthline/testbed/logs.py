@@ -25,7 +25,8 @@ def read_engine_log(path: Path, node_id: str, gpu_index: int) -> list[EngineRun]
 
 
 def read_panel_log(path: Path) -> list[BudgetChange]:
+    """Silence is a budget of 0, because a lease that is not renewed lapses."""
     return [
-        BudgetChange(record.node_id, record.time_s, record.budget_watts)
+        BudgetChange(record.node_id, record.time_s, 0.0 if record.silent else record.budget_watts)
         for record in read_panel_records(path)
     ]

@@ -8,7 +8,7 @@ import random
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from hearthline.testbed.scenario import Event, GpuClass, Links, Metro, Scenario, count_candidates
+from hearthline.testbed.scenario import Event, GpuClass, Links, Scenario
 
 
 @dataclass(frozen=True, slots=True)
@@ -28,6 +28,7 @@ class Home:
     gpus: tuple[GpuClass, ...]
     link: LinkState
     is_gray: bool
+    ignores_cancels: bool
 
     @property
     def full_draw_watts(self) -> float:
@@ -64,6 +65,12 @@ class Plan:
     homes: dict[str, Home]
     faults: tuple[Fault, ...]
 
+    def list_signalled_ids(self) -> set[str | None]:
+        """Return the members that a fault signals, and the homes that need their watchdog."""
+        faults = (fault for fault in self.faults if fault.event.action in ("kill", "pause"))
+        homes = (home for home in self.homes.values() if home.ignores_cancels)
+        return {fault.target_id for fault in faults} | {home.node_id for home in homes}
+
 
 def build_plan(scenario: Scenario) -> Plan:
     metros = {
@@ -72,8 +79,14 @@ def build_plan(scenario: Scenario) -> Plan:
     faults: list[Fault] = []
     for index, event in enumerate(scenario.events):
         for metro in scenario.select_metros(event.metro):
-            rng = random.Random(f"{scenario.seed}/event/{index}/{metro.name}")
-            faults += _plan_event(event, metro, metros[metro.name], faults, rng)
+            if event.same_targets:
+                previous = scenario.events[index - 1]
+                own_faults = (fault for fault in faults if fault.metro == metro.name)
+                candidates = [fault.target_id for fault in own_faults if fault.event is previous]
+            else:
+                rng = random.Random(f"{scenario.seed}/event/{index}/{metro.name}")
+                candidates = _order_candidates(event, metros[metro.name], faults, rng)
+            faults += _plan_event(event, metro.name, candidates)
     return Plan(
         scenario=scenario,
         metros=metros,
@@ -90,6 +103,9 @@ def _plan_metro(scenario: Scenario, metro_index: int) -> MetroPlan:
     gray_indices = set(rng.sample(indices, _round_half_up(scenario.links.gray_share * metro.nodes)))
     gpus = _apportion_gpus(scenario.gpu_classes, metro.nodes + len(dual_indices))
     rng.shuffle(gpus)
+    ignoring_indices = random.Random(f"{scenario.seed}/engines/{metro.name}").sample(
+        indices, _round_half_up(scenario.engines.ignore_cancels_share * metro.nodes)
+    )
     homes = tuple(
         Home(
             node_id=f"{metro.name}-node-{index}",
@@ -97,6 +113,7 @@ def _plan_metro(scenario: Scenario, metro_index: int) -> MetroPlan:
             gpus=tuple(gpus.pop() for _ in range(2 if index in dual_indices else 1)),
             link=_draw_link(scenario.links, index in gray_indices, rng),
             is_gray=index in gray_indices,
+            ignores_cancels=index in ignoring_indices,
         )
         for index in indices
     )
@@ -130,13 +147,9 @@ def _draw_link(links: Links, is_gray: bool, rng: random.Random) -> LinkState:
     return LinkState(rtt_ms, 0.0, uplink_mbit)
 
 
-def _plan_event(
-    event: Event,
-    metro: Metro,
-    metro_plan: MetroPlan,
-    earlier_faults: Sequence[Fault],
-    rng: random.Random,
-) -> list[Fault]:
+def _order_candidates(
+    event: Event, metro_plan: MetroPlan, earlier_faults: Sequence[Fault], rng: random.Random
+) -> list[str | None]:
     candidates: list[str | None]
     match event.role:
         case "journal_leader":
@@ -156,23 +169,27 @@ def _plan_event(
         and (fault.end_s is None or fault.end_s > event.at_s)
         and fault.start_s <= event.at_s + event.over_s
     }
-    candidates.sort(key=lambda target_id: target_id in affected_ids)
+    return sorted(candidates, key=lambda target_id: target_id in affected_ids)
 
-    target_count = _count_targets(event, metro)
+
+def _plan_event(event: Event, metro: str, candidates: Sequence[str | None]) -> list[Fault]:
+    target_count = _count_targets(event, len(candidates))
     faults = []
     for index, target_id in enumerate(candidates[:target_count]):
         start_s = event.at_s + event.over_s * index / target_count
         end_s = None if event.for_s is None else start_s + event.for_s
-        faults.append(Fault(event, metro.name, target_id, start_s, end_s))
+        faults.append(Fault(event, metro, target_id, start_s, end_s))
     return faults
 
 
-def _count_targets(event: Event, metro: Metro) -> int:
+def _count_targets(event: Event, candidate_count: int) -> int:
+    if event.count is not None:
+        return event.count
     if event.share is None:
-        return 1 if event.count is None else event.count
+        return candidate_count if event.same_targets else 1
     if event.share == 0:
         return 0
-    return max(1, _round_half_up(event.share * count_candidates(metro, event.role)))
+    return max(1, _round_half_up(event.share * candidate_count))
 
 
 def _round_half_up(value: float) -> int:

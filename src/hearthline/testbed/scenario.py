@@ -8,6 +8,7 @@ from typing import Annotated, Literal, TypeAlias
 import msgspec
 
 from hearthline.config import Config, PositiveInt, load_config
+from hearthline.journal.config import DEFAULT_QUOTA_BYTES, DEFAULT_RETENTION_S
 
 # The upper bounds reject TOML's `inf`.
 NonNegative = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
@@ -16,13 +17,16 @@ Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
 Count = Annotated[int, msgspec.Meta(ge=0)]
 MetroName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$")]
 
-EventAction: TypeAlias = Literal["reclaim", "degrade_link", "kill", "pause", "partition"]
+EventAction: TypeAlias = Literal[
+    "reclaim", "silence_panel", "degrade_link", "kill", "pause", "drain", "partition"
+]
 EventRole: TypeAlias = Literal["node", "agent", "router", "journal", "journal_leader"]
 RestartDisk: TypeAlias = Literal["intact", "empty", "old"]
 
 # msgspec 0.23 crashes on a union of a constrained float and a fixed-length tuple.
 _PAIR = msgspec.Meta(min_length=2, max_length=2)
 _SHARE_SUM_TOLERANCE = 0.021
+_ROLE_OF_ACTION = {"reclaim": "node", "silence_panel": "node", "drain": "router"}
 _ACTION_OF_OPTION = {
     "budget_fraction": "reclaim",
     "rtt_ms": "degrade_link",
@@ -75,6 +79,13 @@ class Engines(Config, frozen=True):
     speed_variation: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.0
     """Relative random variation of each request's speed."""
     context_tokens: PositiveInt = 32_768
+    ignore_cancels_share: Share = 0.0
+    """Share of homes whose engines finish a run even after its cancellation."""
+
+
+class Journal(Config, frozen=True):
+    quota_bytes: PositiveInt = DEFAULT_QUOTA_BYTES
+    retention_s: Positive = DEFAULT_RETENTION_S
 
 
 class Event(Config, frozen=True):
@@ -86,6 +97,8 @@ class Event(Config, frozen=True):
     share: Share | None = None
     count: Count | None = None
     """With neither `share` nor `count`, the event has one target."""
+    same_targets: bool = False
+    """Choose among the targets of the previous event, and by default all of them."""
     over_s: NonNegative = 0.0
     for_s: NonNegative | None = None
     """None is never undone."""
@@ -97,8 +110,10 @@ class Event(Config, frozen=True):
     def __post_init__(self) -> None:
         if self.share is not None and self.count is not None:
             raise ValueError("`share` and `count` are both set, expected at most one")
-        if self.action == "reclaim" and self.role != "node":
-            raise ValueError(f"`role` is {self.role!r}, but the action 'reclaim' needs 'node'")
+        if (role := _ROLE_OF_ACTION.get(self.action, self.role)) != self.role:
+            raise ValueError(
+                f"`role` is {self.role!r}, but the action {self.action!r} needs {role!r}"
+            )
         for key, action in _ACTION_OF_OPTION.items():
             if getattr(self, key) is not None and self.action != action:
                 raise ValueError(f"`{key}` is for the action {action!r}, not {self.action!r}")
@@ -146,6 +161,7 @@ class Scenario(Config, frozen=True, kw_only=True):
     links: Links = msgspec.field(default_factory=Links)
     events: tuple[Event, ...] = ()
     engines: Engines = msgspec.field(default_factory=Engines)
+    journal: Journal = msgspec.field(default_factory=Journal)
     prefix_affinity: bool = True
     coalesce_ms: NonNegative = 50.0
 
@@ -164,6 +180,11 @@ class Scenario(Config, frozen=True, kw_only=True):
         _check_unique_names("metros", (metro.name for metro in self.metros))
         for index, event in enumerate(self.events):
             self._check_event(f"events[{index}]", event)
+            if event.same_targets and not (index and _can_share(event, self.events[index - 1])):
+                raise ValueError(
+                    f"`events[{index}].same_targets` needs a previous event with the same `metro` "
+                    "and the same kind of target: homes, routers or the role 'journal'"
+                )
         if self.workload:
             for name in self.workload.metro_load_factors:
                 self._check_metro("workload.metro_load_factors", name)
@@ -209,6 +230,12 @@ def count_candidates(metro: Metro, role: EventRole) -> int:
 def load_scenario(path: Path, seed: int | None = None) -> Scenario:
     """Read a scenario file. `seed` replaces the file's seed."""
     return load_config(path, Scenario, {"seed": seed})
+
+
+def _can_share(event: Event, previous: Event) -> bool:
+    roles = {event.role, previous.role}
+    is_same_kind = roles <= {"node", "agent"} or roles in ({"router"}, {"journal"})
+    return is_same_kind and event.metro == previous.metro
 
 
 def _check_unique_names(key: str, names: Iterable[str]) -> None:

@@ -26,7 +26,7 @@ def check_history(plan: Plan, history: History) -> list[Violation]:
     for record in history.requests:
         runs = runs_by_label.get(record.label, [])
         findings = [
-            *check_outcome(record, outages),
+            *check_outcome(record, outages, plan.scenario.journal.retention_s),
             *check_text(record, runs, logged_tags),
             *check_admission(record, runs, plan, outages),
         ]

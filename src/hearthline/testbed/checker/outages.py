@@ -5,12 +5,13 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from typing import get_args
 
-from hearthline.testbed.history import FaultRecord
+from hearthline.testbed.history import FaultRecord, PanelAction
 from hearthline.testbed.plan import MetroPlan, Plan
 
 _LINK_ACTIONS = ("partition", "degrade_link", "heal_link")
-_STARTING_ACTIONS = ("kill", "pause", "partition", "degrade_link")
+_STARTING_ACTIONS = ("kill", "pause", "drain", "partition", "degrade_link")
 
 
 @dataclass(slots=True)
@@ -26,7 +27,7 @@ class Outages:
     def __init__(self, plan: Plan, faults: Iterable[FaultRecord]) -> None:
         self._by_target: defaultdict[str, list[_Outage]] = defaultdict(list)
         for fault in sorted(faults, key=lambda fault: fault.started_at):
-            if fault.action != "set_budget":
+            if fault.action not in get_args(PanelAction):
                 self._add_fault(fault)
         self._unavailable: dict[str, list[tuple[float, float]]] = {}
         self._data_lost_at: dict[str, float] = {}
@@ -34,8 +35,11 @@ class Outages:
             self._add_metro(metro)
 
     def is_disturbed(self, target_id: str, start: float, end: float) -> bool:
-        """Whether a fault affected the target's processes or link at any time in the range."""
-        outages = self._by_target.get(target_id, ())
+        """Whether a fault affected the target's processes or link at any time in the range.
+
+        A drain is no excuse for anything that the router does.
+        """
+        outages = (o for o in self._by_target.get(target_id, ()) if o.cause.action != "drain")
         return any(outage.start <= end and start <= outage.end for outage in outages)
 
     def is_unavailable(self, metro: str, start: float, end: float) -> bool:

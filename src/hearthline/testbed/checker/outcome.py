@@ -10,11 +10,12 @@ from hearthline.testbed.outcomes import PENDING_CODE, get_last_call, reports_los
 
 _REQUIRED_UPTIME_S = 65.0
 """A missing outcome counts after this long with the journal up, since a move may take 60 s."""
-_RETENTION_S = 3600.0
 _MIN_FAILED_CHECKS = 3
 
 
-def check_outcome(record: RequestRecord, outages: Outages) -> Iterator[Violation]:
+def check_outcome(
+    record: RequestRecord, outages: Outages, retention_s: float
+) -> Iterator[Violation]:
     if record.acknowledged_at is None:
         return
     first_outcome: Call | None = None
@@ -22,7 +23,7 @@ def check_outcome(record: RequestRecord, outages: Outages) -> Iterator[Violation
         if outages.has_lost_disks(record.metro, call.ended_at):
             return
         if reports_loss(call):
-            is_old = call.ended_at - record.acknowledged_at > _RETENTION_S
+            is_old = call.ended_at - record.acknowledged_at > retention_s
             if not (call.http_status == HTTPStatus.GONE and is_old):
                 finding = f"got HTTP {call.http_status} for an acknowledged request"
                 yield create_violation("P1", "lost_request", record, call, finding)

@@ -88,6 +88,19 @@ def _check_draw(
     home: Home, runs: Sequence[EngineRun], start: float, end: float, limit_watts: float
 ) -> Iterator[Violation]:
     """Yield the first moment of the range at which work takes the draw above `limit_watts`."""
+    for since, _, draw_watts in list_excess_draws(home, runs, start, end, limit_watts):
+        evidence = (
+            f"{home.node_id}: its runs drew at least {draw_watts:g} W, and the highest budget "
+            f"of the last {NOTICE_S:g} s was {limit_watts:g} W"
+        )
+        yield Violation("P3", "over_budget", evidence, since, node_id=home.node_id)
+        return
+
+
+def list_excess_draws(
+    home: Home, runs: Sequence[EngineRun], start: float, end: float, limit_watts: float
+) -> Iterator[tuple[float, float, float]]:
+    """Yield start, end and watts of each part of the range with work above `limit_watts`."""
     # At equal times a stop sorts before a start.
     steps = sorted(
         step
@@ -97,16 +110,11 @@ def _check_draw(
         for step in ((max(since, start), 1, run.gpu_index), (min(until, end), -1, run.gpu_index))
     )
     active_counts = [0] * len(home.gpus)
-    for wall_time, change, gpu_index in steps:
+    for (since, change, gpu_index), (until, _, _) in itertools.pairwise(steps):
         active_counts[gpu_index] += change
         draw_watts = sum(
             gpu.idle_watts + count * gpu.watts_per_slot
             for gpu, count in zip(home.gpus, active_counts, strict=True)
         )
-        if change > 0 and draw_watts > limit_watts + _WATTS_TOLERANCE:
-            evidence = (
-                f"{home.node_id}: its runs drew at least {draw_watts:g} W, and the highest budget "
-                f"of the last {NOTICE_S:g} s was {limit_watts:g} W"
-            )
-            yield Violation("P3", "over_budget", evidence, wall_time, node_id=home.node_id)
-            return
+        if any(active_counts) and draw_watts > limit_watts + _WATTS_TOLERANCE:
+            yield since, until, draw_watts

@@ -45,11 +45,7 @@ class Deployment:
         self._state = configs.state
         self._authority = configs.state.authority
         self._settings = configs.settings
-        self._signalled_ids = {
-            fault.target_id
-            for fault in configs.layout.plan.faults
-            if fault.event.action in ("kill", "pause")
-        }
+        self._signalled_ids = configs.layout.plan.list_signalled_ids()
 
     def prepare_metro(self, metro: MetroLayout) -> Iterator[ProcessSpec]:
         if self._settings.uses_etcd:

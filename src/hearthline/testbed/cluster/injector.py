@@ -51,6 +51,10 @@ class ClusterInjector:
         panel_url = get_home_panel_url(self._cluster.layout.homes[node_id])
         await update_panel(panel_url, PanelUpdate(budget_watts=budget_watts))
 
+    async def set_panel_silent(self, node_id: str, is_silent: bool) -> None:
+        panel_url = get_home_panel_url(self._cluster.layout.homes[node_id])
+        await update_panel(panel_url, PanelUpdate(silent=is_silent))
+
     async def set_link(self, target_id: str, link: LinkState) -> None:
         # Only a server that some fault degrades has a link with a profile.
         if (profile := convert_link(link)) != self._profiles.get(target_id, LinkProfile()):
@@ -59,12 +63,16 @@ class ClusterInjector:
         await asyncio.to_thread(self._links.set_partitioned, target_id, link.is_partitioned)
 
     async def kill(self, role: TargetRole, target_id: str) -> None:
-        processes = self._select_processes(role, target_id)
-        for process in processes:
-            process.send_signal(signal.SIGKILL)
-        await self._table.wait_for_exits(processes, _KILL_TIMEOUT_S)
+        await self._stop_processes(role, target_id, signal.SIGKILL)
+
+    async def drain(self, role: TargetRole, target_id: str) -> None:
+        for process in self._select_processes(role, target_id):
+            process.send_signal(signal.SIGTERM)
+        await self.resume(role, target_id)
 
     async def restart(self, role: TargetRole, target_id: str, disk: RestartDisk) -> None:
+        if role == "router":  # One that is still draining hands its requests over on SIGINT.
+            await self._stop_processes(role, target_id, signal.SIGINT)
         if disk != "intact":
             directory = self._cluster.state.get_data_directory(target_id)
             saved_directory = _get_saved_directory(directory) if disk == "old" else None
@@ -92,6 +100,14 @@ class ClusterInjector:
         directory = self._cluster.state.get_data_directory(target_id)
         saved_directory = _get_saved_directory(directory)
         await asyncio.to_thread(_replace_directory, saved_directory, directory)
+
+    async def _stop_processes(
+        self, role: TargetRole, target_id: str, signal_number: signal.Signals
+    ) -> None:
+        processes = self._select_processes(role, target_id)
+        for process in processes:
+            process.send_signal(signal_number)
+        await self._table.wait_for_exits(processes, _KILL_TIMEOUT_S)
 
     def _select_processes(self, role: TargetRole, target_id: str) -> list[Process]:
         return self._table.select_processes(target_id, *_PROCESS_ROLES[role])

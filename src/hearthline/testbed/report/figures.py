@@ -3,7 +3,8 @@
 import bisect
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any, TypeAlias, TypeVar
 
 import msgspec
@@ -13,6 +14,7 @@ from hearthline.testbed.checker.duplicates import find_duplicates
 from hearthline.testbed.checker.outages import Outages
 from hearthline.testbed.history import History
 from hearthline.testbed.plan import Plan
+from hearthline.testbed.report.events import measure_events
 from hearthline.testbed.report.samples import (
     EngineWork,
     Sample,
@@ -31,11 +33,24 @@ _DISTRIBUTION_BOUNDS_MS = (*range(0, 2000, 20), *range(2000, 10_001, 200))
 _K = TypeVar("_K")
 
 
+@dataclass(frozen=True, slots=True)
+class Window:
+    """A part of a run that gets figures of its own, by second of arrival."""
+
+    start_s: float
+    end_s: float
+    excluded_metros: Collection[str] = ()
+
+    def contains(self, metro: str, time_s: float) -> bool:
+        return self.start_s <= time_s < self.end_s and metro not in self.excluded_metros
+
+
 def build_report(
     plan: Plan,
     history: History,
     run_details: Mapping[str, Any] | None = None,
     invalid_reasons: Iterable[str] = (),
+    windows: Iterable[Window] = (),
 ) -> Report:
     """Check `history` and compute its figures. `run_details` become top-level keys."""
     scenario = plan.scenario
@@ -51,11 +66,6 @@ def build_report(
         )
     cpu_s = history.router_cpu_s
     by_second = _group_samples(samples, lambda sample: int(sample.arrival_s))
-
-    def summarize_groups(get_name: Callable[[Sample], str]) -> dict[str, Any]:
-        groups = sorted(_group_samples(samples, get_name).items())
-        return {name: summarize_samples(group, scored_s) for name, group in groups}
-
     return {
         "scenario": scenario.name,
         "seed": scenario.seed,
@@ -76,8 +86,10 @@ def build_report(
             }
             for event in scenario.events
         ],
-        "per_tenant": summarize_groups(lambda sample: sample.tenant),
-        "per_metro": summarize_groups(lambda sample: sample.metro),
+        "per_tenant": _summarize_groups(samples, lambda sample: sample.tenant, scored_s),
+        "per_metro": _summarize_groups(samples, lambda sample: sample.metro, scored_s),
+        "per_event": measure_events(plan, history, samples),
+        "per_window": [_summarize_window(samples, window) for window in windows],
         "per_second": [
             {"second": second, **summarize_samples(by_second[second], 1)}
             for second in range(int(scenario.warmup_s), math.ceil(scenario.duration_s))
@@ -106,6 +118,25 @@ def _create_samples(plan: Plan, history: History) -> list[Sample]:
         create_sample(record, history.started_at, best_rate, work_by_label[record.label])
         for record in history.requests
     ]
+
+
+def _summarize_window(samples: Iterable[Sample], window: Window) -> dict[str, Any]:
+    selected = [sample for sample in samples if window.contains(sample.metro, sample.arrival_s)]
+    duration_s = window.end_s - window.start_s
+    return {
+        "start_s": window.start_s,
+        "end_s": window.end_s,
+        "excluded_metros": sorted(window.excluded_metros),
+        **summarize_samples(selected, duration_s),
+        "per_metro": _summarize_groups(selected, lambda sample: sample.metro, duration_s),
+    }
+
+
+def _summarize_groups(
+    samples: Iterable[Sample], get_name: Callable[[Sample], str], duration_s: float
+) -> dict[str, Any]:
+    groups = sorted(_group_samples(samples, get_name).items())
+    return {name: summarize_samples(group, duration_s) for name, group in groups}
 
 
 def _group_samples(

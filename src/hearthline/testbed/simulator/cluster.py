@@ -96,6 +96,10 @@ class SimulatedCluster:
         if self._proxies:
             enforce_budget(self.homes[node_id], self.scheduler.main_process)
 
+    async def set_panel_silent(self, node_id: str, is_silent: bool) -> None:
+        _logger.info("panel of %s is silent: %s", node_id, is_silent)
+        self.homes[node_id].panel.set_silent(is_silent)
+
     async def set_link(self, target_id: str, link: LinkState) -> None:
         _logger.info("link of %s is %s", target_id, link)
         _configure_host(self.hosts[target_id], link)
@@ -112,6 +116,12 @@ class SimulatedCluster:
         for program in self._select_programs("restart", role, target_id):
             program.kill()
             program.start()
+
+    async def drain(self, role: TargetRole, target_id: str) -> None:
+        for program in self._select_programs("drain", role, target_id):
+            program.resume()
+            if isinstance(program, SimulatedRouter):
+                program.drain()
 
     async def pause(self, role: TargetRole, target_id: str) -> None:
         if role == "journal":
@@ -134,7 +144,7 @@ class SimulatedCluster:
 
     def _add_homes(self, metro: MetroPlan) -> None:
         # A watchdog has nothing to do in a home whose processes never fail.
-        watched_ids = {f.target_id for f in self.plan.faults if f.event.action in ("kill", "pause")}
+        watched_ids = self.plan.list_signalled_ids()
         if self._settings.is_exhaustive:
             watched_ids.update(self.plan.homes)
         for planned in metro.homes:
@@ -159,7 +169,7 @@ class SimulatedCluster:
 
     def _add_journal(self, metro: MetroPlan) -> None:
         hosts = [Host(replica_id, metro.name) for replica_id in metro.replica_ids]
-        journal = SimulatedJournal(self.scheduler, hosts, self._settings.quota_bytes)
+        journal = SimulatedJournal(self.scheduler, hosts, self.plan.scenario.journal.quota_bytes)
         self.journals[metro.name] = journal
         self._replicas |= journal.replicas
         self.hosts |= {host.name: host for host in hosts}

@@ -28,7 +28,6 @@ class SimulationSettings:
     is_exhaustive: bool = False
     """Decode every frame, and run every watchdog and panel poll, at a cost in time."""
     max_clock_skew_s: float = 0.05
-    quota_bytes: int = JournalConfig(sqlite_path=_UNUSED_PATH).quota_bytes
     drain_timeout_s: float = 30.0
 
 
@@ -39,7 +38,7 @@ def build_router_config(
         router_id,
         metro.name,
         _UNUSED_PATH,
-        JournalConfig(sqlite_path=_UNUSED_PATH, quota_bytes=settings.quota_bytes),
+        JournalConfig(sqlite_path=_UNUSED_PATH, **msgspec.structs.asdict(plan.scenario.journal)),
         link_address=_get_link_address(router_id),
         metros=tuple(
             MetroConfig(name, _list_link_addresses(other), name in metro.neighbours)
@@ -87,7 +86,10 @@ def build_engine_config(plan: Plan, home: Home, gpu_index: int) -> FakeEngineCon
         decode_tokens_per_s=gpu.decode_tokens_per_s,
         decode_slowdown_per_stream=gpu.decode_slowdown_per_stream,
         seed=zlib.crc32(f"{scenario.seed}/{home.node_id}/{gpu_index}".encode()),
-        **msgspec.structs.asdict(scenario.engines),
+        speed_factor=scenario.engines.speed_factor,
+        speed_variation=scenario.engines.speed_variation,
+        context_tokens=scenario.engines.context_tokens,
+        ignore_cancels=home.ignores_cancels,
     )
 
 

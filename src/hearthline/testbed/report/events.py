@@ -1,0 +1,180 @@
+"""How the system responded to each event of a scenario, as clients and engines saw it.
+
+Times count from the moment at which the harness began to apply a fault, or to undo it.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from http import HTTPStatus
+from typing import Any
+
+from hearthline.testbed.checker.power import list_excess_draws
+from hearthline.testbed.history import EngineRun, History, RequestRecord
+from hearthline.testbed.plan import Fault, Plan
+from hearthline.testbed.report.samples import Sample, get_quantile, summarize_samples
+from hearthline.testbed.scenario import Event
+
+WINDOW_S = 10.0
+
+_CLOCK_TOLERANCE_S = 0.01
+
+
+@dataclass(frozen=True, slots=True)
+class _AppliedFault:
+    metro: str
+    target_id: str | None
+    started_at: float
+    ended_at: float
+
+
+def measure_events(plan: Plan, history: History, samples: Sequence[Sample]) -> list[dict[str, Any]]:
+    """Return the figures of each event, in the order of the scenario."""
+    observer = _Observer(plan, history)
+    figures = []
+    for event in plan.scenario.events:
+        faults = [observer.locate_fault(fault) for fault in plan.faults if fault.event is event]
+        metros = {fault.metro for fault in faults}
+        end_s = event.at_s + event.over_s + WINDOW_S
+        window = [s for s in samples if s.metro in metros and event.at_s <= s.arrival_s < end_s]
+        figures.append(
+            {
+                "target_count": len(faults),
+                **observer.measure_response(event, faults),
+                "window": summarize_samples(window, end_s - event.at_s),
+            }
+        )
+    return figures
+
+
+class _Observer:
+    def __init__(self, plan: Plan, history: History) -> None:
+        self._plan = plan
+        self._history = history
+        self._runs_by_node = _group_runs(history.engine_runs, lambda run: run.node_id)
+        self._runs_by_label = _group_runs(history.engine_runs, lambda run: run.request_label)
+
+    def locate_fault(self, fault: Fault) -> _AppliedFault:
+        def find_time(planned_s: float | None) -> float:
+            if planned_s is None:
+                return math.inf
+            planned_at = self._history.started_at + planned_s
+            times = (
+                record.started_at
+                for record in self._history.faults
+                if fault.target_id in (None, record.target_id)
+                and record.started_at >= planned_at - _CLOCK_TOLERANCE_S
+            )
+            return min(times, default=math.inf)
+
+        started_at, ended_at = find_time(fault.start_s), find_time(fault.end_s)
+        return _AppliedFault(fault.metro, fault.target_id, started_at, ended_at)
+
+    def measure_response(self, event: Event, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
+        if event.role == "router":
+            return self._measure_takeover(faults)
+        if event.role in ("journal", "journal_leader"):
+            return self._measure_refusals(faults)
+        figures = self._measure_use(faults)
+        if event.action in ("reclaim", "silence_panel"):
+            times_s = [self._measure_stop_s(fault, event.budget_fraction or 0) for fault in faults]
+            figures["stop_max_s"] = _get_maximum(times_s)
+        return figures
+
+    def _measure_stop_s(self, fault: _AppliedFault, budget_fraction: float) -> float:
+        home = self._plan.homes[fault.target_id or ""]
+        excesses = list_excess_draws(
+            home,
+            self._runs_by_node.get(home.node_id, ()),
+            fault.started_at,
+            fault.ended_at,
+            budget_fraction * home.full_draw_watts,
+        )
+        return max((until - fault.started_at for _, until, _ in excesses), default=0.0)
+
+    def _measure_use(self, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
+        """Measure when homes stopped getting work, and when they got it again."""
+        during_s: list[float] = []
+        after_s: list[float] = []
+        for fault in faults:
+            times = [run.started_at for run in self._runs_by_node.get(fault.target_id or "", ())]
+            during_s += [
+                t - fault.started_at for t in times if fault.started_at <= t < fault.ended_at
+            ]
+            later_times_s = (t - fault.ended_at for t in times if t >= fault.ended_at)
+            after_s.append(min(later_times_s, default=math.inf))
+        after_s.sort()
+        return {
+            "start_count": len(during_s),
+            "last_start_s": _get_maximum(during_s),
+            "return_p50_s": get_quantile(after_s, 0.5),
+            "return_max_s": get_quantile(after_s, 1),
+        }
+
+    def _measure_takeover(self, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
+        """Measure the streams that a router had acknowledged and did not finish."""
+        resume_times_s, regenerated_count = [], 0
+        for record in self._history.requests:
+            submit = next(
+                (call for call in record.calls if call.http_status == HTTPStatus.OK), None
+            )
+            if not (submit and record.is_streaming) or submit.result == "completed":
+                continue
+            for fault in faults:
+                is_open = (
+                    (record.acknowledged_at or math.inf) <= fault.started_at <= submit.ended_at
+                )
+                if is_open and submit.router_id == fault.target_id:
+                    silent_at = max(fault.started_at, submit.last_token_at or 0)
+                    resume_times_s.append(_find_resume_time(record) - silent_at)
+                    labels = [run.label for run in self._runs_by_label.get(record.label, ())]
+                    regenerated_count += len(set(labels)) < len(labels)
+        return {
+            "interrupted_streams": len(resume_times_s),
+            "regenerated_streams": regenerated_count,
+            "resume_p50_s": get_quantile(sorted(resume_times_s), 0.5),
+            "resume_max_s": _get_maximum(resume_times_s),
+        }
+
+    def _measure_refusals(self, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
+        """Measure the 503s from the fault's start until `WINDOW_S` after it was undone."""
+        metros = {fault.metro for fault in faults}
+        started_at = min((fault.started_at for fault in faults), default=math.inf)
+        ended_at = max((fault.ended_at for fault in faults), default=math.inf)
+        refusals = [
+            call
+            for record in self._history.requests
+            for call in record.calls
+            if (call.kind, call.http_status) == ("submit", HTTPStatus.SERVICE_UNAVAILABLE)
+            and record.metro in metros
+            and started_at <= call.ended_at < ended_at + WINDOW_S
+        ]
+        times_ms = sorted(1000 * (call.ended_at - call.started_at) for call in refusals)
+        return {
+            "refusal_count": len(refusals),
+            "refusal_p50_ms": get_quantile(times_ms, 0.5),
+            "refusal_max_ms": get_quantile(times_ms, 1),
+            "recovery_s": _get_maximum(max(0.0, call.ended_at - ended_at) for call in refusals),
+        }
+
+
+def _find_resume_time(record: RequestRecord) -> float:
+    """Return when a resumed stream first gave its client a token or its end."""
+    for call in record.calls:
+        if call.kind == "resume" and (call.first_token_at or call.result == "completed"):
+            return call.first_token_at or call.ended_at
+    return math.inf
+
+
+def _group_runs(
+    runs: Iterable[EngineRun], get_key: Callable[[EngineRun], str]
+) -> Mapping[str, Sequence[EngineRun]]:
+    groups: defaultdict[str, list[EngineRun]] = defaultdict(list)
+    for run in runs:
+        groups[get_key(run)].append(run)
+    return groups
+
+
+def _get_maximum(values: Iterable[float]) -> float | None:
+    return get_quantile(sorted(values), 1)
