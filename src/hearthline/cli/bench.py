@@ -4,10 +4,10 @@ import shutil
 import sys
 import tempfile
 from pathlib import Path
-from typing import get_args
 
 import click
 
+from hearthline.cli._bench_options import homes_per_process_option, links_option
 from hearthline.cli._options import report_option, scenario_options
 from hearthline.config import ConfigError
 from hearthline.testbed.bench.runner import Benchmark, run_benchmark
@@ -25,20 +25,9 @@ from hearthline.testbed.scenario import load_scenario
     default="hearthline",
     show_default=True,
 )
-@click.option(
-    "--links",
-    "backend",
-    type=click.Choice(get_args(Backend)),
-    help="Link emulation.  [default: netem if the kernel has it, else tun]",
-)
+@links_option
 @report_option
-@click.option(
-    "--homes-per-process",
-    type=click.IntRange(min=1),
-    default=1,
-    show_default=True,
-    help="Homes whose agents, and whose engines, share a process.",
-)
+@homes_per_process_option
 @click.option(
     "--state-dir",
     "state_directory",

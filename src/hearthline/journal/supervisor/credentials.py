@@ -18,6 +18,12 @@ _JOURNAL_HOSTNAME = "journal.hearthline.invalid"
 """Marks a certificate as issued here, and thus not by the homes' authority."""
 
 
+def ensure_journal_authority(authority_directory: Path, metro: str) -> Authority:
+    directory = authority_directory / f"journal-{metro}"
+    has_authority = (directory / AUTHORITY_KEY_FILE).exists()
+    return Authority.load(directory) if has_authority else Authority.create(directory)
+
+
 def issue_journal_credentials(
     authority_directory: Path,
     credentials_directory: Path,
@@ -29,9 +35,7 @@ def issue_journal_credentials(
 
     The metro's journal authority is created on first use, inside `authority_directory`.
     """
-    directory = authority_directory / f"journal-{metro}"
-    has_authority = (directory / AUTHORITY_KEY_FILE).exists()
-    authority = Authority.load(directory) if has_authority else Authority.create(directory)
+    authority = ensure_journal_authority(authority_directory, metro)
     identity = Identity(Role.JOURNAL, name, metro)
     authority.issue_credentials(credentials_directory, identity, [_JOURNAL_HOSTNAME, *hosts])
 

@@ -11,13 +11,13 @@ from hearthline.testbed.bench.cores import isolate_cores
 from hearthline.testbed.bench.resources import ResourceUsage, measure_resources
 from hearthline.testbed.cluster.injector import ClusterInjector
 from hearthline.testbed.cluster.launcher import Cluster
+from hearthline.testbed.cluster.records import read_budget_changes, read_engine_runs
 from hearthline.testbed.cluster.settings import MODEL
 from hearthline.testbed.faults import FaultRunner
-from hearthline.testbed.history import BudgetChange, EngineRun, History
+from hearthline.testbed.history import History
 from hearthline.testbed.links import Links, LinkStatistics
 from hearthline.testbed.load.generator import LoadGenerator
 from hearthline.testbed.load.http import Target
-from hearthline.testbed.logs import read_engine_log, read_panel_log
 from hearthline.testbed.report.terminal import print_progress
 from hearthline.testbed.workload.bodies import Request
 from hearthline.testbed.workload.schedule import list_tenants
@@ -46,7 +46,7 @@ async def replay_scenario(
             click.echo(message, err=True)
 
     async with (
-        LoadGenerator(requests, _build_target(cluster, requests)) as load,
+        LoadGenerator(requests, build_target(cluster, list_tenants(requests))) as load,
         asyncio.TaskGroup() as group,
     ):
         home_core_count = isolate_cores(cluster)
@@ -72,41 +72,21 @@ async def replay_scenario(
     history = History(
         started_at=started_at,
         requests=records,
-        engine_runs=_read_engine_runs(cluster),
-        budget_changes=_read_budget_changes(cluster),
+        engine_runs=read_engine_runs(cluster.state, plan.homes.values()),
+        budget_changes=read_budget_changes(cluster.state),
         faults=faults.records,
         router_cpu_s=routers.cpu_s if routers else None,
     )
     return Observations(history, resources, home_core_count, link_statistics, unexpected_exits)
 
 
-def _build_target(cluster: Cluster, requests: Sequence[Request]) -> Target:
+def build_target(cluster: Cluster, tenants: Sequence[str]) -> Target:
     return Target(
         model=MODEL,
-        api_keys=dict(zip(list_tenants(requests), cluster.configs.api_keys, strict=True)),
+        api_keys=dict(zip(tenants, cluster.configs.api_keys, strict=True)),
         routers={
             name: {router.router_id: router.url for router in metro.routers}
             for name, metro in cluster.layout.metros.items()
         },
         has_request_ids=not cluster.settings.uses_proxies,
     )
-
-
-def _read_engine_runs(cluster: Cluster) -> list[EngineRun]:
-    return [
-        run
-        for node_id, home in cluster.layout.plan.homes.items()
-        for index in range(len(home.gpus))
-        for run in read_engine_log(
-            cluster.state.get_engine_log_path(node_id, index), node_id, index
-        )
-    ]
-
-
-def _read_budget_changes(cluster: Cluster) -> list[BudgetChange]:
-    return [
-        change
-        for metro in cluster.layout.metros.values()
-        for site in metro.sites
-        for change in read_panel_log(cluster.state.get_panel_log_path(site.panel_id))
-    ]

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import signal
-from collections.abc import AsyncIterator, Awaitable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 
 from hearthline.config import ConfigError
 from hearthline.journal.supervisor.config import SupervisorConfig
@@ -48,7 +48,7 @@ class Cluster:
         return self.configs.build_replica_config(metro, metro.replicas[0])
 
     async def start(self) -> None:
-        """Return once the cluster serves, or raise `ConfigError` with the cause."""
+        """Start every process, or raise `ConfigError` with the cause."""
         # Agents start last, because one that finds no router waits before it dials again.
         clients = [spec for spec in self.specs if spec.role in ("agent", "watchdog")]
         servers = [spec for spec in self.specs if spec.role not in ("agent", "watchdog")]
@@ -56,7 +56,6 @@ class Cluster:
         addresses = [address for spec in servers for address in spec.listen_addresses]
         await self._supervise_wait("listeners", readiness.wait_for_listeners(addresses))
         await self._start_processes(clients)
-        await self.wait_until_ready()
 
     async def wait_until_ready(self) -> None:
         """Wait until every replica votes and every router knows its homes."""
@@ -125,26 +124,38 @@ class Cluster:
 async def run_cluster(
     layout: Layout, state: StateDirectory, settings: ClusterSettings
 ) -> AsyncIterator[Cluster]:
-    """Run every member of `layout` while the context is open. No process outlives it."""
+    """Run every member of `layout` while the context is open. It opens once they all serve."""
+    metros = layout.metros
+    state.check_replica_counts(
+        {name: len(metro.replicas) * settings.uses_etcd for name, metro in metros.items()}
+    )
+
+    def prepare_all(deployment: Deployment) -> Iterable[ProcessSpec]:
+        return (spec for metro in metros.values() for spec in deployment.prepare_metro(metro))
+
+    async with run_processes(layout, state, settings, prepare_all) as cluster:
+        await cluster.wait_until_ready()
+        state.finish_bootstrap()
+        yield cluster
+
+
+@contextlib.asynccontextmanager
+async def run_processes(
+    layout: Layout,
+    state: StateDirectory,
+    settings: ClusterSettings,
+    prepare_specs: Callable[[Deployment], Iterable[ProcessSpec]],
+) -> AsyncIterator[Cluster]:
+    """Run the processes that `prepare_specs` selects. None of them outlives the context."""
     fork_server = ForkServer(PRELOADED_MODULES, state.lock_descriptor, state.description_path)
     with contextlib.closing(fork_server):
         api_keys = state.ensure_api_keys(settings.tenant_count)
-        state.check_replica_counts(
-            {
-                name: len(metro.replicas) * settings.uses_etcd
-                for name, metro in layout.metros.items()
-            }
-        )
         configs = ConfigBuilder(layout, state, settings, api_keys)
-        deployment = Deployment(configs)
-        specs = [
-            spec for metro in layout.metros.values() for spec in deployment.prepare_metro(metro)
-        ]
+        specs = list(prepare_specs(Deployment(configs)))
         state.save_state()
         cluster = Cluster(configs, specs, ProcessTable(fork_server))
         try:
             await cluster.start()
-            state.finish_bootstrap()
             yield cluster
         finally:
             await cluster.stop()

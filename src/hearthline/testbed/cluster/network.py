@@ -11,12 +11,7 @@ _LINK_ACTIONS = ("degrade_link", "partition")
 
 def open_plan_links(plan: Plan, backend: Backend | None) -> AbstractContextManager[Links]:
     """Enter the result before any thread starts. Events that `backend` cannot apply are errors."""
-    for index, event in enumerate(plan.scenario.events):
-        if backend == "none" and event.action in _LINK_ACTIONS:
-            raise ConfigError(
-                f"events[{index}] ({event.action}) needs network namespaces, which "
-                "`--links none` does not create: pass `--links tun` or `--links netem`"
-            )
+    check_link_events(plan, backend)
     metros = [
         MetroTopology(
             homes={home.node_id: convert_link(home.link) for home in metro.homes},
@@ -26,6 +21,15 @@ def open_plan_links(plan: Plan, backend: Backend | None) -> AbstractContextManag
         for metro in plan.metros.values()
     ]
     return open_links(backend, metros, plan.scenario.links.inter_metro_rtt_ms)
+
+
+def check_link_events(plan: Plan, backend: Backend | None) -> None:
+    for index, event in enumerate(plan.scenario.events):
+        if backend == "none" and event.action in _LINK_ACTIONS:
+            raise ConfigError(
+                f"events[{index}] ({event.action}) needs network namespaces, which "
+                "`--links none` does not create: pass `--links tun` or `--links netem`"
+            )
 
 
 def convert_link(link: LinkState) -> LinkProfile:

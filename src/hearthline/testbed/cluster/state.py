@@ -17,6 +17,7 @@ from hearthline.protocol.authority import AUTHORITY_KEY_FILE, Authority, write_p
 from hearthline.testbed.cluster.description import DESCRIPTION_FILE, ClusterDescription
 
 _STATE_FILE = "state.json"
+_PANEL_LOG_FILE = "budgets.jsonl"
 _LOCK_FILE = "cluster.lock"
 _LOCK_TIMEOUT_S = 2.0
 """Time for the fork server of a launcher that was just killed to end its processes."""
@@ -39,6 +40,8 @@ class StateDirectory:
     lock_descriptor: int
     authority: Authority
     saved: SavedState
+    data_path: Path | None = None
+    """Holds the members' disks, if they are not under `path`."""
 
     @property
     def description_path(self) -> Path:
@@ -82,13 +85,16 @@ class StateDirectory:
 
     def get_data_directory(self, member_id: str) -> Path:
         """Return the member's disk, which a fault may empty or roll back."""
-        return self.path / member_id / "data"
+        return (self.data_path or self.path) / member_id / "data"
 
     def get_engine_log_path(self, node_id: str, gpu_index: int) -> Path:
         return self.path / node_id / f"engine-{gpu_index}.jsonl"
 
     def get_panel_log_path(self, panel_id: str) -> Path:
-        return self.path / panel_id / "budgets.jsonl"
+        return self.path / panel_id / _PANEL_LOG_FILE
+
+    def list_panel_logs(self) -> list[Path]:
+        return sorted(self.path.glob(f"*/{_PANEL_LOG_FILE}"))
 
 
 @contextlib.contextmanager

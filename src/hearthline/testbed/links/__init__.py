@@ -1,6 +1,6 @@
 """Packet-level emulation of home links, links between metros and partitions. See docs/links.md."""
 
-from hearthline.testbed.links.backends import open_links
+from hearthline.testbed.links.backends import open_links, open_machine_links
 from hearthline.testbed.links.interface import (
     Backend,
     Endpoint,
@@ -22,4 +22,5 @@ __all__ = [
     "Links",
     "MetroTopology",
     "open_links",
+    "open_machine_links",
 ]

@@ -1,10 +1,11 @@
 """Selection of a backend, and the implementations of `Links`."""
 
-from collections.abc import Iterator, Sequence
+import os
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 
 from hearthline.process import raise_descriptor_limit
-from hearthline.testbed.links.device_pair import ShaperCounters
+from hearthline.testbed.links.device_pair import ShaperCounters, ShaperFactory
 from hearthline.testbed.links.interface import (
     Backend,
     Endpoint,
@@ -13,6 +14,7 @@ from hearthline.testbed.links.interface import (
     LinkStatistics,
     MetroTopology,
 )
+from hearthline.testbed.links.machine_topology import MachineTopology
 from hearthline.testbed.links.namespaces import LinkError, acquire_namespace_rights, find_tool
 from hearthline.testbed.links.netem import has_netem, open_netem_shaper
 from hearthline.testbed.links.statistics import summarize_counters
@@ -33,6 +35,38 @@ def open_links(
     if backend == "none":
         yield _LoopbackLinks()
         return
+    backend, open_shaper = _select_backend(backend)
+    with ExitStack() as stack:
+        topology = Topology(stack, open_shaper)
+        topology.build_metros(metros, inter_metro_rtt_ms)
+        with topology.control.entered():
+            yield _ShapedLinks(backend, topology)
+
+
+@contextmanager
+def open_machine_links(
+    backend: Backend | None,
+    homes: MetroTopology,
+    machine_host: str,
+    metro_hosts: Collection[str],
+    inter_metro_rtt_ms: float,
+) -> Iterator[Links]:
+    """Like `open_links`, for homes that dial real machines from this one's `machine_host`.
+
+    `metro_hosts` are the addresses that they reach without the delay between metros.
+    """
+    if os.geteuid():
+        raise LinkError("emulating links to other machines needs root: or pass `--links none`")
+    backend, open_shaper = _select_backend(backend)
+    with ExitStack() as stack:
+        topology = MachineTopology(stack, open_shaper)
+        topology.build_homes(homes, machine_host, metro_hosts, inter_metro_rtt_ms)
+        with topology.control.entered():
+            yield _ShapedLinks(backend, topology)
+
+
+def _select_backend(backend: Backend | None) -> tuple[Backend, ShaperFactory]:
+    """Acquire the rights that emulation needs, and return the backend that will provide it."""
     find_tool("nsenter", "util-linux")
     find_tool("tc", "iproute2")
     acquire_namespace_rights()
@@ -41,11 +75,7 @@ def open_links(
         backend = "netem" if has_netem() else "tun"
     elif backend == "netem" and not has_netem():
         raise LinkError("this kernel has no netem: load sch_netem, or pass `--links tun`")
-    with ExitStack() as stack:
-        topology = Topology(stack, open_netem_shaper if backend == "netem" else open_tun_shaper)
-        topology.build_metros(metros, inter_metro_rtt_ms)
-        with topology.control.entered():
-            yield _ShapedLinks(backend, topology)
+    return backend, open_netem_shaper if backend == "netem" else open_tun_shaper
 
 
 class _ShapedLinks:

@@ -10,7 +10,7 @@ import os
 import shutil
 import subprocess
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -67,9 +67,16 @@ class Namespace:
 @contextmanager
 def create_namespace() -> Iterator[Namespace]:
     """Create a namespace that holds only a loopback device, which is down."""
-    with _restore_namespace():
-        _call_libc("unshare", _CLONE_NEWNET)
-        descriptor = os.open(_THREAD_NAMESPACE_PATH, os.O_RDONLY)
+    with ExitStack() as stack:
+        with _restore_namespace():
+            _call_libc("unshare", _CLONE_NEWNET)
+            namespace = stack.enter_context(open_current_namespace())
+        yield namespace
+
+
+@contextmanager
+def open_current_namespace() -> Iterator[Namespace]:
+    descriptor = os.open(_THREAD_NAMESPACE_PATH, os.O_RDONLY)
     try:
         yield Namespace(f"/proc/{os.getpid()}/fd/{descriptor}")
     finally:

@@ -27,21 +27,23 @@ _HOMES_PER_SHARD = 50
 _MAX_SHARD_COUNT = 8
 _MAX_METRO_COUNT = 255
 _MAX_SERVER_COUNT = 1000
-_ALL_HOSTS = "10.0.0.0/8"
-_CONTROL_HOST = "10.0.0.1"
-# No host has this address. Routing through it costs a device one neighbour entry in all, where the
-# kernel's default limit is 1,024 entries for the whole machine.
-_NEXT_HOP = "10.0.0.2"
 
 
 class Topology:
     """Builds the network. Closing `stack` removes it."""
 
+    first_octet = 10
+    reachable_prefix = "10.0.0.0/8"
+
     def __init__(self, stack: ExitStack, open_shaper: ShaperFactory) -> None:
+        self._control_host = f"{self.first_octet}.0.0.1"
+        # No host has this address. Routing through it costs a device one neighbour entry in all,
+        # where the kernel's default limit is 1,024 entries for the whole machine.
+        self._next_hop = f"{self.first_octet}.0.0.2"
         self._stack = stack
         self._open_shaper = open_shaper
         self._ip_commands: defaultdict[Namespace, list[str]] = defaultdict(list)
-        self.control = self._add_namespace(f"address add {_CONTROL_HOST}/32 dev lo")
+        self.control = self._add_namespace(f"address add {self._control_host}/32 dev lo")
         self.endpoints: dict[str, Endpoint] = {}
         self.gateways: dict[str, Namespace] = {}
         """By the name of a home or server."""
@@ -55,7 +57,7 @@ class Topology:
         # A path between metros crosses the backbone links of both.
         backbone_profile = LinkProfile(rtt_ms=inter_metro_rtt_ms / 2)
         for number, metro in enumerate(metros, start=1):
-            prefix = f"10.{number}.0.0/16"
+            prefix = f"{self.first_octet}.{number}.0.0/16"
             gateway = self._add_forwarding_namespace()
             self._connect_to_control(f"metro{number}", gateway, prefix)
             self._add_servers(number, gateway, metro)
@@ -63,25 +65,28 @@ class Topology:
             if backbone:
                 pair = DevicePair(f"backbone{number}", gateway, backbone)
                 self._add_shaper(pair, [backbone_profile])
-                self._add_routes(pair, prefix, _ALL_HOSTS)
+                self._add_routes(pair, prefix, self.reachable_prefix)
+        self._run_ip_commands()
+
+    def _run_ip_commands(self) -> None:
         for namespace, commands in self._ip_commands.items():
             namespace.run_batch("ip", commands)
 
     def _add_servers(self, metro_number: int, gateway: Namespace, metro: MetroTopology) -> None:
         for index, name in enumerate(metro.servers):
-            host = str(IPv4Address(f"10.{metro_number}.0.1") + index)
+            host = str(IPv4Address(f"{self.first_octet}.{metro_number}.0.1") + index)
             namespace = self._add_namespace(f"address add {host}/32 dev lo")
             pair = DevicePair(f"server{index}", namespace, gateway)
             if name in metro.shaped_servers:
                 self.shaped_links[name] = (self._add_shaper(pair, [LinkProfile()]), 0)
             else:
                 pair.create_veth()
-            self._add_routes(pair, host, _ALL_HOSTS)
+            self._add_routes(pair, host, self.reachable_prefix)
             self.endpoints[name] = Endpoint(host, namespace)
             self.gateways[name] = gateway
 
     def _add_homes(self, metro_number: int, gateway: Namespace, metro: MetroTopology) -> None:
-        prefix = IPv4Network(f"10.{metro_number}.128.0/17")
+        prefix = IPv4Network(f"{self.first_octet}.{metro_number}.128.0/17")
         namespace = self._add_namespace(f"route add local {prefix} dev lo")
         self._connect_to_control(f"homes{metro_number}", namespace, str(prefix))
         names = list(metro.homes)
@@ -95,13 +100,13 @@ class Topology:
             # Only a socket that is bound to a home's address has a route to the servers. The
             # rule for the harness precedes this one, so that control traffic stays unshaped.
             table = shard + 1
-            self._add_routes(pair, shard_prefix, f"{_ALL_HOSTS} table {table}")
+            self._add_routes(pair, shard_prefix, f"{self.reachable_prefix} table {table}")
             self._ip_commands[namespace].append(f"rule add from {shard_prefix} table {table}")
             for index, name in enumerate(shard_names):
                 self.endpoints[name] = Endpoint(str(first_host + index), namespace)
                 self.gateways[name] = gateway
                 self.shaped_links[name] = (shaper, index)
-        self._ip_commands[namespace].append(f"rule add to {_CONTROL_HOST} table main")
+        self._ip_commands[namespace].append(f"rule add to {self._control_host} table main")
 
     def _add_namespace(self, *ip_commands: str) -> Namespace:
         namespace = self._stack.enter_context(create_namespace())
@@ -121,16 +126,19 @@ class Topology:
     def _connect_to_control(self, name: str, namespace: Namespace, prefix: str) -> None:
         pair = DevicePair(name, namespace, self.control)
         pair.create_veth()
-        self._add_routes(pair, prefix, _CONTROL_HOST)
+        self._add_routes(pair, prefix, self._control_host)
 
     def _add_routes(self, pair: DevicePair, inner_prefix: str, outer_prefix: str) -> None:
+        self._add_route(pair.inner, pair, outer_prefix)
+        self._add_route(pair.outer, pair, inner_prefix)
+
+    def _add_route(self, namespace: Namespace, pair: DevicePair, destination: str) -> None:
         # Metric 1 leaves precedence to the blackhole route of a partition.
-        for namespace, destination in ((pair.inner, outer_prefix), (pair.outer, inner_prefix)):
-            self._ip_commands[namespace] += [
-                f"link set {pair.name} arp off up",
-                f"route add {destination} via {_NEXT_HOP} dev {pair.name} onlink metric 1 "
-                f"congctl {CONGESTION_CONTROL}",
-            ]
+        self._ip_commands[namespace] += [
+            f"link set {pair.name} arp off up",
+            f"route add {destination} via {self._next_hop} dev {pair.name} onlink metric 1 "
+            f"congctl {CONGESTION_CONTROL}",
+        ]
 
 
 def _check_limits(metros: Sequence[MetroTopology]) -> None:

@@ -9,6 +9,7 @@ import sys
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Self
 
 import msgspec
@@ -61,8 +62,13 @@ class LoadGenerator:
     """Enter it, call `replay` and then `fetch_again`. `requests` are in order of arrival."""
 
     def __init__(
-        self, requests: Sequence[Request], target: Target, worker_count: int | None = None
+        self,
+        requests: Sequence[Request],
+        target: Target,
+        worker_count: int | None = None,
+        record_path: Path | None = None,
     ) -> None:
+        self._record_path = str(record_path) if record_path else None
         self._requests = requests
         self._target = target
         self._worker_count = min(len(requests), worker_count or _count_workers(requests))
@@ -80,7 +86,9 @@ class LoadGenerator:
                 )
                 self._workers.append(_Worker(process))
             await self._run_phase(
-                lambda index: Job(self._target, self._requests[index :: self._worker_count])
+                lambda index: Job(
+                    self._target, self._requests[index :: self._worker_count], self._record_path
+                )
             )
         except BaseException:
             await self.__aexit__()

@@ -8,6 +8,7 @@ import asyncio
 import gc
 import sys
 from collections.abc import Sequence
+from pathlib import Path
 
 import msgspec
 
@@ -17,6 +18,7 @@ from hearthline.testbed.history import RequestRecord
 from hearthline.testbed.load.client import CarefulClient
 from hearthline.testbed.load.http import HttpTransport, Target
 from hearthline.testbed.outcomes import TTFT_TARGET_MS, get_status, get_ttft_ms
+from hearthline.testbed.record_file import open_record_writer
 from hearthline.testbed.workload.bodies import Request, build_body
 
 MAX_LINE_BYTES = 1 << 31
@@ -26,6 +28,8 @@ _UPDATE_INTERVAL_S = 0.25
 class Job(msgspec.Struct):
     target: Target
     requests: Sequence[Request]
+    record_path: str | None = None
+    """A file that gets each request's record as soon as its client has finished."""
 
 
 class Counts(msgspec.Struct):
@@ -76,10 +80,16 @@ async def _run_job(lines: asyncio.Queue[bytes]) -> None:
     _send_update(Update(counts, is_phase_done=True))
 
     started_at = float(await lines.get())
-    replay = asyncio.create_task(client.replay(job.requests, started_at, counts.add_request))
-    while not replay.done():
-        await asyncio.wait([replay], timeout=_UPDATE_INTERVAL_S)
-        _send_update(Update(counts, is_phase_done=replay.done() and not replay.exception()))
+    with open_record_writer(Path(job.record_path) if job.record_path else None) as write_record:
+
+        def finish_request(record: RequestRecord) -> None:
+            counts.add_request(record)
+            write_record(record)
+
+        replay = asyncio.create_task(client.replay(job.requests, started_at, finish_request))
+        while not replay.done():
+            await asyncio.wait([replay], timeout=_UPDATE_INTERVAL_S)
+            _send_update(Update(counts, is_phase_done=replay.done() and not replay.exception()))
     records = replay.result()
 
     await lines.get()

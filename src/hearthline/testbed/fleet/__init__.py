@@ -1,0 +1,1 @@
+"""`hearthline fleet`: a scenario on several machines. See docs/fleet.md."""

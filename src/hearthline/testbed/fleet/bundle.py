@@ -1,0 +1,80 @@
+"""The directory that is prepared once and copied to every machine of a run."""
+
+import secrets
+import shutil
+from collections import defaultdict
+from pathlib import Path
+
+import msgspec
+
+from hearthline.config import ConfigError
+from hearthline.journal.supervisor.credentials import ensure_journal_authority
+from hearthline.testbed.cluster.state import open_state_directory
+from hearthline.testbed.fleet.archive import read_archive, write_archive
+from hearthline.testbed.fleet.machines import Assignment, Machine, assign_machines
+from hearthline.testbed.plan import build_plan
+from hearthline.testbed.scenario import Scenario
+from hearthline.testbed.workload.bodies import Request
+from hearthline.testbed.workload.schedule import build_requests, list_tenants
+
+_MANIFEST_FILE = "manifest.zst"
+_CREDENTIALS_DIRECTORY = "credentials"
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    bundle_id: str
+    scenario: Scenario
+    """Without its load, which is in the request files."""
+    machines: tuple[Machine, ...]
+    load_factor: float
+    tenants: list[str]
+    request_count: int
+
+
+class Bundle:
+    def __init__(self, path: Path) -> None:
+        self.manifest = read_archive(path / _MANIFEST_FILE, Manifest)
+        self.plan = build_plan(self.manifest.scenario)
+        self.assignments = assign_machines(self.plan, self.manifest.machines)
+        self._path = path
+
+    def read_requests(self, assignment: Assignment) -> list[Request]:
+        if "load" not in assignment.machine.roles:
+            return []
+        path = _get_requests_path(self._path, assignment.machine.metro)
+        return read_archive(path, list[Request])[assignment.request_slice]
+
+    def copy_credentials(self, state_directory: Path) -> None:
+        """Make `state_directory` one with the run's authorities and API keys."""
+        state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        shutil.copytree(self._path / _CREDENTIALS_DIRECTORY, state_directory, dirs_exist_ok=True)
+
+
+def write_bundle(
+    path: Path, scenario: Scenario, machines: tuple[Machine, ...], load_factor: float
+) -> Manifest:
+    if any(path.glob("*")):
+        raise ConfigError(f"--output {path} is not empty")
+    plan = build_plan(scenario)
+    assign_machines(plan, machines)
+    requests = build_requests(scenario, load_factor)
+    tenants = list_tenants(requests)
+    with open_state_directory(path / _CREDENTIALS_DIRECTORY) as state:
+        state.ensure_api_keys(len(tenants))
+        state.save_state()
+        for metro in plan.metros:
+            ensure_journal_authority(state.path, metro)
+    requests_by_metro: defaultdict[str, list[Request]] = defaultdict(list)
+    for request in requests:
+        requests_by_metro[request.row.metro].append(request)
+    for metro in plan.metros:
+        write_archive(_get_requests_path(path, metro), requests_by_metro[metro])
+    scenario = msgspec.structs.replace(scenario, trace=None, workload=None)
+    bundle_id = secrets.token_hex(8)
+    manifest = Manifest(bundle_id, scenario, machines, load_factor, tenants, len(requests))
+    write_archive(path / _MANIFEST_FILE, manifest)
+    return manifest
+
+
+def _get_requests_path(bundle_path: Path, metro: str) -> Path:
+    return bundle_path / f"requests-{metro}.zst"

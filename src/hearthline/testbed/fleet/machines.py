@@ -1,0 +1,107 @@
+"""The machines of a run, and the part of the plan that each one runs. No I/O."""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Annotated, Literal, TypeAlias, get_args
+
+import msgspec
+
+from hearthline.config import Config, ConfigError, Name
+from hearthline.testbed.plan import Fault, Home, Plan
+
+MachineRole: TypeAlias = Literal["router", "journal", "homes", "load"]
+
+
+class Machine(Config, frozen=True):
+    address: Name
+    """An IPv4 address or a host name, at which all other machines reach this one."""
+    metro: str
+    roles: Annotated[frozenset[MachineRole], msgspec.Meta(min_length=1)]
+
+
+class MachinesFile(Config, frozen=True):
+    machines: tuple[Machine, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Assignment:
+    """What one machine runs. The machines of a metro that have a role take turns."""
+
+    machine: Machine
+    router_ids: Sequence[str]
+    replica_ids: Sequence[str]
+    homes: Sequence[Home]
+    request_slice: slice
+    """Selects this machine's requests from those of its metro."""
+
+    @property
+    def member_ids(self) -> list[str]:
+        return [*self.router_ids, *self.replica_ids, *(home.node_id for home in self.homes)]
+
+
+def assign_machines(plan: Plan, machines: Sequence[Machine]) -> dict[str, Assignment]:
+    """Return each machine's assignment by address, or raise `ConfigError`."""
+    _check_machines(plan, machines)
+    for fault in plan.faults:
+        _check_fault(plan, fault)
+
+    def get_slice(machine: Machine, role: MachineRole) -> slice:
+        peers = _select_machines(machines, machine.metro, role)
+        return slice(peers.index(machine), None, len(peers)) if machine in peers else slice(0)
+
+    return {
+        machine.address: Assignment(
+            machine,
+            plan.metros[machine.metro].router_ids[get_slice(machine, "router")],
+            plan.metros[machine.metro].replica_ids[get_slice(machine, "journal")],
+            plan.metros[machine.metro].homes[get_slice(machine, "homes")],
+            get_slice(machine, "load"),
+        )
+        for machine in machines
+    }
+
+
+def find_assignment(assignments: dict[str, Assignment], address: str) -> Assignment:
+    if address not in assignments:
+        raise ConfigError(f"the run has no machine with the address {address!r}")
+    return assignments[address]
+
+
+def _select_machines(machines: Sequence[Machine], metro: str, role: MachineRole) -> list[Machine]:
+    return [machine for machine in machines if machine.metro == metro and role in machine.roles]
+
+
+def _check_machines(plan: Plan, machines: Sequence[Machine]) -> None:
+    address_counts = Counter(machine.address for machine in machines)
+    for machine in machines:
+        if address_counts[machine.address] > 1:
+            raise ConfigError(f"`machines` has the address {machine.address} twice")
+        if machine.metro not in plan.metros:
+            raise ConfigError(
+                f"`metro` of the machine {machine.address} is {machine.metro!r}, "
+                f"expected one of {list(plan.metros)}"
+            )
+    for name, metro in plan.metros.items():
+        for role in get_args(MachineRole):
+            # Replicas that share a machine would lose their power together.
+            required_count = len(metro.replica_ids) if role == "journal" else 1
+            machine_count = len(_select_machines(machines, name, role))
+            if machine_count < required_count:
+                raise ConfigError(
+                    f"the metro {name!r} has {machine_count} machines with the role {role!r}, "
+                    f"expected at least {required_count}"
+                )
+
+
+def _check_fault(plan: Plan, fault: Fault) -> None:
+    event = fault.event
+    is_server_link = event.action in ("degrade_link", "partition") and (
+        fault.target_id not in plan.homes
+    )
+    if is_server_link or event.role == "journal_leader":
+        raise ConfigError(
+            f"events[{plan.scenario.events.index(event)}] ({event.action} of the role "
+            f"{event.role}) cannot be applied by one machine alone: cause it from outside, and "
+            "declare it with `hearthline fleet report --faults`"
+        )
