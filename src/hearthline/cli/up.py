@@ -88,5 +88,7 @@ Cut a home's power:
 hearthline power set --state-dir {shlex.quote(str(state_directory))} \
 --node {description.nodes[0].id} --watts 0
 
+Dashboard: {description.routers[0].admin_url}/#token={description.admin_token}
+
 URLs, keys and process IDs are in {state_directory / DESCRIPTION_FILE}.
 Ctrl-C stops the cluster."""

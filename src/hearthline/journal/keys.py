@@ -24,5 +24,8 @@ USAGE_BATCH = b"usage/"
 EXPIRY_BATCH = b"expiry/"
 """By batch number: the keys to delete when the batch's retention ends."""
 
+REGISTRY = b"registry"
+"""One key: the metro's `Registry`."""
+
 NEXT_BATCH = b"next-batch"
 """One key: the number of the next batch."""

@@ -15,6 +15,7 @@ from hearthline.protocol.events import Event
 from hearthline.protocol.messages import Prefix
 
 FORMAT_VERSION = 1
+MAX_ABANDONED_ATTEMPTS = 8
 
 _COMPRESSED_FLAG = 0x80
 _MIN_COMPRESSED_BYTES = 512
@@ -66,6 +67,14 @@ class Work(Stored, frozen=True):
     prompt: Prompt
 
 
+class AbandonedAttempt(Stored, frozen=True):
+    attempt: int
+    node_id: str | None
+    abandoned_at: float
+    """Wall time."""
+    cause: str
+
+
 class Record(Stored, frozen=True):
     """The state of an unfinished request. It is small, because a sweep reads every record."""
 
@@ -80,6 +89,8 @@ class Record(Stored, frozen=True):
     """Whether a client may have seen events of an earlier attempt."""
     previous_node_id: str | None = None
     """While the request is moving, the node that may still run the previous attempt."""
+    abandoned_attempts: tuple[AbandonedAttempt, ...] = ()
+    """For operators: the last `MAX_ABANDONED_ATTEMPTS`, oldest first."""
 
 
 class Outcome(Stored, frozen=True):
@@ -97,6 +108,7 @@ class Outcome(Stored, frozen=True):
     failure: Failure | None = None
     is_deleted: bool = False
     """A tombstone: the text was erased."""
+    abandoned_attempts: tuple[AbandonedAttempt, ...] = ()
 
 
 class UsageRecord(Stored, frozen=True):
@@ -125,6 +137,12 @@ class Receipt(Stored, frozen=True):
 class IdempotencyClaim(Stored, frozen=True):
     request_id: str
     body_hash: bytes
+
+
+def extend_history(record: Record, cause: str, now: float) -> tuple[AbandonedAttempt, ...]:
+    """Return `record.abandoned_attempts` with the record's own attempt added."""
+    latest = AbandonedAttempt(record.attempt, record.node_id, now, cause)
+    return (*record.abandoned_attempts, latest)[-MAX_ABANDONED_ATTEMPTS:]
 
 
 def encode_value(value: object) -> bytes:

@@ -124,7 +124,12 @@ class RequestJournal:
         key = keys.OUTCOME + outcome.info.request_id.encode()
         info = msgspec.structs.replace(outcome.info, api_context=b"")
         tombstone = Outcome(
-            info, outcome.attempt, outcome.node_id, outcome.finished_at, is_deleted=True
+            info,
+            outcome.attempt,
+            outcome.node_id,
+            outcome.finished_at,
+            is_deleted=True,
+            abandoned_attempts=outcome.abandoned_attempts,
         )
         await self._store.transact(Transaction([(key, PRESENT)], [(key, encode_value(tombstone))]))
 

@@ -5,6 +5,8 @@ batch number is then an export cursor that neither skips nor repeats a record. E
 compare-and-swap, so it is safe for several routers to run it at once.
 """
 
+from typing import NamedTuple
+
 from hearthline.journal import keys
 from hearthline.journal.records import Receipt, Stored, UsageRecord, decode_value, encode_value
 from hearthline.journal.store import ABSENT, Store, Transaction, select_prefix
@@ -18,6 +20,14 @@ _DELETE_PAGE_SIZE = 100
 class ExpiryBatch(Stored, frozen=True):
     last_finished_at: float
     expiring_keys: list[bytes]
+
+
+class UsageBacklog(NamedTuple):
+    """The batches that are not discarded: `start_cursor` up to, but not including, `end_cursor`."""
+
+    start_cursor: int
+    end_cursor: int
+    oldest_finished_at: float | None
 
 
 async def seal_batch(store: Store) -> bool:
@@ -72,6 +82,16 @@ async def read_usage(store: Store, cursor: int, batch_limit: int) -> tuple[list[
     entries = (await store.transact(Transaction(reads=[page]))).entries
     records = [usage for e in entries for usage in decode_value(e.value, list[UsageRecord])]
     return records, int(entries[-1].key.removeprefix(keys.USAGE_BATCH)) + 1 if entries else cursor
+
+
+async def read_usage_backlog(store: Store) -> UsageBacklog:
+    reads = Transaction(reads=[keys.NEXT_BATCH, select_prefix(keys.USAGE_BATCH, 1)])
+    entries = (await store.transact(reads)).entries
+    end_cursor = decode_value(entries[0].value, int) if entries else 0
+    if len(entries) < 2:
+        return UsageBacklog(end_cursor, end_cursor, None)
+    finished_at = min(r.finished_at for r in decode_value(entries[1].value, list[UsageRecord]))
+    return UsageBacklog(int(entries[1].key.removeprefix(keys.USAGE_BATCH)), end_cursor, finished_at)
 
 
 async def discard_usage(store: Store, cursor: int) -> None:

@@ -48,6 +48,8 @@ class NodeConfig(Config, frozen=True, omit_defaults=True):
     engines: Annotated[
         tuple[EngineConfig, ...], msgspec.Meta(min_length=1, max_length=MAX_GPU_COUNT)
     ]
+    enrolment_addresses: tuple[Address, ...] = ()
+    """Routers' enrolment ports. With none, the agent does not renew its credential."""
     source_host: str | None = None
     """Local address from which to dial routers."""
     coalesce_ms: Annotated[float, msgspec.Meta(ge=0, le=1000)] = 50.0

@@ -44,6 +44,11 @@ async def serve_node(config: NodeConfig) -> None:
         launcher = WatchdogLauncher(config, runtime) if config.watchdog == "spawn" else None
         agent.start()
         runtime.spawn_task(publish_status(agent, engines, runtime))
+        if config.enrolment_addresses:
+            # Imported here, so that the watchdog does not hold these libraries in memory too.
+            from hearthline.node.enrolment import renew_credentials
+
+            runtime.spawn_task(renew_credentials(config, runtime, network.reload_credentials))
         try:
             await (launcher.supervise() if launcher else asyncio.Event().wait())
         finally:

@@ -104,6 +104,10 @@ def generate_key() -> ec.EllipticCurvePrivateKey:
     return ec.generate_private_key(ec.SECP256R1())
 
 
+def read_certificate(credentials_directory: Path) -> x509.Certificate:
+    return x509.load_pem_x509_certificate((credentials_directory / CREDENTIAL_FILE).read_bytes())
+
+
 def write_credentials(
     credentials_directory: Path,
     key: ec.EllipticCurvePrivateKey,
@@ -115,13 +119,18 @@ def write_credentials(
 
 
 def write_private_file(path: Path, content: bytes) -> None:
-    """Replace `path` atomically with a file that only its owner can read."""
+    """Replace `path` atomically and durably with a file that only its owner can read."""
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as file:
         file.write(content)
         file.flush()
         os.fsync(file.fileno())
     Path(file.name).replace(path)
+    descriptor = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:

@@ -4,6 +4,7 @@ A certificate's subject holds the name (CN), the role (OU) and the metro (L).
 """
 
 import hashlib
+import secrets
 import ssl
 from pathlib import Path
 from typing import Any
@@ -31,12 +32,16 @@ def create_server_context(credentials_directory: Path) -> ssl.SSLContext:
 def parse_identity(certificate: dict[str, Any]) -> Identity:
     """Read the identity from the result of `SSLObject.getpeercert`."""
     subject = dict(attribute for name in certificate["subject"] for attribute in name)
-    return Identity(
-        Role(subject["organizationalUnitName"]),
-        subject["commonName"],
-        subject["localityName"],
-        ssl.cert_time_to_seconds(certificate["notBefore"]),
-    )
+    role = Role(subject["organizationalUnitName"])
+    return Identity(role, subject["commonName"], subject["localityName"])
+
+
+def generate_api_key() -> str:
+    return f"hl-{secrets.token_hex(24)}"
+
+
+def generate_admin_token() -> str:
+    return f"hla-{secrets.token_hex(24)}"
 
 
 def hash_secret(secret: str) -> str:

@@ -21,8 +21,6 @@ class Identity:
     role: Role
     name: str
     metro: str
-    issued_at: float = 0.0
-    """Wall time at which the certificate was issued."""
 
 
 class Link(Protocol):

@@ -31,5 +31,10 @@ def parse_request_id(request_id: str, tenant: str) -> RequestOrigin | None:
     return RequestOrigin(match[1], int(match[2], 16) / 1000)
 
 
+def parse_metro(request_id: str) -> str | None:
+    match = _PATTERN.fullmatch(request_id)
+    return match[1] if match else None
+
+
 def _compute_tag(secret_digits: str, tenant: str) -> str:
     return hashlib.blake2s(f"{secret_digits}{tenant}".encode(), digest_size=4).hexdigest()

@@ -5,13 +5,15 @@ from typing import Annotated
 
 import msgspec
 
-from hearthline.config import Address, Config, Name, PositiveFloat
+from hearthline.config import Address, Config, Name, PositiveFloat, SecretHash
 from hearthline.journal.config import JournalConfig
 
 
 class TenantConfig(Config, frozen=True):
+    """A seed of the registry. It adds a tenant or key that the registry has never had."""
+
     name: Name
-    key_hashes: tuple[Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}$")], ...]
+    key_hashes: tuple[SecretHash, ...]
     """SHA-256 of each API key."""
     weight: PositiveFloat = 1.0
     """Relative share of an overloaded fleet."""
@@ -28,6 +30,14 @@ class MetroConfig(Config, frozen=True):
     """Whether this metro's homes also dial one of that metro's routers."""
 
 
+class EnrolmentConfig(Config, frozen=True):
+    """Makes the router an issuer of homes' certificates."""
+
+    address: Address
+    authority_directory: Path
+    credential_lifetime_s: Annotated[float, msgspec.Meta(ge=2, le=365 * 86_400)] = 90 * 86_400.0
+
+
 class RouterConfig(Config, frozen=True):
     router_id: Name
     metro: Name
@@ -42,6 +52,9 @@ class RouterConfig(Config, frozen=True):
     api_certificate_path: Path | None = None
     """With `api_key_path`, serves the public API over TLS."""
     api_key_path: Path | None = None
+    admin_token_hashes: tuple[SecretHash, ...] = ()
+    """With none, the admin port serves only the routes that need no token."""
+    enrolment: EnrolmentConfig | None = None
     tenants: tuple[TenantConfig, ...] = ()
     metros: tuple[MetroConfig, ...] = ()
     drain_timeout_s: PositiveFloat = 30.0

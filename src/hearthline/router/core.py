@@ -11,12 +11,14 @@ from hearthline.router.config import RouterConfig
 from hearthline.router.context import RouterContext
 from hearthline.router.fleet import Fleet
 from hearthline.router.front import RouterService
+from hearthline.router.homes import Homes
 from hearthline.router.intake import Intake
 from hearthline.router.node_link import TICK_INTERVAL_S
 from hearthline.router.ownership import OwnedRequests
 from hearthline.router.peers import Peers
 from hearthline.router.placement import Placer
 from hearthline.router.recovery import Recovery
+from hearthline.router.registry_follower import RegistryFollower
 from hearthline.router.resolver import Resolver
 from hearthline.router.tenants import Tenants
 from hearthline.router.upkeep import run_upkeep
@@ -42,11 +44,13 @@ class Router:
         membership = Membership(
             store, runtime, member, self.requests.disown_requests, self._handle_member_change
         )
-        fleet = Fleet(config.metro, runtime)
+        fleet = Fleet(config.metro, runtime, prefix_affinity=config.prefix_affinity)
         placer = create_placer(fleet, runtime)
         self.context = context = RouterContext(
             config.metro, runtime, RequestJournal(store), membership, fleet, placer
         )
+        self.homes = Homes(fleet)
+        self.registry = RegistryFollower(store, runtime, self.tenants, self.homes)
         self._peers = Peers(network, runtime)
         self._recovery = Recovery(context, self.requests)
         self._resolver = Resolver(context, self.requests, self._peers, config.journal.retention_s)
@@ -56,15 +60,16 @@ class Router:
         self.apply_config(config)
 
     def apply_config(self, config: RouterConfig) -> None:
-        """Take over the keys that can change while the router runs: `tenants` and `metros`."""
+        """Take over the keys that may change: `tenants`, `metros` and `admin_token_hashes`."""
         self.config = config
-        self.tenants.replace_tenants(config.tenants)
+        self.registry.add_seeds(config.tenants)
         self._resolver.metro_addresses = {m.name: m.link_addresses for m in config.metros}
         self._publish_directory()
 
     def start(self) -> None:
         context = self.context
         loops = (
+            self.registry.run(),
             context.membership.run(),
             self._recovery.run(),
             run_upkeep(context, self.store, self.config.journal.retention_s),
@@ -80,7 +85,9 @@ class Router:
         if link.peer.role is Role.ROUTER:
             return self._peers.accept_link(link, self._resolver.answer_peer)
         node = self.context.fleet.accept_link(link)
-        if link.peer.role is not Role.NODE:
+        if link.peer.role is Role.NODE:
+            self.homes.admit_link(link)
+        else:
             link.close(f"a certificate with the role {link.peer.role} cannot open a link")
         return node
 

@@ -6,10 +6,11 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from hearthline.protocol.link import Link
-from hearthline.protocol.messages import Directory
+from hearthline.protocol.messages import Directory, Prefix
 from hearthline.router.link_health import Reputation
 from hearthline.router.node_link import TICK_INTERVAL_S, Gpu, NodeLink
 from hearthline.router.pools import Pool
+from hearthline.router.prefixes import MAX_PREFIX_COUNT, PrefixIndex
 from hearthline.runtime import Runtime
 
 MAX_MODEL_COUNT = 1000
@@ -22,15 +23,18 @@ _MIN_SUSPECT_LINK_COUNT = 3
 
 
 class Fleet:
-    def __init__(self, metro: str, runtime: Runtime) -> None:
+    def __init__(self, metro: str, runtime: Runtime, *, prefix_affinity: bool) -> None:
         self.nodes: dict[str, NodeLink] = {}
         """The newest link of each node that has said hello."""
+        self.drained_ids: set[str] = set()
+        """Nodes that keep their attempts and get no new ones."""
         self.is_mostly_silent = False
         """Most links are silent, so the fault is probably on this router's side."""
         self._metro = metro
         self._runtime = runtime
         self._links: dict[NodeLink, None] = {}
         self._reputations: defaultdict[str, Reputation] = defaultdict(Reputation)
+        self._prefixes = PrefixIndex(MAX_PREFIX_COUNT if prefix_affinity else 0)
         self._known_models: set[str] = set()
         self._pools: dict[str, Pool] = {}
         self._built_at = -math.inf
@@ -61,6 +65,17 @@ class Fleet:
     def invalidate_pools(self) -> None:
         self._is_stale = True
 
+    def record_prefixes(self, gpu: Gpu, fingerprints: list[int]) -> None:
+        self._prefixes.record_prefixes(gpu, fingerprints)
+
+    def find_prefix_holder(self, model: str, prefixes: Sequence[Prefix]) -> dict[Gpu, int]:
+        """Return the GPU that probably caches most of a prompt, if any, with the token count."""
+        return {
+            gpu: token_count
+            for gpu, token_count in self._prefixes.find_holder(prefixes).items()
+            if gpu.info.model == model and gpu.node.node_id not in self.drained_ids
+        }
+
     def list_models(self) -> list[str]:
         """Return each model that a node has offered. One whose nodes are gone is merely busy."""
         return sorted(self._known_models)
@@ -72,7 +87,7 @@ class Fleet:
         if age_s > _POOL_MAX_AGE_S or (self._is_stale and age_s >= min_age_s):
             gpus_by_model: defaultdict[str, list[Gpu]] = defaultdict(list)
             for node in self.nodes.values():
-                for gpu in node.gpus:
+                for gpu in () if node.node_id in self.drained_ids else node.gpus:
                     gpus_by_model[gpu.info.model].append(gpu)
             self._pools = {name: Pool(gpus, self._metro) for name, gpus in gpus_by_model.items()}
             self._built_at, self._is_stale = now, False

@@ -27,6 +27,7 @@ class RouterService:
         context = self._context
         return (
             not context.is_draining
+            and self._tenants.is_loaded
             and context.knows_fleet
             and context.membership.is_journal_available
             and any(not node.health.is_unresponsive for node in context.fleet.nodes.values())

@@ -17,7 +17,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import Mode, Outcome, Record, Work
+from hearthline.journal.records import Mode, Outcome, Record, Work, extend_history
 from hearthline.journal.requests import DuplicateKeyError, OwnershipLostError, VersionedRecord
 from hearthline.journal.store import BATCH_DELAY_S, StoreUnavailableError
 from hearthline.protocol.errors import Failure, RequestError
@@ -25,9 +25,9 @@ from hearthline.protocol.messages import Adopt, Confirm, Grant, Priority, StopRe
 from hearthline.router import failures
 from hearthline.router.attempt import Attempt, Completion, Ending, Loss, cancel_attempt, send_cancel
 from hearthline.router.context import RouterContext
+from hearthline.router.demand import Demand, compute_deadline_s
 from hearthline.router.node_link import NodeLink
 from hearthline.router.outcomes import build_outcome, find_final_failure
-from hearthline.router.ranking import Demand, compute_deadline_s
 from hearthline.router.readers import Readers, Stream, find_cursor_conflict, write_new_events
 from hearthline.router.reservations import Reservation
 from hearthline.router.service import Cursor
@@ -170,6 +170,8 @@ class OwnedRequest:
         self.readers.fail_readers(OwnershipLostError)
 
     def handle_tick(self, now: float, wall_time: float) -> None:
+        if self._client_left_at < now and not self._context.membership.is_session_certain:
+            self._client_left_at = now  # Without the journal, no other router can find the owner.
         if wall_time - self.info.created_at > REQUEST_TIMEOUT_S:
             self.fail(failures.TIMED_OUT)
         elif now - self._client_left_at > READER_TIMEOUT_S and self._is_disposable():
@@ -221,7 +223,10 @@ class OwnedRequest:
         was_rejected = loss.stop_reason is StopReason.REJECTED
         was_restarted = old.was_restarted or self._may_be_visible
         started_count = old.started_count - was_rejected
-        record = Record(old.owner, old.attempt + 1, None, started_count, was_restarted, old.node_id)
+        history = extend_history(old, loss.cause, self._context.runtime.get_wall_time())
+        record = Record(
+            old.owner, old.attempt + 1, None, started_count, was_restarted, old.node_id, history
+        )
         await self._update_record(record, self._end_broken_streams)
         self._may_be_visible = False
         self.readers.fail_streams(self._find_conflict)
@@ -259,10 +264,13 @@ class OwnedRequest:
                 deadline_at,
                 Priority.ACCEPTED,
                 is_interactive,
-                self._min_context_tokens,
+                min_context_tokens=self._min_context_tokens,
             )
             if offer := await self._context.placer.find_offer(demand):
-                return await self._commit_offer(offer)
+                attempt = await self._commit_offer(offer)
+                # Waiting for the journal is not a lack of capacity, if the grant is rejected.
+                self._move_timeout_at += max(0.0, runtime.get_time() - deadline_at)
+                return attempt
             # Accepted work prefers a late start to a failure, so each round accepts slower GPUs.
             stretch = min(2 * stretch, 16.0)
             await asyncio.sleep(runtime.add_jitter(_RETRY_DELAY_S))

@@ -1,4 +1,4 @@
-"""A router process: its three listeners, and its response to signals."""
+"""A router process: its listeners, and its response to signals."""
 
 import asyncio
 import contextlib
@@ -14,10 +14,11 @@ from hearthline.journal.stores import open_store
 from hearthline.process import watch_stop_signals
 from hearthline.protocol.link import split_address
 from hearthline.protocol.tls_network import TlsNetwork
-from hearthline.router.admin import create_admin_application
+from hearthline.router.admin.application import create_admin_application
 from hearthline.router.api import create_application
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
+from hearthline.router.enrolment import create_enrolment_server
 from hearthline.router.placement import Placer
 from hearthline.runtime import Runtime
 
@@ -42,6 +43,9 @@ async def serve_router(
             api = create_application(router.service, runtime)
             await _serve_http(stack, api, config.api_address, _create_api_context(config))
             await _serve_http(stack, create_admin_application(router), config.admin_address, None)
+            if config.enrolment:
+                enrolment, ssl_context = create_enrolment_server(router, config.enrolment)
+                await _serve_http(stack, enrolment, config.enrolment.address, ssl_context)
             link_server = await network.listen(config.link_address, router.accept_link)
         except OSError as error:
             raise ConfigError(f"router {config.router_id} cannot start: {error}") from error

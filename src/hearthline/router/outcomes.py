@@ -37,11 +37,13 @@ def build_outcome(
     info = work.info
     common = (info, record.attempt, record.node_id, finished_at, record.was_restarted)
     billed = (info.request_id, info.tenant, info.model, record.node_id, finished_at)
+    history = record.abandoned_attempts
     if isinstance(ending, Failure):
         failure = msgspec.structs.replace(
             ending, request_id=info.request_id, attempt=record.attempt
         )
-        return Outcome(*common, failure=failure), UsageRecord(*billed, failure.code)
+        outcome = Outcome(*common, failure=failure, abandoned_attempts=history)
+        return outcome, UsageRecord(*billed, failure.code)
     counts = ending.counts
     # A token stands for at least one byte, so a home that claims more is inflating its pay.
     is_plausible = (
@@ -55,4 +57,4 @@ def build_outcome(
         counts.completion_tokens if is_plausible else ending.output_bytes // _BYTES_PER_TOKEN,
         is_estimated=not is_plausible,
     )
-    return Outcome(*common, ending.events, ending.usage), usage
+    return Outcome(*common, ending.events, ending.usage, abandoned_attempts=history), usage

@@ -20,6 +20,9 @@ class OwnedRequests:
     def __len__(self) -> int:
         return len(self._entries)
 
+    def count_streams(self) -> int:
+        return sum(len(request.readers.streams) for request, _ in self._entries.values())
+
     def get_request(self, request_id: str) -> OwnedRequest | None:
         entry = self._entries.get(request_id)
         return entry[0] if entry else None

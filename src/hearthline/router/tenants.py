@@ -1,30 +1,34 @@
 """The tenants that a router serves."""
 
 from collections import defaultdict
-from collections.abc import Iterable
 
+from hearthline.journal.registry import Registry, Tenant
 from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from hearthline.router.admission import TokenBucket
-from hearthline.router.config import TenantConfig
 
 
 class Tenants:
     def __init__(self) -> None:
-        self._by_name: dict[str, TenantConfig] = {}
+        self.is_loaded = False
+        """Until the registry has been read, any key might be a revoked one."""
+        self._by_name: dict[str, Tenant] = {}
         self._names_by_key_hash: dict[str, str] = {}
         self._buckets: defaultdict[str, TokenBucket] = defaultdict(TokenBucket)
 
-    def replace_tenants(self, tenants: Iterable[TenantConfig]) -> None:
-        self._by_name = {tenant.name: tenant for tenant in tenants}
+    def apply_registry(self, registry: Registry) -> None:
+        self.is_loaded = True
+        self._by_name = registry.tenants
         self._names_by_key_hash = {
-            key_hash: name for name, t in self._by_name.items() for key_hash in t.key_hashes
+            digest: key.tenant for digest, key in registry.api_keys.items() if not key.is_revoked
         }
 
     def authenticate(self, api_key: str) -> str:
         if name := self._names_by_key_hash.get(hash_secret(api_key)):
             return name
+        if not self.is_loaded:
+            raise RequestError(failures.JOURNAL_UNAVAILABLE)
         raise RequestError(failures.INVALID_API_KEY)
 
     def get_weight(self, name: str) -> float:

@@ -6,12 +6,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import asdict
+
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
 from hearthline.node.config import EngineConfig, NodeConfig
 from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.link import split_address
-from hearthline.router.config import MetroConfig, RouterConfig, TenantConfig
+from hearthline.router.config import EnrolmentConfig, MetroConfig, RouterConfig, TenantConfig
 from hearthline.testbed.cluster.layout import (
     HomeLayout,
     Layout,
@@ -39,13 +41,15 @@ class ConfigBuilder:
 
     def build_router_config(self, metro: MetroLayout, router: RouterLayout) -> RouterConfig:
         directory = self.state.path / router.router_id
+        limits = asdict(self.layout.plan.scenario.journal)
         if self.settings.uses_etcd:
             journal = JournalConfig(
                 etcd_endpoints=tuple(f"https://{r.client_address}" for r in metro.replicas),
                 credentials_directory=directory / "journal-credentials",
+                **limits,
             )
         else:
-            journal = JournalConfig(sqlite_path=self.state.path / f"{metro.plan.name}.sqlite")
+            journal = JournalConfig(self.state.path / f"{metro.plan.name}.sqlite", **limits)
         config = RouterConfig(
             router_id=router.router_id,
             metro=metro.plan.name,
@@ -54,6 +58,8 @@ class ConfigBuilder:
             api_address=router.api_address,
             admin_address=router.admin_address,
             link_address=router.link_address,
+            admin_token_hashes=(hash_secret(self.state.saved.admin_token),),
+            enrolment=EnrolmentConfig(router.enrolment_address, self.state.path),
             tenants=tuple(
                 TenantConfig(f"tenant-{number}", (hash_secret(key),))
                 for number, key in enumerate(self.api_keys, start=1)
@@ -129,6 +135,7 @@ class ConfigBuilder:
                 speed_factor=scenario.engines.speed_factor,
                 speed_variation=scenario.engines.speed_variation,
                 seed=zlib.crc32(f"{scenario.seed}/{node_id}/{index}".encode()),
+                ignore_cancels=layout.home.ignores_cancels,
             )
             for index, gpu in enumerate(layout.home.gpus)
         )

@@ -15,6 +15,7 @@ class RouterDescription(msgspec.Struct):
     url: str
     admin_url: str
     link_address: str
+    enrolment_address: str
     pid: int
 
 
@@ -51,6 +52,7 @@ class ClusterDescription(msgspec.Struct):
     journal: list[ReplicaDescription]
     """Empty with SQLite, which runs inside the routers."""
     nodes: list[NodeDescription]
+    admin_token: str
 
     def find_node(self, node_id: str) -> NodeDescription:
         for node in self.nodes:

@@ -18,6 +18,7 @@ class RouterLayout:
     api_address: str
     admin_address: str
     link_address: str
+    enrolment_address: str
 
     @property
     def url(self) -> str:
@@ -86,7 +87,7 @@ def build_layout(
         return tuple(f"{host}:{allocate_port(member_id, service)}" for service in services)
 
     def build_router(router_id: str) -> RouterLayout:
-        addresses = allocate_addresses(router_id, ("api", "admin", "link"))
+        addresses = allocate_addresses(router_id, ("api", "admin", "link", "enrolment"))
         return RouterLayout(router_id, get_endpoint(router_id), *addresses)
 
     def build_replica(replica_id: str) -> ReplicaLayout:

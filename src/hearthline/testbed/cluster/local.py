@@ -79,6 +79,7 @@ async def describe_cluster(cluster: Cluster) -> description.ClusterDescription:
             url=router.url,
             admin_url=router.admin_url,
             link_address=router.link_address,
+            enrolment_address=router.enrolment_address,
             pid=_list_pids(cluster, router.router_id, "router")[0],
         )
         for name, metro in metros.items()
@@ -97,9 +98,8 @@ async def describe_cluster(cluster: Cluster) -> description.ClusterDescription:
         if status.etcd_pid
     ]
     nodes = [_describe_node(cluster, home) for home in cluster.layout.homes.values()]
-    return description.ClusterDescription(
-        MODEL, list(cluster.configs.api_keys), routers, replicas, nodes
-    )
+    api_keys, admin_token = list(cluster.configs.api_keys), cluster.state.saved.admin_token
+    return description.ClusterDescription(MODEL, api_keys, routers, replicas, nodes, admin_token)
 
 
 def _describe_node(cluster: Cluster, layout: HomeLayout) -> description.NodeDescription:

@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import secrets
 import shutil
 import time
 from collections.abc import Iterator, Mapping, Sequence
@@ -14,6 +13,7 @@ import msgspec
 
 from hearthline.config import ConfigError
 from hearthline.protocol.authority import AUTHORITY_KEY_FILE, Authority, write_private_file
+from hearthline.protocol.credentials import generate_admin_token, generate_api_key
 from hearthline.testbed.cluster.description import DESCRIPTION_FILE, ClusterDescription
 
 _STATE_FILE = "state.json"
@@ -26,6 +26,7 @@ _LOCK_POLL_INTERVAL_S = 0.05
 
 class SavedState(msgspec.Struct):
     api_keys: list[str] = []
+    admin_token: str = msgspec.field(default_factory=generate_admin_token)
     replica_counts: dict[str, int] = {}
     """By metro, from its first start on. 0 is SQLite."""
     replica_ports: dict[str, int] = {}
@@ -53,7 +54,7 @@ class StateDirectory:
     def ensure_api_keys(self, tenant_count: int) -> list[str]:
         """Return a key for each tenant, creating those that earlier runs did not."""
         keys = self.saved.api_keys
-        keys += (f"hl-{secrets.token_hex(24)}" for _ in range(tenant_count - len(keys)))
+        keys += (generate_api_key() for _ in range(tenant_count - len(keys)))
         return keys[:tenant_count]
 
     def check_replica_counts(self, replica_counts: Mapping[str, int]) -> None:

@@ -1,0 +1,192 @@
+"""What the operator's commands share: which metros they address, and calls to admin ports."""
+
+import functools
+import http.client
+import urllib.error
+import urllib.request
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated, Any, TypeVar
+
+import click
+import msgspec
+from click.core import ParameterSource
+
+from hearthline.cli._options import state_directory_option
+from hearthline.config import Config, ConfigError, Name, load_config
+from hearthline.journal.config import Url
+from hearthline.journal.registry import Change
+from hearthline.testbed.cluster.description import read_description
+
+_CALL_TIMEOUT_S = 5.0
+_MAX_THREAD_COUNT = 32
+
+_T = TypeVar("_T")
+_Item = TypeVar("_Item")
+
+
+class MetroAddresses(Config, frozen=True):
+    name: Name
+    admin_urls: Annotated[tuple[Url, ...], msgspec.Meta(min_length=1)]
+
+
+class AdminConfig(Config, frozen=True):
+    """The file of `--admin-config`."""
+
+    token_path: Path
+    metros: Annotated[tuple[MetroAddresses, ...], msgspec.Meta(min_length=1)]
+
+
+class AdminError(click.ClickException):
+    """A call failed."""
+
+
+class UnavailableError(AdminError):
+    """A router or its journal did not answer, so a change may or may not have been applied."""
+
+
+@dataclass(frozen=True, slots=True)
+class MetroClient:
+    name: str
+    admin_urls: Sequence[str]
+    token: str
+
+    def call_any_router(self, path: str, reply_type: type[_T], body: object = None) -> _T:
+        """Try the routers in turn. Every route is idempotent, so a repeat is safe."""
+        causes = []
+        for url in self.admin_urls:
+            try:
+                return self.call_router(url, path, reply_type, body)
+            except UnavailableError as error:
+                causes.append(error.message)
+        raise UnavailableError("; ".join(causes))
+
+    def call_router(self, url: str, path: str, reply_type: type[_T], body: object = None) -> _T:
+        """POST `body` as JSON, or GET if it is None."""
+        request = urllib.request.Request(url + path, msgspec.json.encode(body) if body else None)
+        request.add_unredirected_header("Authorization", f"Bearer {self.token}")
+        request.add_header("Hearthline-Metro", self.name)
+        # The token must not pass through a proxy that the environment names.
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            with opener.open(request, timeout=_CALL_TIMEOUT_S) as response:
+                return msgspec.json.decode(response.read(), type=reply_type)
+        except urllib.error.HTTPError as error:
+            with error:
+                cause = error.read(1000).decode(errors="replace")
+            if error.code >= 500:
+                raise UnavailableError(f"{url}: {cause}") from error
+            raise AdminError(cause) from error
+        except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
+            raise UnavailableError(f"{url}: {error}") from error
+
+
+def metro_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Add the parameter `metros`, a list of `MetroClient`."""
+
+    @state_directory_option
+    @click.option(
+        "--admin-config",
+        "config_path",
+        type=Path,
+        envvar="HEARTHLINE_ADMIN_CONFIG",
+        show_envvar=True,
+        help="A deployment's admin URLs and token, instead of --state-dir.",
+    )
+    @click.option("--metro", "names", multiple=True, help="Repeatable.  [default: every metro]")
+    @functools.wraps(command)
+    def run_command(
+        state_directory: Path, config_path: Path | None, names: Sequence[str], **options: Any
+    ) -> None:
+        get_source = click.get_current_context().get_parameter_source
+        if get_source("state_directory") is ParameterSource.COMMANDLINE:
+            if get_source("config_path") is ParameterSource.COMMANDLINE:
+                raise click.UsageError("Pass either --state-dir or --admin-config, not both.")
+            config_path = None
+        metros = load_deployment(config_path) if config_path else _load_cluster(state_directory)
+        known_names = [metro.name for metro in metros]
+        if unknown_names := [name for name in names if name not in known_names]:
+            raise ConfigError(f"--metro is {unknown_names[0]}, expected one of {known_names}")
+        command([metro for metro in metros if not names or metro.name in names], **options)
+
+    return run_command
+
+
+json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+
+
+def load_deployment(config_path: Path) -> list[MetroClient]:
+    config = load_config(config_path, AdminConfig)
+    try:
+        token = config.token_path.read_text(encoding="utf-8-sig").strip()
+    except (OSError, ValueError) as error:
+        raise ConfigError(f"{config_path}: `token_path`: {error}") from error
+    if not (token.isascii() and token.isprintable()):
+        raise ConfigError(f"{config.token_path} must hold one admin token and nothing else")
+    return [MetroClient(metro.name, metro.admin_urls, token) for metro in config.metros]
+
+
+def call_concurrently(
+    call: Callable[[_Item], _T], items: Sequence[_Item]
+) -> list[tuple[_Item, _T | AdminError]]:
+    """Return each item with its result or error, so that one failure delays no other call."""
+
+    def call_item(item: _Item) -> tuple[_Item, _T | AdminError]:
+        try:
+            return item, call(item)
+        except AdminError as error:
+            return item, error
+
+    with ThreadPoolExecutor(_MAX_THREAD_COUNT) as executor:
+        return list(executor.map(call_item, items))
+
+
+def fetch_from_metros(
+    metros: Sequence[MetroClient],
+    path: str,
+    reply_type: type[_T],
+    print_replies: Callable[[dict[str, _T]], None],
+) -> None:
+    """Print the replies by metro, and then fail if any is missing."""
+    results = call_concurrently(lambda metro: metro.call_any_router(path, reply_type), metros)
+    print_replies({m.name: reply for m, reply in results if not isinstance(reply, AdminError)})
+    if causes := [f"{m.name}: {e.message}" for m, e in results if isinstance(e, AdminError)]:
+        raise AdminError("\n".join(causes))
+
+
+def apply_change(
+    metros: Sequence[MetroClient], change: Change, retry_hint: str = "Repeat the command"
+) -> None:
+    """Apply `change` in every metro, report each result, and fail unless all succeeded."""
+    results = call_concurrently(
+        lambda metro: metro.call_any_router("/registry", type(None), change), metros
+    )
+    for metro, error in results:
+        kind = "not confirmed" if isinstance(error, UnavailableError) else "refused"
+        click.echo(f"{metro.name}: {f'{kind}: {error.message}' if error else 'applied'}", err=True)
+    if failed_names := [metro.name for metro, error in results if error]:
+        is_transient = any(isinstance(error, UnavailableError) for _, error in results)
+        advice = f" {retry_hint}; that is safe." if is_transient else ""
+        raise AdminError(f"the change failed in {', '.join(failed_names)}.{advice}")
+
+
+def print_table(rows: Sequence[Sequence[object]]) -> None:
+    cells = [[str(value) for value in row] for row in rows]
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    for row in cells:
+        click.echo("  ".join(map(str.ljust, row, widths)).rstrip())
+
+
+def print_json(value: object) -> None:
+    click.echo(msgspec.json.format(msgspec.json.encode(value)))
+
+
+def _load_cluster(state_directory: Path) -> list[MetroClient]:
+    description = read_description(state_directory)
+    urls_by_metro: dict[str, list[str]] = {}
+    for router in description.routers:
+        urls_by_metro.setdefault(router.metro, []).append(router.admin_url)
+    token = description.admin_token
+    return [MetroClient(name, urls, token) for name, urls in urls_by_metro.items()]

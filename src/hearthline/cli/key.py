@@ -1,0 +1,57 @@
+"""`hearthline key`."""
+
+import click
+
+from hearthline.cli import _admin
+from hearthline.cli._admin import MetroClient
+from hearthline.config import load_config
+from hearthline.journal.registry import KEY_ID_LENGTH, AddKey, RevokeKey
+from hearthline.protocol.credentials import generate_api_key, hash_secret
+
+_key_hash_option = click.option(
+    "--key-hash", help="Register the existing key with this SHA-256, instead of a new one."
+)
+
+
+@click.group()
+def command() -> None:
+    """Create, rotate and revoke API keys, with no restart. Routers store only their hashes."""
+
+
+@command.command("create")
+@click.argument("tenant")
+@_key_hash_option
+@_admin.metro_options
+def create_key(metros: list[MetroClient], tenant: str, key_hash: str | None) -> None:
+    """Print a new key for TENANT. It cannot be shown again."""
+    _add_key(metros, tenant, key_hash, revokes_others=False)
+
+
+@command.command("rotate")
+@click.argument("tenant")
+@_key_hash_option
+@_admin.metro_options
+def rotate_key(metros: list[MetroClient], tenant: str, key_hash: str | None) -> None:
+    """Print a new key for TENANT, and revoke all its other keys in the same step."""
+    _add_key(metros, tenant, key_hash, revokes_others=True)
+
+
+@command.command("revoke")
+@click.argument("key_id")
+@_admin.metro_options
+def revoke_key(metros: list[MetroClient], key_id: str) -> None:
+    """Revoke a key permanently. `tenant list` shows the IDs."""
+    _admin.apply_change(metros, load_config(None, RevokeKey, {"key_id": key_id}))
+
+
+def _add_key(
+    metros: list[MetroClient], tenant: str, key_hash: str | None, *, revokes_others: bool
+) -> None:
+    api_key = generate_api_key()
+    fields = {"tenant": tenant, "key_hash": hash_secret(api_key) if key_hash is None else key_hash}
+    change = load_config(None, AddKey, fields | {"revokes_others": revokes_others})
+    if key_hash is None:
+        # Printed first, because after a partial failure the key is valid in some metros.
+        click.echo(api_key)
+    click.echo(f"Key ID: {change.key_hash[:KEY_ID_LENGTH]}", err=True)
+    _admin.apply_change(metros, change, f"Repeat the command with --key-hash {change.key_hash}")

@@ -1,0 +1,223 @@
+"""A metro's registry: tenants, API keys, enrolment tokens, and revoked and drained homes.
+
+The registry is one value, replaced by compare-and-swap, so a router never sees half a change.
+Every change is idempotent and holds no secret, so an operator can repeat it after a timeout and
+apply it to several metros. Revocations are permanent.
+"""
+
+import abc
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Annotated, TypeAlias
+
+import msgspec
+from msgspec.structs import replace
+
+from hearthline.config import Name, SecretHash
+from hearthline.journal import keys
+from hearthline.journal.records import Stored, decode_value, encode_value
+from hearthline.journal.store import (
+    ABSENT,
+    BATCH_DELAY_S,
+    Store,
+    StoreUnavailableError,
+    Transaction,
+)
+
+MAX_REGISTRY_BYTES = 1 << 20
+"""Compressed, which is about 25,000 keys. Only revocations and drains may exceed it."""
+KEY_ID_LENGTH = 12
+"""A key's ID is this many leading digits of its hash."""
+
+_MAX_CONFLICT_COUNT = 50
+
+_Weight = Annotated[float, msgspec.Meta(ge=1e-3, le=1e6)]
+_RateLimit = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+
+
+class RegistryError(Exception):
+    """The change does not apply to this registry. The message names the cause."""
+
+
+class Tenant(Stored, frozen=True):
+    weight: float = 1.0
+    requests_per_s: float = 0.0
+    """0 is no limit."""
+
+
+class ApiKey(Stored, frozen=True):
+    tenant: str
+    is_revoked: bool = False
+
+
+class EnrolmentToken(Stored, frozen=True):
+    node_id: str
+    expires_at: float
+    """Wall time."""
+    public_key: bytes = b""
+    """The key for which the token was redeemed. Only that key may repeat the request."""
+
+
+class Registry(msgspec.Struct, omit_defaults=True):
+    tenants: dict[str, Tenant] = {}
+    api_keys: dict[str, ApiKey] = {}
+    """By hash. A revoked key stays, so that a router's configuration cannot seed it again."""
+    tokens: dict[str, EnrolmentToken] = {}
+    """By hash."""
+    revoked_homes: set[str] = set()
+    drained_homes: set[str] = set()
+
+    def get_tenant(self, name: str) -> Tenant:
+        if name not in self.tenants:
+            raise RegistryError(f"there is no tenant {name}")
+        return self.tenants[name]
+
+    def check_home(self, node_id: str) -> None:
+        if node_id in self.revoked_homes:
+            raise RegistryError(f"home {node_id} was revoked; enrol it under a new ID")
+
+    def redeem_token(self, token_hash: str, public_key: bytes, now: float) -> None:
+        token = self.tokens.get(token_hash)
+        if not token or token.expires_at <= now:
+            raise RegistryError("the enrolment token is unknown or has expired")
+        if token.public_key not in (b"", public_key):
+            raise RegistryError("the enrolment token was already used")
+        self.check_home(token.node_id)
+        self.tokens[token_hash] = replace(token, public_key=public_key)
+
+
+class _Change(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
+    @abc.abstractmethod
+    def apply(self, registry: Registry, now: float) -> None:
+        """Modify `registry`, or raise `RegistryError`. `now` is wall time."""
+
+
+class CreateTenant(_Change, frozen=True):
+    name: Name
+    weight: _Weight = 1.0
+    requests_per_s: _RateLimit = 0.0
+
+    def apply(self, registry: Registry, now: float) -> None:
+        tenant = Tenant(self.weight, self.requests_per_s)
+        if registry.tenants.setdefault(self.name, tenant) != tenant:
+            raise RegistryError(f"tenant {self.name} exists with other limits")
+
+
+class UpdateTenant(_Change, frozen=True):
+    """None keeps the current value."""
+
+    name: Name
+    weight: _Weight | None = None
+    requests_per_s: _RateLimit | None = None
+
+    def apply(self, registry: Registry, now: float) -> None:
+        tenant = registry.get_tenant(self.name)
+        rate_limit = tenant.requests_per_s if self.requests_per_s is None else self.requests_per_s
+        registry.tenants[self.name] = Tenant(self.weight or tenant.weight, rate_limit)
+
+
+class AddKey(_Change, frozen=True):
+    tenant: Name
+    key_hash: SecretHash
+    revokes_others: bool = False
+
+    def apply(self, registry: Registry, now: float) -> None:
+        registry.get_tenant(self.tenant)
+        key = ApiKey(self.tenant)
+        if registry.api_keys.setdefault(self.key_hash, key) != key:
+            key_id = self.key_hash[:KEY_ID_LENGTH]
+            raise RegistryError(f"key {key_id} was revoked, or belongs to another tenant")
+        for key_hash, other in registry.api_keys.items():
+            if self.revokes_others and other == key and key_hash != self.key_hash:
+                registry.api_keys[key_hash] = replace(other, is_revoked=True)
+
+
+class RevokeKey(_Change, frozen=True):
+    key_id: Annotated[str, msgspec.Meta(pattern=rf"^[0-9a-f]{{{KEY_ID_LENGTH},64}}$")]
+
+    def apply(self, registry: Registry, now: float) -> None:
+        matches = [key_hash for key_hash in registry.api_keys if key_hash.startswith(self.key_id)]
+        if len(matches) != 1:
+            raise RegistryError(f"{len(matches)} keys have the ID {self.key_id}, expected 1")
+        registry.api_keys[matches[0]] = replace(registry.api_keys[matches[0]], is_revoked=True)
+
+
+class AddToken(_Change, frozen=True):
+    node_id: Name
+    token_hash: SecretHash
+    lifetime_s: Annotated[float, msgspec.Meta(gt=0, le=90 * 86_400)]
+
+    def apply(self, registry: Registry, now: float) -> None:
+        registry.check_home(self.node_id)
+        registry.tokens = {k: t for k, t in registry.tokens.items() if t.expires_at > now}
+        token = EnrolmentToken(self.node_id, now + self.lifetime_s)
+        registry.tokens.setdefault(self.token_hash, token)
+
+
+class RevokeHome(_Change, frozen=True):
+    node_id: Name
+
+    def apply(self, registry: Registry, now: float) -> None:
+        registry.revoked_homes.add(self.node_id)
+        registry.drained_homes.discard(self.node_id)
+
+
+class DrainHome(_Change, frozen=True):
+    node_id: Name
+    is_drained: bool
+
+    def apply(self, registry: Registry, now: float) -> None:
+        registry.check_home(self.node_id)
+        if self.is_drained:
+            registry.drained_homes.add(self.node_id)
+        else:
+            registry.drained_homes.discard(self.node_id)
+
+
+Change: TypeAlias = (
+    CreateTenant | UpdateTenant | AddKey | RevokeKey | AddToken | RevokeHome | DrainHome
+)
+
+
+@dataclass(frozen=True, slots=True)
+class VersionedRegistry:
+    registry: Registry
+    revision: int
+
+
+async def read_registry(store: Store, known: VersionedRegistry | None = None) -> VersionedRegistry:
+    """Return the current registry. If that is `known`, the store sends no value."""
+    revision = known.revision if known else ABSENT
+    result = await store.transact(
+        Transaction(
+            [(keys.REGISTRY, revision)], conflict_reads=[keys.REGISTRY], max_delay_s=BATCH_DELAY_S
+        )
+    )
+    if result.is_applied and known:
+        return known
+    if not result.entries:
+        return VersionedRegistry(Registry(), ABSENT)
+    (entry,) = result.entries
+    return VersionedRegistry(decode_value(entry.value, Registry), entry.revision)
+
+
+async def update_registry(store: Store, modify: Callable[[Registry], None]) -> Registry:
+    """Commit the effect of the idempotent function `modify`, and return the result."""
+    for _ in range(_MAX_CONFLICT_COUNT):
+        current = await read_registry(store)
+        registry = current.registry
+        before = msgspec.msgpack.decode(msgspec.msgpack.encode(registry), type=Registry)
+        modify(registry)
+        if registry == before:
+            return registry
+        value = encode_value(registry)
+        if len(value) > MAX_REGISTRY_BYTES and _count_grants(registry) > _count_grants(before):
+            raise RegistryError(f"the registry would exceed {MAX_REGISTRY_BYTES} bytes")
+        write = Transaction([(keys.REGISTRY, current.revision)], [(keys.REGISTRY, value)])
+        if (await store.transact(write)).is_applied:
+            return registry
+    raise StoreUnavailableError(f"{_MAX_CONFLICT_COUNT} other changes of the registry came first")
+
+
+def _count_grants(registry: Registry) -> int:
+    return len(registry.tenants) + len(registry.api_keys) + len(registry.tokens)

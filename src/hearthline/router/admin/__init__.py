@@ -1,0 +1,1 @@
+"""The operator's HTTP port. docs/operations.md lists its routes."""

@@ -1,0 +1,41 @@
+"""One request's history, read from the journal so that any router of its metro can give it."""
+
+from hearthline.journal import keys
+from hearthline.journal.records import Outcome, Record, RequestInfo, Work, decode_value
+from hearthline.journal.store import Store, Transaction
+from hearthline.router.admin.schema import RequestHistory
+
+
+async def read_history(store: Store, request_id: str) -> RequestHistory | None:
+    name = request_id.encode(errors="replace")
+    reads = [keys.OUTCOME + name, keys.RECORD + name, keys.WORK + name]
+    values = [entry.value for entry in (await store.transact(Transaction(reads=reads))).entries]
+    if not values:
+        return None
+    if len(values) == 1:
+        outcome = decode_value(values[0], Outcome)
+        status = "deleted" if outcome.is_deleted else "completed"
+        history = _build_history(
+            outcome.info, outcome, outcome.failure.code if outcome.failure else status
+        )
+        history.finished_at = outcome.finished_at
+        return history
+    record, work = decode_value(values[0], Record), decode_value(values[1], Work)
+    history = _build_history(work.info, record, "running" if record.node_id else "moving")
+    history.owner = record.owner
+    return history
+
+
+def _build_history(info: RequestInfo, state: Record | Outcome, status: str) -> RequestHistory:
+    return RequestHistory(
+        info.request_id,
+        info.tenant,
+        info.model,
+        info.mode.name.lower(),
+        info.created_at,
+        info.deadline_ms,
+        status,
+        state.attempt,
+        state.node_id,
+        list(state.abandoned_attempts),
+    )

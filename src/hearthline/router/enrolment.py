@@ -1,0 +1,117 @@
+"""The enrolment port, on which homes obtain and renew their certificates.
+
+The router alone decides a certificate's content: the role is always `node`, and the name comes
+from the token's entry in the registry or from the certificate that is being renewed.
+"""
+
+import datetime
+import logging
+import ssl
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import load_der_public_key
+
+from hearthline.config import ConfigError
+from hearthline.journal.registry import RegistryError, read_registry, update_registry
+from hearthline.journal.store import StoreUnavailableError
+from hearthline.protocol.authority import Authority
+from hearthline.protocol.credentials import (
+    AUTHORITY_FILE,
+    create_server_context,
+    hash_secret,
+    parse_identity,
+)
+from hearthline.protocol.enrolment import ENROL_PATH, RENEW_PATH, CertificateRequest
+from hearthline.protocol.link import Identity, Role
+from hearthline.router.config import EnrolmentConfig
+from hearthline.router.core import Router
+
+_MAX_BODY_BYTES = 4096
+
+_logger = logging.getLogger(__name__)
+
+
+def create_enrolment_server(
+    router: Router, config: EnrolmentConfig
+) -> tuple[web.Application, ssl.SSLContext]:
+    issuer = _Issuer(router, config)
+    application = web.Application(middlewares=[_convert_errors], client_max_size=_MAX_BODY_BYTES)
+    application.router.add_post(ENROL_PATH, issuer.enrol_home)
+    application.router.add_post(RENEW_PATH, issuer.renew_certificate)
+    context = create_server_context(router.config.credentials_directory)
+    context.verify_mode = ssl.CERT_OPTIONAL
+    return application, context
+
+
+class _Issuer:
+    def __init__(self, router: Router, config: EnrolmentConfig) -> None:
+        self._router = router
+        self._lifetime = datetime.timedelta(seconds=config.credential_lifetime_s)
+        try:
+            self._authority = Authority.load(config.authority_directory)
+        except ValueError as error:
+            raise ConfigError(f"{config.authority_directory}: {error}") from error
+        trusted_path = router.config.credentials_directory / AUTHORITY_FILE
+        if trusted_path.read_bytes() != self._authority.certificate_pem:
+            raise ConfigError(
+                f"{config.authority_directory} holds another authority than {trusted_path}"
+            )
+
+    async def enrol_home(self, request: web.Request) -> web.Response:
+        router = self._router
+        body, public_key = await _read_request(request)
+        token_hash, now = hash_secret(body.token_secret), router.context.runtime.get_wall_time()
+        # Anyone can reach this port, so an unknown token costs one read without a value.
+        known = (await read_registry(router.store, router.registry.current)).registry
+        if token_hash not in known.tokens:
+            raise RegistryError("the enrolment token is unknown or has expired")
+        registry = await update_registry(
+            router.store, lambda latest: latest.redeem_token(token_hash, body.public_key, now)
+        )
+        return self._issue_certificate(registry.tokens[token_hash].node_id, public_key, "enrolled")
+
+    async def renew_certificate(self, request: web.Request) -> web.Response:
+        router, certificate = self._router, request.get_extra_info("peercert")
+        peer = parse_identity(certificate) if certificate else None
+        if not peer or peer.role is not Role.NODE or peer.metro != router.config.metro:
+            raise web.HTTPForbidden(
+                text=f"renewal needs the certificate of a home in {router.config.metro}"
+            )
+        _, public_key = await _read_request(request)
+        (await read_registry(router.store, router.registry.current)).registry.check_home(peer.name)
+        return self._issue_certificate(peer.name, public_key, "renewed")
+
+    def _issue_certificate(
+        self, node_id: str, public_key: ec.EllipticCurvePublicKey, cause: str
+    ) -> web.Response:
+        identity = Identity(Role.NODE, node_id, self._router.config.metro)
+        certificate_pem = self._authority.sign_key(public_key, identity, lifetime=self._lifetime)
+        _logger.info("certificate issued", extra={"node": node_id, "cause": cause})
+        return web.Response(body=certificate_pem, content_type="application/x-pem-file")
+
+
+async def _read_request(
+    request: web.Request,
+) -> tuple[CertificateRequest, ec.EllipticCurvePublicKey]:
+    try:
+        body = msgspec.json.decode(await request.read(), type=CertificateRequest)
+        key = load_der_public_key(body.public_key)
+    except (ValueError, RecursionError, UnsupportedAlgorithm) as error:
+        raise web.HTTPBadRequest(text=f"invalid certificate request: {error}") from error
+    if not isinstance(key, ec.EllipticCurvePublicKey) or not isinstance(key.curve, ec.SECP256R1):
+        raise web.HTTPBadRequest(text="public_key must be a P-256 key")
+    return body, key
+
+
+@web.middleware
+async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except RegistryError as error:
+        raise web.HTTPForbidden(text=str(error)) from error
+    except StoreUnavailableError as error:
+        raise web.HTTPServiceUnavailable(text="the journal is unavailable") from error
