@@ -65,6 +65,8 @@ class Membership:
         self._member = member
         self._handle_session_end = handle_session_end
         self._handle_member_change = handle_member_change
+        self._next_session_id = self._create_session_id()
+        """Kept until a write is confirmed, because each write that timed out may yet commit."""
         self._renewed_at = -math.inf
         self._read_at = -math.inf
         self._unchanged_since: dict[tuple[bytes, int], float] = {}
@@ -99,9 +101,7 @@ class Membership:
     async def _send_heartbeat(self) -> None:
         started_at = self._runtime.get_time()
         known_id = self.session_id
-        session_id = (
-            known_id or f"{self._member.router_id}.{self._runtime.generate_secret(8).hex()}"
-        )
+        session_id = known_id or self._next_session_id
         key = _get_key(session_id)
         should_read = (
             not known_id
@@ -126,7 +126,7 @@ class Membership:
             self._unchanged_since.clear()
         self.session_id, self._renewed_at = session_id, started_at
         if not known_id:
-            self.session_started_at = started_at
+            self.session_started_at, self._next_session_id = started_at, self._create_session_id()
         if should_read:
             self._read_at = started_at
             self._review_sessions(result.entries, started_at)
@@ -148,6 +148,9 @@ class Membership:
             result = await self._store.transact(Transaction([(key, revision)], deletes=[key]))
             if result.is_applied:
                 _logger.warning("ended a silent session", extra={"session": key.decode()})
+
+    def _create_session_id(self) -> str:
+        return f"{self._member.router_id}.{self._runtime.generate_secret(8).hex()}"
 
     def _end_session(self) -> None:
         self.session_id, self._renewed_at = None, -math.inf
