@@ -13,9 +13,11 @@ from hearthline.node.watchdog.enforcer import Enforcer
 from hearthline.router import lifecycle
 from hearthline.router.placement import Placer
 from hearthline.router.recovery import Recovery
+from hearthline.testbed.scenario import Event
 from hearthline.testbed.simulator.random_faults.trial import run_trial
+from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
-MAX_SEED_COUNT = 60
+MAX_SEED_COUNT = 200
 
 
 def skip_recovery(monkeypatch):
@@ -43,11 +45,9 @@ def drop_condition(monkeypatch, prefix, revision):
 
 
 def write_without_session(monkeypatch):
+    """Recovery is off too: otherwise an adoption usually fences the old owner first."""
     drop_condition(monkeypatch, keys.SESSION, PRESENT)
-
-
-def let_delayed_create_revive_request(monkeypatch):
-    drop_condition(monkeypatch, keys.OUTCOME, ABSENT)
+    skip_recovery(monkeypatch)
 
 
 def ignore_idempotency_key(monkeypatch):
@@ -92,12 +92,10 @@ def keep_expired_reservations(monkeypatch):
         (skip_recovery, "P1 no_outcome"),
         (acknowledge_before_commit, "P1 early_acknowledgement"),
         (write_without_session, "P1 unfenced_write"),
-        (let_delayed_create_revive_request, "P1 revived_request"),
         (ignore_idempotency_key, "P1 key_used_twice"),
         (keep_expired_reservations, "P1 leak"),
         (continue_stream_on_next_attempt, "P2 spliced_text"),
         (ignore_power_cut, "P3 over_budget"),
-        (disable_watchdog, "P3 over_budget"),
         (pull_without_free_slot, "P3 over_slots"),
         (queue_before_refusing, "P4 late_busy"),
     ],
@@ -109,3 +107,26 @@ def test_planted_bug_is_found(monkeypatch, plant_bug, expected_finding):
         for seed in range(MAX_SEED_COUNT)
         for failure in run_trial(seed).failures
     )
+
+
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_only_the_watchdog_stops_the_engines_of_a_paused_agent(monkeypatch, has_bug):
+    if has_bug:
+        disable_watchdog(monkeypatch)
+    events = (
+        Event(1, "pause", role="agent", share=1, for_s=10),
+        Event(1, "reclaim", share=1, for_s=10),
+    )
+    run = run_requests(create_cluster(events=events), [create_request(output_tokens=600)])
+    assert [text.partition(":")[0] for text in run.violations] == ["over_budget"] * has_bug
+
+
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_only_its_condition_keeps_a_delayed_create_from_reviving_a_request(monkeypatch, has_bug):
+    if has_bug:
+        drop_condition(monkeypatch, keys.OUTCOME, ABSENT)
+    cluster = create_cluster()
+    cluster.journals[METRO].fault_probability = 0.3
+    requests = [create_request(index, 200 * index, output_tokens=3) for index in range(50)]
+    run = run_requests(cluster, requests, lambda: asyncio.sleep(20))
+    assert any(text.startswith("revived_request") for text in run.violations) == has_bug

@@ -36,8 +36,10 @@ def create_cluster(*, drain_timeout_s: float = 30.0, **scenario_fields) -> Simul
     return SimulatedCluster(build_plan(Scenario(**fields | scenario_fields)), settings)
 
 
-def create_request(index: int = 0, arrival_ms: float = 0, output_tokens: int = 90) -> Request:
-    row = TraceRow(arrival_ms, METRO, "tenant", "", 500, output_tokens, is_streaming=True)
+def create_request(
+    index: int = 0, arrival_ms: float = 0, output_tokens: int = 90, prompt_tokens: int = 500
+) -> Request:
+    row = TraceRow(arrival_ms, METRO, "tenant", "", prompt_tokens, output_tokens, True)
     return Request(f"r{index}", row, text_key=str(index))
 
 

@@ -146,9 +146,7 @@ class SimulatedLink:
         if not self._is_open:
             return
         if self._deferred:
-            deferred, self._deferred = self._deferred, []
-            for earlier_message in deferred:
-                self.send(earlier_message)
+            self._send_deferred()
         frame = encode_frame(message)
         if self._fabric.uses_codec:
             self._channel.transmit(len(frame), self.remote._receive_frame, frame)
@@ -159,6 +157,11 @@ class SimulatedLink:
         self._deferred.append(message)
 
     def close(self, reason: str) -> None:
+        self._send_deferred()
+        self.close_socket(reason)
+
+    def close_socket(self, reason: str) -> None:
+        """Close as the kernel does for a dead process, which loses its deferred messages."""
         if self._is_open:
             self._channel.transmit(0, self.remote.end_link, f"closed by peer: {reason}")
             self.end_link(reason)
@@ -176,6 +179,11 @@ class SimulatedLink:
 
     def finish_handshake(self, listener: "_Listener") -> None:
         self._channel.transmit(0, self.remote.open, listener.create_handler)
+
+    def _send_deferred(self) -> None:
+        deferred, self._deferred = self._deferred, []
+        for message in deferred:
+            self.send(message)
 
     def _receive_frame(self, frame: bytes) -> None:
         for message in self._decoder.decode_messages(frame):
@@ -262,4 +270,4 @@ class SimulatedNetwork:
     def _close_links(self) -> None:
         self.is_listening = False
         for link in list(self.links):
-            link.close("process exited")
+            link.close_socket("process exited")

@@ -1,0 +1,62 @@
+"""Failures that other LLM routers have had: endless quarantine, herding, slow and hung nodes."""
+
+import pytest
+
+from hearthline.testbed.outcomes import get_status, get_ttft_ms
+from hearthline.testbed.scenario import Event, GpuClass, Links, Metro
+from tests.support.simulator import METRO, create_cluster, create_request, run_requests
+
+UNIFORM_GPUS = (GpuClass("uniform", 1, 4, 4000, 60, 0.05, 50, 40),)
+
+
+def run_steady_load(duration_s, **scenario_fields):
+    cluster = create_cluster(gpu_classes=UNIFORM_GPUS, **scenario_fields)
+    arrivals_ms = range(0, 1000 * duration_s, 250)
+    requests = [create_request(i, ms, output_tokens=40) for i, ms in enumerate(arrivals_ms)]
+    run = run_requests(cluster, requests)
+    assert (run.violations, run.leaks) == ([], {})
+    assert {get_status(record) for record in run.history.requests} == {"completed"}
+    return cluster.plan, run
+
+
+def test_gray_home_gets_no_work_and_serves_again_after_it_heals():
+    events = (Event(2, "degrade_link", for_s=20),)
+    metros = (Metro(METRO, nodes=3, routers=2),)
+    plan, run = run_steady_load(52, events=events, metros=metros)
+    start_times_s = [
+        engine_run.started_at - run.history.started_at
+        for engine_run in run.history.engine_runs
+        if engine_run.node_id == plan.faults[0].target_id
+    ]
+    assert not any(2 + 2.5 < start_s < 22 for start_s in start_times_s)
+    assert max(start_times_s) > 22
+
+
+@pytest.mark.parametrize("events", [(), (Event(0, "kill", role="router", share=1, for_s=0.1),)])
+def test_burst_on_one_stale_snapshot_overfills_no_home(events):
+    metros = (Metro(METRO, nodes=100, routers=3),)
+    cluster = create_cluster(gpu_classes=UNIFORM_GPUS, metros=metros, events=events)
+    requests = [create_request(index, 2500, prompt_tokens=300) for index in range(400)]
+    run = run_requests(cluster, requests)
+    assert (run.violations, run.leaks) == ([], {})
+    statuses = [get_status(record) for record in run.history.requests]
+    assert "failed" not in statuses
+    assert statuses.count("completed") > len(requests) / 2
+
+
+def test_requests_complete_when_every_link_is_slow():
+    _, run = run_steady_load(10, links=Links(rtt_ms=300))
+    assert len(run.history.engine_runs) == len(run.history.requests)
+
+
+def test_frozen_home_delays_only_its_own_requests_which_move():
+    plan, run = run_steady_load(12, events=(Event(3, "pause", for_s=20),))
+    frozen_id = plan.faults[0].target_id
+    moved_count = 0
+    for record in run.history.requests:
+        trace = run.audit.traces[record.request_id]
+        if trace.records[0][1].node_id == frozen_id:
+            moved_count += trace.outcome.node_id != frozen_id
+        else:
+            assert get_ttft_ms(record) < 800
+    assert moved_count
