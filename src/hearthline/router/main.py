@@ -8,6 +8,8 @@ import ssl
 from collections.abc import Callable
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
+from aiohttp.log import server_logger
 
 from hearthline.config import ConfigError
 from hearthline.journal.stores import open_store
@@ -34,6 +36,7 @@ async def serve_router(
     """Serve until a signal. SIGTERM drains first, and SIGHUP calls `read_config` again."""
     config, runtime = read_config(), Runtime()
     stop_signals = watch_stop_signals()
+    server_logger.addFilter(_is_server_fault)
     async with contextlib.AsyncExitStack() as stack:
         try:
             network = TlsNetwork(config.credentials_directory)
@@ -76,6 +79,12 @@ def _reload_config(router: Router, read_config: Callable[[], RouterConfig]) -> N
         _logger.info("configuration reloaded")
     except ConfigError as error:
         _logger.warning("configuration not reloaded", extra={"error": str(error)})
+
+
+def _is_server_fault(record: logging.LogRecord) -> bool:
+    """aiohttp logs a malformed request by quoting it, with any key or prompt that it holds."""
+    error = record.exc_info[1] if record.exc_info else None
+    return not isinstance(error, HttpProcessingError | web.RequestPayloadError)
 
 
 def _create_api_context(config: RouterConfig) -> ssl.SSLContext | None:

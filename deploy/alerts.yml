@@ -1,0 +1,76 @@
+# Prometheus rules. Scrape every router's admin port as the job "hearthline", with a label `metro`.
+# The runbook in docs/deployment.md has a row for each alert.
+groups:
+  - name: hearthline
+    rules:
+      - alert: RouterDown
+        expr: up{job="hearthline"} == 0 or hearthline_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Router {{ $labels.instance }} is down or not ready"}
+
+      - alert: NoReadyRouter
+        expr: max by (metro) (hearthline_ready or 0 * up{job="hearthline"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No router in {{ $labels.metro }} takes requests"}
+
+      - alert: JournalUnavailable
+        expr: max by (metro) (hearthline_journal_available) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "No router in {{ $labels.metro }} can write to the journal"}
+
+      - alert: JournalNearQuota
+        expr: max by (metro) (hearthline_journal_used_bytes / hearthline_journal_quota_bytes) > 0.72
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The journal of {{ $labels.metro }} refuses requests at 80% of its quota"}
+
+      - alert: UsageNotExported
+        expr: max by (metro) (hearthline_usage_unexported_age_seconds) > 3600
+        labels: {severity: warning}
+        annotations: {summary: "Usage in {{ $labels.metro }} has not been exported for an hour"}
+
+      - alert: SlowFirstTokens
+        expr: >
+          sum by (metro) (rate(hearthline_first_token_seconds_bucket{le="0.8"}[5m]))
+          / sum by (metro) (rate(hearthline_first_token_seconds_count[5m])) < 0.99
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The first token's p99 in {{ $labels.metro }} is above 800 ms"}
+
+      - alert: FleetBusy
+        expr: >
+          sum by (metro) (rate(hearthline_refusals_total{code="fleet_busy"}[5m]))
+          > 0.01 * sum by (metro) (rate(hearthline_accepted_total[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Over 1% of the requests in {{ $labels.metro }} get a busy reply"}
+
+      - alert: AcceptedRequestsFail
+        expr: >
+          sum by (metro) (increase(hearthline_outcomes_total{status=~"no_capacity|attempts_exhausted"}[10m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Accepted requests in {{ $labels.metro }} could not be moved"}
+
+      - alert: HomesUnreachable
+        expr: >
+          min by (metro) (
+            sum without (state) (hearthline_homes{state=~"gone|gray"})
+            / sum without (state) (hearthline_homes)
+          ) > 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over 15% of the homes in {{ $labels.metro }} are gone or gray"}
+
+      - alert: RouterCpuHigh
+        expr: rate(hearthline_process_cpu_seconds_total[5m]) > 0.7
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Router {{ $labels.instance }} uses over 70% of its one core"}
+
+      - alert: CredentialExpiring
+        expr: hearthline_credential_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.credential }} credential of {{ $labels.instance }} expires within 30 days"}

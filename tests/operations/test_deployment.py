@@ -1,0 +1,48 @@
+"""The files in deploy/, and the commands that create a deployment's secrets."""
+
+import re
+import shlex
+from pathlib import Path
+
+import pytest
+
+from hearthline.cli._admin import AdminConfig
+from hearthline.config import load_config
+from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.node.config import NodeConfig
+from hearthline.protocol.credentials import hash_secret
+from hearthline.router.config import RouterConfig
+from tests.support.operations import invoke_command
+
+DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
+
+
+def test_example_configs_load_and_agree():
+    router = load_config(DEPLOY_DIRECTORY / "router.toml", RouterConfig)
+    journal = load_config(DEPLOY_DIRECTORY / "journal.toml", SupervisorConfig)
+    node = load_config(DEPLOY_DIRECTORY / "node.toml", NodeConfig)
+    (metro,) = load_config(DEPLOY_DIRECTORY / "admin.toml", AdminConfig).metros
+    assert router.metro == node.metro == metro.name
+    assert router.advertised_link_address in node.routers
+    assert metro.admin_urls == journal.router_admin_urls
+    client_urls = tuple(f"https://{replica.client_address}" for replica in journal.replicas)
+    assert router.journal.etcd_endpoints == client_urls
+
+
+@pytest.mark.parametrize("path", sorted(DEPLOY_DIRECTORY.glob("*.service")), ids=lambda p: p.name)
+def test_unit_runs_an_existing_command(path):
+    (arguments,) = re.findall(r"^ExecStart=\S+/hearthline (.*)$", path.read_text(), re.MULTILINE)
+    assert "Usage:" in invoke_command(*shlex.split(arguments), "--help").stdout
+
+
+@pytest.mark.parametrize("command", ["create-authority", "create-admin-token"])
+def test_secret_is_private_and_never_overwritten(tmp_path, command):
+    output = invoke_command("credentials", command, tmp_path / "secret").stdout
+    (path,) = [path for path in tmp_path.rglob("*") if path.is_file()]
+    content = path.read_text()
+    assert path.stat().st_mode & 0o077 == 0
+    assert command == "create-authority" or output.strip() == hash_secret(content.strip())
+    assert (
+        "exists" in invoke_command("credentials", command, tmp_path / "secret", exit_code=2).stderr
+    )
+    assert path.read_text() == content

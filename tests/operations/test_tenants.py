@@ -1,0 +1,107 @@
+"""Tenants and keys, changed while two metros run."""
+
+import os
+import re
+import signal
+
+import openai
+import pytest
+
+from hearthline.protocol.credentials import hash_secret
+from tests.support.cluster import start_cluster, wait_until
+from tests.support.operations import TWO_METROS, administer_cluster, call_url
+from tests.support.sdk import build_chat_request, fetch_text
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("tenants")
+    with start_cluster(directory, scenario=TWO_METROS, router_count=2) as cluster:
+        yield cluster
+
+
+def wait_for_key_status(cluster, api_key, status):
+    for router in cluster.description.routers:
+        wait_until(lambda url=router.url: call_url(f"{url}/v1/models", api_key)[0] == status)
+
+
+def create_key(cluster, tenant, *options):
+    administer_cluster(cluster, "tenant", "create", tenant, *options)
+    api_key = administer_cluster(cluster, "key", "create", tenant).stdout.strip()
+    wait_for_key_status(cluster, api_key, 200)
+    return api_key
+
+
+def test_one_key_works_in_every_metro_until_it_is_rotated_or_revoked(cluster):
+    old_key = create_key(cluster, "acme")
+    with cluster.create_client(0) as east, cluster.create_client(3) as west:
+        east.api_key = old_key
+        completion = east.chat.completions.create(**build_chat_request())
+        west.api_key = administer_cluster(cluster, "key", "rotate", "acme").stdout.strip()
+        wait_for_key_status(cluster, old_key, 401)
+        assert fetch_text(west, completion.id) == completion.choices[0].message.content
+
+    listing = administer_cluster(cluster, "tenant", "list").stdout
+    (key_id,) = set(re.findall(r"acme +1 +unlimited +(\w+)$", listing, re.MULTILINE))
+    administer_cluster(cluster, "key", "revoke", key_id)
+    wait_for_key_status(cluster, west.api_key, 401)
+
+
+def test_rate_limit_applies_and_is_lifted_without_a_restart(cluster):
+    api_key = create_key(cluster, "limited", "--requests-per-s", 0.001)
+    with cluster.create_client() as client:
+        client.api_key = api_key
+
+        def get_error_code():
+            try:
+                client.chat.completions.create(**build_chat_request(1))
+            except openai.RateLimitError as error:
+                return error.code
+
+        assert [get_error_code() for _ in range(3)][-1] == "rate_limit_exceeded"
+        administer_cluster(cluster, "tenant", "set", "limited", "--requests-per-s", 0)
+        wait_until(lambda: get_error_code() is None)
+    administer_cluster(cluster, "tenant", "set", "limited", "--weight", 2.5)
+    listing = administer_cluster(cluster, "tenant", "list", "--metro", "west").stdout
+    assert re.search(r"west +limited +2.5 +unlimited", listing)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "exit_code", "cause"),
+    [
+        ("tenant create bad/name", 2, "name"),
+        ("tenant create x --weight nan", 2, "weight"),
+        ("tenant set tenant-1 --requests-per-s inf", 2, "requests_per_s"),
+        ("tenant create tenant-1 --weight 3", 1, "exists with other limits"),
+        ("tenant list --metro north", 2, "expected one of"),
+        ("key create nobody", 1, "there is no tenant nobody"),
+        ("key revoke 000000000000", 1, "0 keys have the ID"),
+        ("home token new-home", 2, "--metro"),
+        ("home revoke mistyped", 1, "--force"),
+        ("inspect ../registry", 2, "not a request ID"),
+    ],
+)
+def test_bad_command_names_its_cause(cluster, arguments, exit_code, cause):
+    assert cause in administer_cluster(cluster, *arguments.split(), exit_code=exit_code).stderr
+
+
+def test_partial_failure_is_reported_and_a_revoked_seed_key_stays_revoked(cluster):
+    seed_key, routers = cluster.description.api_keys[1], cluster.description.routers
+    for router in (routers[0], *routers[2:]):
+        cluster.kill_member("router", router.id)
+    result = administer_cluster(cluster, "key", "rotate", "tenant-2", exit_code=1)
+    assert "east: applied" in result.stderr
+    assert "the change failed in west" in result.stderr
+    new_key = result.stdout.strip()
+    assert f"--key-hash {hash_secret(new_key)}" in result.stderr
+    assert "no answer" in administer_cluster(cluster, "status", exit_code=1).stdout
+
+    for router in (routers[0], *routers[2:]):
+        cluster.restart_member("router", router.id)
+    cluster.wait_until_ready()
+    assert call_url(f"{routers[0].url}/v1/models", seed_key)[0] == 401
+    os.kill(routers[1].pid, signal.SIGHUP)
+    administer_cluster(cluster, "key", "rotate", "tenant-2", "--key-hash", hash_secret(new_key))
+    wait_for_key_status(cluster, new_key, 200)
+    create_key(cluster, "later")
+    assert {call_url(f"{router.url}/v1/models", seed_key)[0] for router in routers} == {401}
