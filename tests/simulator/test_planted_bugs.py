@@ -1,6 +1,7 @@
 """Random faults must expose a bug that is planted in the production code for each promise."""
 
 import asyncio
+import contextlib
 import math
 
 import pytest
@@ -14,7 +15,9 @@ from hearthline.router import lifecycle
 from hearthline.router.placement import Placer
 from hearthline.router.recovery import Recovery
 from hearthline.testbed.scenario import Event
+from hearthline.testbed.simulator.audit import Audit
 from hearthline.testbed.simulator.random_faults.trial import run_trial
+from hearthline.testbed.simulator.scheduler import SimulationError
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
 MAX_SEED_COUNT = 200
@@ -128,5 +131,8 @@ def test_only_its_condition_keeps_a_delayed_create_from_reviving_a_request(monke
     cluster = create_cluster()
     cluster.journals[METRO].fault_probability = 0.3
     requests = [create_request(index, 200 * index, output_tokens=3) for index in range(50)]
-    run = run_requests(cluster, requests, lambda: asyncio.sleep(20))
-    assert any(text.startswith("revived_request") for text in run.violations) == has_bug
+    audit = Audit(cluster)
+    # A router may also crash on the request that has both a record and an outcome.
+    with contextlib.suppress(*[SimulationError] * has_bug):
+        run_requests(cluster, requests, lambda: asyncio.sleep(20))
+    assert any(violation.kind == "revived_request" for violation in audit.violations) == has_bug
