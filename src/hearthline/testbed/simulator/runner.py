@@ -31,7 +31,7 @@ def simulate_scenario(
     plan = build_plan(scenario)
     requests = build_requests(scenario, load_factor)
     cluster = SimulatedCluster(plan, settings)
-    history = cluster.scheduler.run(_replay_scenario(cluster, requests, handle_progress))
+    history = cluster.scheduler.run(replay_scenario(cluster, requests, handle_progress))
     details = {
         "policy": settings.policy,
         "is_policy_model": settings.policy in PROXY_MODELS,
@@ -43,7 +43,7 @@ def simulate_scenario(
     return build_report(plan, history, details)
 
 
-async def _replay_scenario(
+async def replay_scenario(
     cluster: SimulatedCluster, requests: Sequence[Request], handle_progress: Callable[[], None]
 ) -> History:
     async def report_progress() -> None:
