@@ -1,0 +1,93 @@
+# Link emulation
+
+## The problem
+
+Gray links matter because of what TCP does on them: one lost segment blocks a stream for a round trip
+or more, and a prompt needs several round trips of slow start. Sleeping in the application shows none
+of that, and a TCP proxy would hide the link from `TCP_INFO`. So shaping has to act on packets. The
+tool for that is netem, but our development kernel is built without it.
+
+The estimated load for the reference metro at 2x is 50,000 packets/s each way for Hearthline and up to
+130,000 for the peers, which send a frame per token.
+
+## What shapes the packets without netem
+
+These figures come from earlier prototypes, at 70,000 packets/s each way from 400 addresses.
+
+| Option | Cores | Excess RTT, p50 | Verdict |
+|---|---|---|---|
+| VDE wirefilter, one link per class of home | 2.5 | 0.1 ms | Two processes per link; 50 links saturated three cores |
+| Delay line in Python, three shards | 1.5 | 1.6 ms | Saturated near 25,000-35,000 packets/s per shard |
+| Delay line in C, two shards | 0.9 | 1.6 ms | Chosen |
+
+### Shards and tick
+
+A shard sleeps for a fixed tick between batches. Each cell is one 4 s run of `scripts/links-benchmark`
+on a nearly idle 32-core machine: excess RTT p50 / p99 in ms, and cores.
+
+| Shards for 400 homes | Tick | 50,000/s | 130,000/s | 260,000/s |
+|---|---|---|---|---|
+| 4 | 0.2 ms | 1.1 / 1.7, 1.8 | 2.3 / 4.2, 3.0 | saturated, 8.8% lost |
+| 4 | 0.5 ms | 2.0 / 3.0, 1.4 | 3.0 / 8.7, 2.8 | saturated, 4.9% lost |
+| **8** | **0.2 ms** | 1.0 / 1.5, 2.5 | 1.1 / 1.7, 3.5 | 1.3 / 1.9, 4.2 |
+| 8 | 0.5 ms | 1.9 / 2.6, 1.8 | 2.1 / 3.2, 3.3 | 2.6 / 3.7, 4.0 |
+| 8 | 1 ms | 3.3 / 4.7, 1.7 | 3.8 / 5.7, 3.2 | 3.6 / 6.1, 4.1 |
+
+We began with four shards. They carry the peers' rate, but at about 70% of a core each and with twice
+the excess that Hearthline's rate sees, which would bias the comparison. Eight shards add the same
+delay at both rates and have twofold headroom, for 0.5 to 0.7 core more. A longer tick saves little.
+
+In a saturated run the delay line reported 45,853 drops, exactly the number that the benchmark lost.
+
+## Topology
+
+- **A namespace for each server**, because etcd and the proxies do not bind a source address, so a
+  packet filter on a shared loopback could not tell whose packet it sees.
+- **One namespace for all homes of a metro**, with a local route for their prefix. The number of
+  devices and processes then hardly depends on the number of homes: a metro of 12,000 builds in 0.5 s,
+  one with 400 homes and 153 servers in 1.9 s, and 30 metros of 400 in 10 to 17 s.
+- **Routing instead of a bridge.** On a bridge, 150 routers that all talk to each other need 22,000
+  neighbour entries, and Linux allows 1,024 for the whole machine by default. Here a device needs one.
+- **A partition is one blackhole route** in the metro's gateway. The reverse-path filter makes it drop
+  the host's outgoing packets too. It is the same for both backends and needs no nftables.
+- **Congestion control is a route metric**, so it needs no machine-wide setting and applies to every
+  program. We chose cubic, the default of most distributions. The development kernel's default is BBR,
+  which in the prototypes delivered a 20 KB prompt over a gray link in 470 ms against cubic's 753 ms.
+- **Anonymous namespaces.** `ip netns add` leaves a mount behind after `kill -9`. A descriptor does not.
+
+## netem with the same semantics
+
+netem can limit a rate by itself, but its queue limit counts packets and includes those in flight, so
+it cannot mean "100 ms of queue" for both tokens and prompts. Each link therefore has a tbf below its
+netem. One test file runs on both backends. A probe with real TCP, one run each, with netem under qemu
+and the delay line on the host:
+
+| Probe | netem | Delay line |
+|---|---|---|
+| Bulk goodput on 20 and 40 Mbit/s uplinks | 19.0, 38.9 | 19.3, 38.6 |
+| RTT during those transfers (30 ms when idle) | 117, 120 ms | 112, 107 ms |
+| Gray link, 10 streams of 40 messages/s for 60 s: latency p50 / p90 / p99 | 195 / 453 / 682 ms | 180 / 427 / 629 ms |
+| Gaps above 200 ms, per stream and minute | 58 | 53 |
+
+## What failed
+
+- Closing the network of 30 metros took 34 s, because closing a TUN descriptor removes its device
+  synchronously. Persistent devices vanish together with their namespace: 3.5 s.
+- Counting lateness from the network's start marked large runs invalid, because starting 1,300 processes
+  saturates the machine. The harness now resets the statistics once the cluster is ready.
+- A guest on the wall clock passes the link tests but cannot run a cluster. With two CPUs, the router
+  spent 149 ms on a request instead of 15 ms, and the first-token p50 was 1,252 ms against 692 ms on the
+  host. Halving the load did not help on a busy host (14 of 88 requests failed). Six CPUs were worse:
+  366 ms a request, and 67 of 157 failed on netem and 101 on TUN, with late or missing replies. The fix
+  was one CPU with `-icount`, which makes the guest's time a count of its instructions.
+- One boot of the guest, with eight CPUs, hung in a kernel soft lockup. We did not find the cause, and it
+  did not recur. The guest now panics on a lockup, so that the check fails instead of hanging.
+
+## Across machines
+
+Not built. A metro is a self-contained set of namespaces with one prefix, and shaping ends at its gateway.
+To span machines, the gateway would get a veth into the machine's own namespace, with masquerading, and a
+route for the other machines' addresses. Homes only dial out, so they need nothing more, and their shaping
+stays on their machine. The delay between metros then moves to that veth. A remote server would need no
+namespace, but must be partitioned on its own machine. The peers dial into the homes, so their proxies must
+stay on the homes' machine, unless the machines route each other's prefixes.
