@@ -20,6 +20,8 @@ from hearthline.runtime import Runtime
 
 _MIN_REDIAL_DELAY_S = 0.2
 _MAX_REDIAL_DELAY_S = 1.0
+_MAX_CONCURRENT_DIALS = 8
+"""Unbounded handshakes with a large metro's routers all time out together, and retry for ever."""
 _STABLE_LINK_S = 3.0
 """A link that closes sooner counts as a failed dial, as with a router that is draining."""
 
@@ -74,6 +76,7 @@ class LinkManager:
         self._runtime = runtime
         self._network = network
         self._listener = listener
+        self._dial_slots = asyncio.Semaphore(_MAX_CONCURRENT_DIALS)
         self._groups: dict[_GroupKey, Sequence[str]] = {}
         self._dial_tasks: dict[_GroupKey, asyncio.Task[None]] = {}
 
@@ -90,6 +93,11 @@ class LinkManager:
     def broadcast_message(self, message: Message) -> None:
         for connection in self.connections.values():
             connection.link.send(message)
+
+    def defer_to_metro(self, message: Message) -> None:
+        for connection in self.connections.values():
+            if connection.link.peer.metro == self._config.metro:
+                connection.link.defer(message)
 
     def close_silent_links(self, now: float) -> None:
         for connection in self.connections.values():
@@ -115,7 +123,8 @@ class LinkManager:
     def _set_directory(self, groups: Sequence[Sequence[str]]) -> None:
         seeds = [[address] for address in self._config.routers]
         self._groups = {tuple(sorted(group)): group for group in (*seeds, *groups) if group}
-        for key in self._groups:
+        # In a random order, so that homes that start together do not all dial the same routers.
+        for key in self._runtime.rng.sample(list(self._groups), len(self._groups)):
             if key not in self._dial_tasks:
                 self._dial_tasks[key] = self._runtime.spawn_task(self._maintain_link(key))
 
@@ -142,7 +151,8 @@ class LinkManager:
             return connection
 
         try:
-            await self._network.dial(address, create_handler)
+            async with self._dial_slots:
+                await self._network.dial(address, create_handler)
         except (OSError, ValueError, OverflowError) as error:
             self._record_error(address, f"dial failed: {error!r}")
             return 0.0

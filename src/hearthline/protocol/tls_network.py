@@ -85,7 +85,8 @@ class _TlsLink(asyncio.Protocol):
             loop = asyncio.get_running_loop()
             loop.call_soon(self._transport.close)
             loop.call_later(_SHUTDOWN_TIMEOUT_S, self._transport.abort)
-            loop.call_soon(self._handler.handle_close, reason)
+            # `create_handler` may close the link before it has returned the handler.
+            loop.call_soon(lambda: self._handler.handle_close(reason))
 
 
 class TlsNetwork:
