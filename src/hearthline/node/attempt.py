@@ -21,6 +21,8 @@ from hearthline.runtime import Runtime
 STOP_TIMEOUT_S = 1.0
 """After this long the router hears `Stopped` although the engine has not closed the call."""
 
+_WATCHDOG_DELAY_S = 2.0
+"""A further wait for unseen work, which a reclaim cancels that long before the watchdog acts."""
 _MAX_MESSAGE_LENGTH = 500
 _MIN_DECODE_SAMPLE_TOKENS = 16
 
@@ -219,7 +221,11 @@ class Attempt:
 
     def _mark_overdue(self) -> None:
         self.gpu.overdue_calls.add(self)
-        self._report_stop()
+        if self.stop_reason is StopReason.RECLAIMED and not self.is_visible():
+            loop = asyncio.get_running_loop()
+            self._stop_timer = loop.call_later(_WATCHDOG_DELAY_S, self._report_stop)
+        else:
+            self._report_stop()
         self._handle_change(self)
 
     def _report_stop(self) -> None:
