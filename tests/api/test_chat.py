@@ -33,10 +33,10 @@ async def test_acknowledgement_carries_the_id_and_the_deadline(http, service):
     assert service.submissions[0].mode is Mode.STREAMING
 
 
-async def test_body_reaches_the_service_byte_for_byte(http, service):
+async def test_body_reaches_the_service_byte_for_byte_before_the_cache_salt(http, service):
     body = json.dumps(REQUEST | {"top_k": 20}, indent=3).encode()
     await http.post(CHAT, data=body)
-    assert service.submissions[0].prompt.body == body
+    assert service.submissions[0].prompt.body.startswith(body[:-1] + b',"cache_salt":')
 
 
 async def test_chunks_are_numbered_and_usage_comes_last(http, service):

@@ -1,5 +1,6 @@
 """Token estimates and prefix fingerprints."""
 
+import json
 import random
 
 from hearthline.router.api.prompts import MIN_PREFIX_TOKENS, build_prompt
@@ -65,3 +66,16 @@ def test_every_turn_lists_the_previous_whole_prompt():
             assert token_counts == sorted(token_counts)
             assert token_counts[-1] == prompt.token_count
             previous = prompt
+
+
+def test_no_salt_of_one_tenant_reaches_the_engine_cache_of_another():
+    def get_engine_salt(tenant, **fields):
+        request = {"model": "m", "messages": [{"role": "user", "content": "hi"}], **fields}
+        body = json.dumps(request).encode() + b"\r\n"
+        return json.loads(build_prompt(tenant, request, body).body)["cache_salt"]
+
+    victim_salt = get_engine_salt("acme")
+    assert get_engine_salt("acme") == victim_salt
+    assert get_engine_salt("globex") != victim_salt
+    assert get_engine_salt("globex", cache_salt=victim_salt) != victim_salt
+    assert get_engine_salt("acme", cache_salt="team-2") != victim_salt

@@ -36,7 +36,9 @@ class City(pydantic.BaseModel):
 
 
 def get_engine_request(service):
-    return json.loads(service.submissions[-1].prompt.body)
+    request = json.loads(service.submissions[-1].prompt.body)
+    del request["cache_salt"]
+    return request
 
 
 async def read_stream(http):

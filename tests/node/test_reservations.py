@@ -27,11 +27,11 @@ async def test_400_reservations_pull_only_the_free_slots(home):
 
 
 @with_home()
-async def test_pull_predicts_backlog_and_a_share_of_the_holds(home):
+async def test_pull_predicts_backlog_and_the_holds(home):
     assert home.router.reserve(400).first_token_ms == pytest.approx(410, abs=1)
     home.router.start_attempt(prompt_tokens=200)
     await sleep(0.05)
-    assert home.router.reserve(100).first_token_ms == pytest.approx(150 + 100 + 100 + 10, abs=1)
+    assert home.router.reserve(100).first_token_ms == pytest.approx(150 + 400 + 100 + 10, abs=1)
 
 
 @pytest.mark.parametrize("time_left_ms", [-5, 0, 500])
@@ -190,3 +190,13 @@ async def test_old_prefixes_are_evicted(home):
         await serve_request(home, 1.0, prefixes=[Prefix(fingerprint, 1000)])
     pulls = [home.router.reserve(1000, prefixes=[Prefix(f, 1000)], **NO_DEADLINE) for f in (0, 99)]
     assert [pull.cached_tokens for pull in pulls] == [0, 1000]
+
+
+@with_home()
+async def test_reservation_that_only_holds_block_pulls_when_one_is_released(home):
+    holds = []
+    while isinstance(reply := home.router.reserve(1), Pull):
+        holds.append(reply)
+    assert reply.is_queued
+    home.router.deliver(Release(holds[0].handle))
+    assert isinstance(home.router.get_messages(reply.handle)[-1], Pull)

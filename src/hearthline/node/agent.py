@@ -12,15 +12,17 @@ from hearthline.node.coalescer import Coalescer
 from hearthline.node.config import NodeConfig
 from hearthline.node.gpu import Gpu
 from hearthline.node.interfaces import Engine, Panel
-from hearthline.node.ledger import SlotLedger
+from hearthline.node.ledger import Reservation, SlotLedger
 from hearthline.node.links import LinkManager
 from hearthline.node.power import LEASE_DURATION_S, PowerLease
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.link import Link, Network
 from hearthline.protocol.messages import (
+    MIN_PREFIX_TOKENS,
     MIN_PROTOCOL_VERSION,
     PROTOCOL_VERSION,
     Adopt,
+    Cached,
     Cancel,
     Confirm,
     GpuInfo,
@@ -41,6 +43,7 @@ CANCEL_LEAD_S = 0.25
 """Work is cancelled this long before its lease ends, so that the engine has stopped by then."""
 
 _BACKGROUND_COALESCE_S = 1.0
+_PING_INTERVAL_S = 1.0
 _SWEEP_INTERVAL_S = 1.0
 _MIN_TIMER_DELAY_S = 0.001
 _STOP_POLL_INTERVAL_S = 0.01
@@ -158,15 +161,29 @@ class Agent:
             self._attempts.add_attempt(
                 Attempt(grant, reservation, engine, coalescer, self._runtime, self._handle_change)
             )
+            self._announce_prefixes(reservation)
         self._publish_changes(now)
+
+    def _announce_prefixes(self, reservation: Reservation) -> None:
+        """Tell every router of the metro, since any may get the conversation's next turn."""
+        prefixes = reservation.prefill.prefixes
+        if fingerprints := [p.fingerprint for p in prefixes if p.token_count >= MIN_PREFIX_TOKENS]:
+            self.links.defer_to_metro(Cached(reservation.gpu.index, fingerprints))
 
     def _handle_change(self, attempt: Attempt) -> None:
         now = self._runtime.get_time()
         if not attempt.is_charged():
             self._attempts.retire_attempt(attempt, now)
+            if attempt.has_reusable_prefix and now - attempt.granted_at < _PING_INTERVAL_S:
+                # The next turn may come before the ping that would carry the announcement.
+                self.links.broadcast_message(Report(0, self.ledger.get_states(now)))
         self._publish_changes(now)
 
-    def _handle_health(self, gpu: Gpu, is_healthy: bool) -> None:
+    def _handle_health(self, gpu: Gpu, is_healthy: bool, orphan_count: int = 0) -> None:
+        if orphan_count != gpu.orphan_count:
+            gpu.used_slots += orphan_count - gpu.orphan_count
+            gpu.orphan_count = orphan_count
+            self._publish_changes(self._runtime.get_time())
         if is_healthy != gpu.is_healthy and not self._is_stopping:
             gpu.is_healthy = is_healthy
             details = {"node": self.config.node_id, "gpu": gpu.index, "is_healthy": is_healthy}

@@ -15,7 +15,15 @@ from hearthline.node.ledger import Reservation, Route
 from hearthline.node.output import Output, OutputTooLargeError
 from hearthline.node.usage import build_usage
 from hearthline.protocol.link import Link
-from hearthline.protocol.messages import Events, Finish, Grant, Message, Stopped, StopReason
+from hearthline.protocol.messages import (
+    MIN_PREFIX_TOKENS,
+    Events,
+    Finish,
+    Grant,
+    Message,
+    Stopped,
+    StopReason,
+)
 from hearthline.runtime import Runtime
 
 STOP_TIMEOUT_S = 1.0
@@ -54,7 +62,8 @@ class Attempt:
         self.revision = 0
         self.output = Output()
         self.token_count = 0
-        self.finished_at = now
+        self.granted_at = self.finished_at = now
+        self.has_reusable_prefix = reservation.prefill.prompt_tokens >= MIN_PREFIX_TOKENS
         self.unclaimed_since = now
         """When the last holder was heard from. Meaningful only while `route` is None."""
         self.stop_reason = StopReason.UNKNOWN

@@ -29,6 +29,8 @@ LATE_GRANT_S = 10.0
 
 _GRANT_TOLERANCE_S = 0.1
 """A rejection costs the router about this long, so a smaller overrun is accepted."""
+_CONTENTION_QUEUE_S = 0.1
+"""A reservation that only holds are blocking waits this long, since most holds are released."""
 _SURPLUS_HEADROOM_SHARE = 0.25
 _SURPLUS_MAX_BACKLOG_S = 0.2
 _MAX_COUNT = 100_000_000
@@ -106,7 +108,10 @@ class SlotLedger:
         if pull := self._try_pull(reservation, now):
             return pull
         states = self.get_states(now)
-        is_queued = states[gpu.index].allowed_slots > 0 and self._try_enqueue(reservation, now)
+        allowed_slots = states[gpu.index].allowed_slots
+        if gpu.used_slots < allowed_slots and any(hold.gpu is gpu for hold in self._holds):
+            reservation.expires_at = max(reservation.expires_at, now + _CONTENTION_QUEUE_S)
+        is_queued = allowed_slots > 0 and self._try_enqueue(reservation, now)
         return Decline(message.handle, is_queued, states)
 
     def pull_queued(self, now: float) -> list[tuple[Link, Pull]]:

@@ -11,8 +11,6 @@ from dataclasses import dataclass
 from hearthline.node.config import EngineConfig
 from hearthline.protocol.messages import Prefix
 
-_HOLD_WEIGHT = 0.25
-"""The share of pulls that are granted: a router reserves on four GPUs and picks one."""
 _MIN_REMAINING_SHARE = 0.1
 """A prefill that has overrun its prediction still counts with this share of it."""
 _MIN_PREFILL_SAMPLE_TOKENS = 128
@@ -115,8 +113,11 @@ class Predictor:
         return sum(prefill.predicted_s for prefill in self._backlog) - done_s
 
     def predict_first_token_s(self, prefill: Prefill, held_s: float, now: float) -> float:
-        """Predict for a grant at `now`. `held_s` is the prefill time of the GPU's other holds."""
-        wait_s = self.predict_backlog_s(now) + _HOLD_WEIGHT * held_s
+        """Predict for a grant at `now`. `held_s` is the prefill time of the GPU's other holds.
+
+        Most holds are released, but counting them in full is what makes a pull a promise.
+        """
+        wait_s = self.predict_backlog_s(now) + held_s
         return wait_s + prefill.predicted_s + self.decode_rate.token_s
 
     def predict_uncached_prefill_s(self) -> float:

@@ -20,6 +20,9 @@ PROTOCOL_VERSION = 1
 MIN_PROTOCOL_VERSION = 1
 MAX_GPU_COUNT = 8
 
+MIN_PREFIX_TOKENS = 128
+"""A shorter prefix saves too little prefill time to influence placement."""
+
 LINK_TIMEOUT_S = 5.0
 """Either end closes a link on which it has received nothing for this long."""
 
@@ -155,7 +158,7 @@ class Reserve(_Fields, frozen=True, tag=7):
     hold_ms: int
     """How long a pull should hold its slot. The node applies its own upper bound."""
     queue_ms: int = 0
-    """How long the node may queue the reservation if it cannot pull now."""
+    """How long the node may queue the reservation if it has no free slot."""
     priority: Priority = Priority.NEW
 
 
@@ -170,7 +173,7 @@ class Pull(_Fields, frozen=True, tag=8):
 
 
 class Decline(_Fields, frozen=True, tag=9):
-    """Node to router: no pull now. If `is_queued`, a `Pull` may follow within `queue_ms`."""
+    """Node to router: no pull now. If `is_queued`, a `Pull` may follow."""
 
     handle: int
     is_queued: bool
@@ -190,7 +193,7 @@ class Grant(_Fields, frozen=True, tag=11):
     request_id: str
     attempt: int
     body: bytes
-    """A Chat Completions request. The node sets only `stream` and `stream_options`."""
+    """A Chat Completions request. The node adds only streaming options and its engine's extras."""
     is_streaming: bool
     """Whether a client is waiting for each token. Otherwise the node may coalesce more."""
 
@@ -254,6 +257,13 @@ class Confirm(_Fields, frozen=True, tag=17):
     attempt: int
 
 
+class Cached(_Fields, frozen=True, tag=18):
+    """Node to each router of its metro, deferred: this GPU is computing these prefixes."""
+
+    gpu_index: Annotated[int, msgspec.Meta(ge=0)]
+    fingerprints: Annotated[list[int], msgspec.Meta(max_length=8)]
+
+
 class Call(_Fields, frozen=True, tag=32):
     """Router to router: answer a client's query about a request."""
 
@@ -302,6 +312,7 @@ Message: TypeAlias = (
     | Adopt
     | Cancel
     | Confirm
+    | Cached
     | Call
     | Relay
     | Reply

@@ -1,23 +1,34 @@
 """Refusal without probing: tenants' rate limits, and fair shares of an overloaded fleet.
 
-While placements fail, each tenant is held to a common rate per unit of weight. That level is set
-so that the total matches what the fleet has just been able to take, and a tenant below it is
-never refused. The level keeps rising between failures, so a recovery is always noticed.
+The fleet counts as overloaded once a large share of placements fail. The router then computes a
+fair level: the rate, per unit of weight, at which all tenants together would fill what the fleet
+has just been taking. A tenant below it is served as usual. A tenant above it is held to that
+level, and its requests get one short search, so that its busy replies are prompt. The level is
+always a little too high, and rises while nothing fails, so a recovery is noticed.
 """
 
+import enum
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-_WINDOW_S = 0.25
+_WINDOW_S = 0.2
 _RATE_TIME_CONSTANT_S = 1.0
-_OVERLOAD_FAILURE_SHARE = 0.03
-_MIN_FAILURE_COUNT = 2
-_BACKOFF = 0.95
-_GROWTH_PER_S = 1.2
-_RELEASE_AFTER_S = 1.0
+_ONSET_FAILURE_RATIO = 0.12
+_MIN_ONSET_FAILURES_PER_S = 4.0
+_OVERSUBSCRIPTION = 1.03
+"""Admitted rate over placed rate. More raises goodput, and fails tenants within their share."""
+_GROWTH_PER_S = 1.3
+_RELEASE_AFTER_S = 0.6
 _MIN_LEVEL = 2.0
-_BURST_S = 0.5
+_BURST_S = 0.25
+_FORGOTTEN_RATE_PER_S = 0.01
+
+
+class Admission(enum.Enum):
+    WITHIN_SHARE = enum.auto()
+    ABOVE_SHARE = enum.auto()
+    REFUSED = enum.auto()
 
 
 class TokenBucket:
@@ -50,27 +61,28 @@ class OverloadControl:
     """One router's view of one model's fleet."""
 
     def __init__(self, now: float) -> None:
+        self._capacity_per_s = math.inf
         self._level = math.inf
         self._tenants: dict[str, _TenantLoad] = {}
         self._window_started_at = now
-        self._pressure_at = now
+        self._overloaded_at = -math.inf
         self._placed_count = 0
         self._failed_count = 0
         self._placed_per_s = 0.0
+        self._failed_per_s = 0.0
 
-    def admit(self, tenant: str, weight: float, now: float) -> bool:
-        """Return whether to try to place a request."""
+    def admit(self, tenant: str, weight: float, now: float) -> Admission:
         if now - self._window_started_at >= _WINDOW_S:
             self._close_window(now)
         load = self._tenants.get(tenant) or self._tenants.setdefault(tenant, _TenantLoad(weight))
         load.offered_count += 1
-        if self._level == math.inf:
-            return True
-        rate_per_s = self._level * weight
-        if load.bucket.take_token(rate_per_s, 2 + rate_per_s * _BURST_S, now):
-            return True
-        self._pressure_at = now
-        return False
+        share_per_s = self._level * weight
+        if max(load.offered_per_s, load.offered_count / _RATE_TIME_CONSTANT_S) <= share_per_s:
+            return Admission.WITHIN_SHARE
+        if load.bucket.take_token(share_per_s, 2 + share_per_s * _BURST_S, now):
+            return Admission.ABOVE_SHARE
+        self._overloaded_at = now
+        return Admission.REFUSED
 
     def record_placement(self, *, is_placed: bool) -> None:
         self._placed_count += is_placed
@@ -78,22 +90,29 @@ class OverloadControl:
 
     def _close_window(self, now: float) -> None:
         elapsed_s = now - self._window_started_at
+        self._update_rates(elapsed_s)
+        onset_per_s = max(_MIN_ONSET_FAILURES_PER_S, _ONSET_FAILURE_RATIO * self._placed_per_s)
+        if self._failed_count and self._failed_per_s >= onset_per_s:
+            self._overloaded_at = self._window_started_at + _WINDOW_S
+        if now - self._overloaded_at > _RELEASE_AFTER_S:
+            self._capacity_per_s = math.inf
+        elif self._failed_count:
+            self._capacity_per_s = _OVERSUBSCRIPTION * self._placed_per_s
+        else:
+            self._capacity_per_s *= _GROWTH_PER_S**elapsed_s
+        demands = ((load.offered_per_s, load.weight) for load in self._tenants.values())
+        self._level = max(compute_fair_level(demands, self._capacity_per_s), _MIN_LEVEL)
+        self._window_started_at, self._placed_count, self._failed_count = now, 0, 0
+
+    def _update_rates(self, elapsed_s: float) -> None:
         gain = 1 - math.exp(-elapsed_s / _RATE_TIME_CONSTANT_S)
         self._placed_per_s += gain * (self._placed_count / elapsed_s - self._placed_per_s)
-        for load in self._tenants.values():
+        self._failed_per_s += gain * (self._failed_count / elapsed_s - self._failed_per_s)
+        for name, load in list(self._tenants.items()):
             load.offered_per_s += gain * (load.offered_count / elapsed_s - load.offered_per_s)
             load.offered_count = 0
-        self._tenants = {n: load for n, load in self._tenants.items() if load.offered_per_s > 0.01}
-        tolerated_count = max(_MIN_FAILURE_COUNT, _OVERLOAD_FAILURE_SHARE * self._placed_count)
-        if self._failed_count >= tolerated_count and elapsed_s < _RELEASE_AFTER_S:
-            demands = [(load.offered_per_s, load.weight) for load in self._tenants.values()]
-            level = compute_fair_level(demands, _BACKOFF * self._placed_per_s)
-            self._level, self._pressure_at = max(level, _MIN_LEVEL), now
-        elif now - self._pressure_at > _RELEASE_AFTER_S:
-            self._level = math.inf
-        else:
-            self._level *= _GROWTH_PER_S**elapsed_s
-        self._window_started_at, self._placed_count, self._failed_count = now, 0, 0
+            if load.offered_per_s < _FORGOTTEN_RATE_PER_S:
+                del self._tenants[name]
 
 
 def compute_fair_level(demands: Iterable[tuple[float, float]], capacity: float) -> float:

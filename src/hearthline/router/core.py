@@ -3,6 +3,8 @@
 import asyncio
 import logging
 
+from msgspec.structs import replace
+
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Member, Membership
 from hearthline.journal.store import Store
@@ -60,8 +62,13 @@ class Router:
         self.apply_config(config)
 
     def apply_config(self, config: RouterConfig) -> None:
-        """Take over the keys that may change: `tenants`, `metros` and `admin_token_hashes`."""
-        self.config = config
+        """Take over the keys that can change while the router runs."""
+        self.config = replace(
+            self.config,
+            tenants=config.tenants,
+            metros=config.metros,
+            admin_token_hashes=config.admin_token_hashes,
+        )
         self.registry.add_seeds(config.tenants)
         self._resolver.metro_addresses = {m.name: m.link_addresses for m in config.metros}
         self._publish_directory()

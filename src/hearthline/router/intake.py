@@ -10,12 +10,12 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Priority
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
 from hearthline.router import failures
-from hearthline.router.admission import OverloadControl
+from hearthline.router.admission import Admission, OverloadControl
 from hearthline.router.context import RouterContext
+from hearthline.router.demand import Demand, compute_deadline_s
 from hearthline.router.lifecycle import OwnedRequest
 from hearthline.router.ownership import OwnedRequests
 from hearthline.router.pools import Pool
-from hearthline.router.ranking import Demand, compute_deadline_s
 from hearthline.router.reservations import Reservation
 from hearthline.router.service import Submission
 from hearthline.router.tenants import Tenants
@@ -98,7 +98,7 @@ class Intake:
             raise RequestError(failures.describe_context_overflow(message))
         return pool
 
-    def _admit_request(self, submission: Submission) -> OverloadControl:
+    def _admit_request(self, submission: Submission) -> tuple[OverloadControl, Admission]:
         context, tenant = self._context, submission.tenant
         now = context.runtime.get_time()
         if not self._tenants.take_rate_token(tenant, len(context.membership.members), now):
@@ -106,16 +106,16 @@ class Intake:
         overload = self._overload_by_model.get(submission.model)
         if not overload:
             overload = self._overload_by_model[submission.model] = OverloadControl(now)
-        is_admitted = overload.admit(tenant, self._tenants.get_weight(tenant), now)
+        admission = overload.admit(tenant, self._tenants.get_weight(tenant), now)
         is_full = len(self._requests) + self._placing_count >= MAX_REQUEST_COUNT
-        if is_full or (context.placer.sheds_load and not is_admitted):
+        if is_full or (context.placer.sheds_load and admission is Admission.REFUSED):
             raise RequestError(failures.FLEET_BUSY)
-        return overload
+        return overload, admission
 
     async def _place_request(self, submission: Submission) -> tuple[Reservation, float]:
         self._get_session_id()
         pool = self._find_pool(submission)
-        overload = self._admit_request(submission)
+        overload, admission = self._admit_request(submission)
         default_s = compute_deadline_s(pool, submission.prompt.token_count, submission.mode)
         deadline_s = submission.deadline_ms / 1000 if submission.deadline_ms else default_s
         demand = Demand(
@@ -124,7 +124,8 @@ class Intake:
             submission.received_at,
             submission.received_at + deadline_s,
             Priority.NEW,
-            submission.mode is Mode.STREAMING,
+            is_interactive=submission.mode is Mode.STREAMING,
+            is_expendable=admission is Admission.ABOVE_SHARE,
         )
         self._placing_count += 1
         try:

@@ -9,6 +9,7 @@ from hearthline.protocol.messages import (
     LINK_TIMEOUT_S,
     MIN_PROTOCOL_VERSION,
     PROTOCOL_VERSION,
+    Cached,
     Decline,
     Events,
     Finish,
@@ -48,11 +49,21 @@ class FleetListener(Protocol):
     def invalidate_pools(self) -> None:
         """Note that a GPU became usable or unusable."""
 
+    def record_prefixes(self, gpu: "Gpu", fingerprints: list[int]) -> None: ...
+
 
 class Gpu:
     """The latest, and always stale, view of one GPU."""
 
-    __slots__ = ("class_used_slots", "index", "info", "node", "state", "state_at")
+    __slots__ = (
+        "class_full_share",
+        "class_used_slots",
+        "index",
+        "info",
+        "node",
+        "state",
+        "state_at",
+    )
 
     def __init__(self, node: "NodeLink", index: int, info: GpuInfo, state: GpuState) -> None:
         self.node = node
@@ -62,6 +73,8 @@ class Gpu:
         self.state_at = 0.0
         self.class_used_slots = 0.0
         """The mean of `used_slots` over GPUs of similar speed."""
+        self.class_full_share = 0.0
+        """The share of those GPUs that have no free slot."""
 
 
 class NodeLink:
@@ -133,6 +146,8 @@ class NodeLink:
     def _handle_link_message(self, message: Message) -> None:
         if isinstance(message, Report):
             self._record_states(message.ping_id, message.states)
+        elif isinstance(message, Cached) and message.gpu_index < len(self.gpus):
+            self._fleet.record_prefixes(self.gpus[message.gpu_index], message.fingerprints)
         elif isinstance(message, Hello) and not self.gpus:
             self._greet_node(message)
         else:

@@ -1,17 +1,30 @@
 """Late binding: reserve on a few sampled GPUs, and pick the cheapest of those that pull."""
 
+import functools
+import math
+from collections.abc import Callable, Iterable, Mapping
+
 from hearthline.protocol.messages import Priority
+from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand, compute_refusal_time
 from hearthline.router.fleet import Fleet
+from hearthline.router.node_link import Gpu
 from hearthline.router.pools import Pool
-from hearthline.router.ranking import Demand, choose_gpus, compute_cost
+from hearthline.router.ranking import choose_gpus, compute_cost, is_worth_another_round
 from hearthline.router.reservations import Reservation, ReservationSet
 from hearthline.runtime import Runtime
 
 _ROUND_COUNT = 3
+_ROUND_RTT_COUNT = 1.6
+_ROUND_SLACK_S = 0.01
 _COLLECT_S = 0.03
-"""How long after the first pull a better one may arrive."""
-_ROUND_SLACK_S = 0.02
-_BUSY_AFTER_S = 0.14
+"""How long after the first pull a cheaper one may arrive."""
+_MIN_SAVING = 0.02
+"""A reservation is waited for only if its estimated cost is lower than the offer's by this."""
+_HOLDER_WAIT_S = 0.2
+"""How long a reservation may wait for a slot on the GPU that has its prefix."""
+_GRANT_MARGIN_S = 0.05
+_BUSY_AFTER_S = 0.13
+_EXPENDABLE_BUSY_AFTER_S = 0.04
 _ACCEPTED_QUEUE_S = 0.5
 
 
@@ -30,51 +43,119 @@ class Placer:
         pool = self._fleet.get_pool(demand.model)
         if not pool:
             return None
-        with ReservationSet(demand, self._runtime) as reservations:
-            await self._wait_for_pull(pool, demand, reservations)
-            if reservations.offers:
-                collect_until = self._runtime.get_time() + _COLLECT_S
-                await reservations.wait_until(lambda: not reservations.unanswered, collect_until)
-            return self._take_cheapest(pool, demand, reservations)
+        price_pull = functools.partial(self._price_pull, pool, demand)
+        cached_tokens = self._fleet.find_prefix_holder(demand.model, demand.prompt.prefixes)
+        with ReservationSet(demand, self._runtime, price_pull) as reservations:
+            await _Search(pool, demand, cached_tokens, reservations, self._runtime).run()
+            return reservations.take_offer()
 
-    async def _wait_for_pull(
-        self, pool: Pool, demand: Demand, reservations: ReservationSet
-    ) -> None:
-        get_time = self._runtime.get_time
-        queue_s = _ACCEPTED_QUEUE_S if demand.priority is Priority.ACCEPTED else 0.0
-        round_s = 1.6 * pool.typical_rtt_s + _ROUND_SLACK_S
-        give_up_at = get_time() + max(_BUSY_AFTER_S, 2 * round_s) + queue_s
-        for round_number in range(1, _ROUND_COUNT + 1):
-            now = get_time()
-            if reservations.offers or now + pool.typical_rtt_s > give_up_at:
-                break
-            rng = self._runtime.rng
-            for gpu in choose_gpus(pool, demand, round_number, reservations.by_gpu, now, rng):
-                reservations.reserve(gpu, demand.priority, queue_s)
-            await reservations.wait_until(
-                lambda: reservations.offers or not reservations.unanswered,
-                min(now + round_s, give_up_at),
-            )
-        await reservations.wait_until(reservations.is_settled, give_up_at)
-        # Silence from most of the nodes means slow links or a slow router, not a busy fleet.
-        await reservations.wait_until(
-            lambda: (
-                reservations.offers or 2 * len(reservations.unanswered) <= len(reservations.by_gpu)
-            ),
-            demand.deadline_at,
+    def _price_pull(self, pool: Pool, demand: Demand, pull: Reservation) -> float:
+        now, state = self._runtime.get_time(), pull.gpu.state
+        first_token_at = pull.predict_first_token(now)
+        if first_token_at > demand.deadline_at:
+            return math.inf
+        prefill_tokens = max(0, demand.prompt.token_count - pull.cached_tokens)
+        prefill_s = prefill_tokens / state.prefill_tokens_per_s
+        return compute_cost(
+            pool, demand, pull.gpu, first_token_at, state.used_slots, prefill_s, now
         )
 
-    def _take_cheapest(
-        self, pool: Pool, demand: Demand, reservations: ReservationSet
-    ) -> Reservation | None:
-        now = self._runtime.get_time()
-        costs: dict[Reservation, float] = {}
-        for offer in reservations.offers:
-            first_token_at = offer.predict_first_token(now)
-            if first_token_at <= demand.deadline_at:
-                prefill_tokens = max(0, demand.prompt.token_count - offer.cached_tokens)
-                used_slots = offer.gpu.state.used_slots
-                costs[offer] = compute_cost(
-                    pool, demand, offer.gpu, first_token_at, used_slots, prefill_tokens, now
-                )
-        return reservations.take_offer(min(costs, key=costs.__getitem__)) if costs else None
+
+class _Search:
+    """The rounds of one placement. It ends with the best offer, if any, in `reservations`."""
+
+    def __init__(
+        self,
+        pool: Pool,
+        demand: Demand,
+        cached_tokens: Mapping[Gpu, int],
+        reservations: ReservationSet,
+        runtime: Runtime,
+    ) -> None:
+        self._pool = pool
+        self._demand = demand
+        self._cached_tokens = cached_tokens
+        self._reservations = reservations
+        self._get_time = runtime.get_time
+        self._rng = runtime.rng
+        self._round_s = _ROUND_RTT_COUNT * pool.typical_rtt_s + _ROUND_SLACK_S
+        self._queue_s = _ACCEPTED_QUEUE_S if demand.priority is Priority.ACCEPTED else 0.0
+        # Each limit stretches only when the links themselves are slower.
+        if demand.is_expendable:
+            limit_s = max(_EXPENDABLE_BUSY_AFTER_S, 1.25 * pool.typical_rtt_s)
+        else:
+            limit_s = max(_BUSY_AFTER_S, 2 * self._round_s) + self._queue_s
+        self._started_at = self._get_time()
+        self._refuse_at = compute_refusal_time(pool, demand)
+        self._give_up_at = min(self._started_at + limit_s, self._refuse_at)
+
+    async def run(self) -> None:
+        reservations = self._reservations
+        for round_number in range(1, _ROUND_COUNT + 1):
+            await self._run_round(round_number)
+            has_time = self._get_time() + self._pool.typical_rtt_s < self._give_up_at
+            if self._is_satisfied() or not has_time:
+                break
+        await reservations.wait_until(
+            lambda: self._is_satisfied() or not (reservations.unanswered or reservations.queued),
+            min(self._give_up_at, self._get_last_grant_time()),
+        )
+        if not self._demand.is_expendable:
+            # Silence from most of the nodes means slow links or a slow router, not a busy fleet.
+            asked_count = len(reservations.by_gpu)
+            await reservations.wait_until(
+                lambda: reservations.offer or 2 * len(reservations.unanswered) <= asked_count,
+                self._refuse_at,
+            )
+        await self._wait_for_saving(
+            lambda: (queued for queued in reservations.queued if queued.gpu in self._cached_tokens),
+            self._started_at + _HOLDER_WAIT_S,
+        )
+
+    async def _run_round(self, round_number: int) -> None:
+        reservations, cached_tokens, now = self._reservations, self._cached_tokens, self._get_time()
+        asked = reservations.by_gpu
+        costs = choose_gpus(
+            self._pool, self._demand, cached_tokens, asked, round_number, now, self._rng
+        )
+        for gpu, cost in costs.items():
+            holder_wait_s = _HOLDER_WAIT_S if gpu in cached_tokens else 0.0
+            reservations.reserve(gpu, cost, max(self._queue_s, holder_wait_s))
+        await reservations.wait_until(
+            lambda: reservations.offer or not reservations.unanswered,
+            min(now + self._round_s, self._give_up_at),
+        )
+        await self._wait_for_saving(reservations.unanswered.keys, self._get_time() + _COLLECT_S)
+
+    async def _wait_for_saving(
+        self, list_candidates: Callable[[], Iterable[Reservation]], timeout_at: float
+    ) -> None:
+        """With an offer in hand, wait while a pending reservation may still turn out cheaper."""
+
+        def is_done() -> bool:
+            offer = self._reservations.offer
+            return not offer or all(r.cost + _MIN_SAVING >= offer.cost for r in list_candidates())
+
+        await self._reservations.wait_until(is_done, min(timeout_at, self._get_last_grant_time()))
+
+    def _is_satisfied(self) -> bool:
+        offer, now = self._reservations.offer, self._get_time()
+        return offer is not None and (
+            now + self._round_s > self._get_last_grant_time()
+            or not is_worth_another_round(
+                self._pool, self._demand, offer.predict_first_token(now), now
+            )
+        )
+
+    def _get_last_grant_time(self) -> float:
+        """Return until when the offer can wait without losing the target, or else the deadline."""
+        offer, demand = self._reservations.offer, self._demand
+        if not offer:
+            return math.inf
+        now = self._get_time()
+        first_token_at = offer.predict_first_token(now)
+        target_at = demand.started_at + TARGET_FIRST_TOKEN_S
+        limit_at = demand.deadline_at
+        if demand.is_interactive and first_token_at < target_at:
+            limit_at = min(limit_at, target_at)
+        return now + limit_at - first_token_at - _GRANT_MARGIN_S

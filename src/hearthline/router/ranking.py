@@ -1,91 +1,79 @@
-"""Placement's decisions: a request's deadline, which GPUs to ask, and what a pull costs."""
+"""Placement's decisions: which GPUs to ask, what each would cost, and when to look further.
 
-import heapq
+journal/placement.md has the effect of each constant.
+"""
+
 import math
 import random
-from collections.abc import Container
-from dataclasses import dataclass
+from collections.abc import Container, Mapping
 
-from hearthline.journal.records import Mode, Prompt
-from hearthline.protocol.messages import Priority
+from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand
 from hearthline.router.node_link import Gpu
 from hearthline.router.pools import Pool
 
-TARGET_FIRST_TOKEN_S = 0.8
-DEADLINE_MARGIN_S = 0.03
+_SAMPLE_SIZE = 8
+_FAST_PREFILL_S = 0.42
+"""A second sample is drawn from the GPUs that prefill the prompt within this time."""
+_RESERVATION_COUNT = 5
+_REPORT_LIFETIME_S = 0.5
+"""A GPU's own report fades into the mean of its class with this time constant."""
+_RANK_NOISE = 0.7
+"""Without it, routers with the same stale view all reserve on the same few GPUs."""
 
-_DEADLINE_OVERHEAD_S = 0.2
-_DEADLINE_TOKENS_PER_S = 3500
-_BACKGROUND_DEADLINE_S = 10.0
-_PREFILL_SLACK = 1.25
-_HEALTHY_RTT_S = 0.06
-
-_SAMPLE_SIZE = 16
-_RESERVATION_COUNT = 4
-_REPORT_TRUST = 0.3
-"""Weight of a GPU's own stale report against the mean of its class. Full trust causes herding."""
-_SLOT_PRICE = 0.25
-_INTERFERENCE_PRICE = 0.1
-_LOOKS_FULL_PRICE = 0.05
+_SLOT_PRICE = 0.3
+_SLOT_SPEED_EXPONENT = 0.3
+_PREFILL_PRICE = 0.6
+_INTERFERENCE_PRICE = 0.3
+_FULL_PRICE = 0.3
 _NON_INTERACTIVE_URGENCY = 0.1
 
-
-@dataclass(frozen=True, slots=True)
-class Demand:
-    """One search for a GPU. Its times are monotonic."""
-
-    model: str
-    prompt: Prompt
-    started_at: float
-    deadline_at: float
-    priority: Priority
-    is_interactive: bool
-    min_context_tokens: int = 0
-    """The least context that is worth trying, if an engine has already found its own too small."""
-
-
-def compute_deadline_s(pool: Pool | None, prompt_tokens: int, mode: Mode) -> float:
-    """Return the default first-token deadline. It follows hardware and links, never load."""
-    floor_s = _BACKGROUND_DEADLINE_S if mode is Mode.BACKGROUND else TARGET_FIRST_TOKEN_S
-    rate: float = _DEADLINE_TOKENS_PER_S
-    link_delay_s = 0.0
-    if pool:
-        rate = min(rate, pool.best_prefill_rate / _PREFILL_SLACK)
-        link_delay_s = 3 * max(0.0, pool.typical_rtt_s - _HEALTHY_RTT_S)
-    return max(floor_s, _DEADLINE_OVERHEAD_S + prompt_tokens / rate) + link_delay_s
+_SATISFACTORY_WAIT_S = 0.55
+_MIN_GAIN_S = 0.04
 
 
 def choose_gpus(
     pool: Pool,
     demand: Demand,
-    round_number: int,
+    cached_tokens: Mapping[Gpu, int],
     asked: Container[Gpu],
+    round_number: int,
     now: float,
     rng: random.Random,
-) -> list[Gpu]:
-    """Sample the pool and return the GPUs to reserve on. Later rounds look wider."""
-    sample_size = _SAMPLE_SIZE * round_number
-    sample = list(pool.primary.sample_gpus(sample_size, rng))
-    if round_number > 1:
-        sample += pool.neighbours.sample_gpus(sample_size, rng)
-    if not demand.is_interactive:
-        sample += pool.gray.sample_gpus(_RESERVATION_COUNT, rng)
+) -> dict[Gpu, float]:
+    """Return the GPUs to reserve on, with their estimated costs. Later rounds look wider.
+
+    The GPUs in `cached_tokens` are candidates too, and need not prefill that part of the prompt.
+    """
     prompt_tokens = demand.prompt.token_count
     # The estimate may be too high, so the largest context is always worth trying.
     context_tokens = min(max(prompt_tokens, demand.min_context_tokens), pool.max_context_tokens)
+    avoids_gray = demand.is_interactive and not pool.is_mostly_gray
     costs: dict[Gpu, float] = {}
-    for gpu in sample:
+    ranks: dict[Gpu, float] = {}
+    for gpu in (*cached_tokens, *_sample_gpus(pool, demand, round_number, now, rng)):
         state, health = gpu.state, gpu.node.health
-        if gpu in asked or health.is_unresponsive or not state.allowed_slots:
+        prefill_s = (prompt_tokens - cached_tokens.get(gpu, 0)) / state.prefill_tokens_per_s
+        start_at = now + 2 * health.rtt_s
+        if (
+            start_at + prefill_s > demand.deadline_at
+            or gpu in asked
+            or gpu in costs
+            or not state.allowed_slots
+            or health.is_unresponsive
+            or (health.is_gray and avoids_gray)
+            or gpu.info.context_tokens < context_tokens
+        ):
             continue
-        first_token_at = now + 2 * health.rtt_s + prompt_tokens / state.prefill_tokens_per_s
-        if first_token_at > demand.deadline_at or gpu.info.context_tokens < context_tokens:
-            continue
-        first_token_at += max(0.0, gpu.state_at + state.backlog_ms / 1000 - now - 2 * health.rtt_s)
-        used_slots = _REPORT_TRUST * state.used_slots + (1 - _REPORT_TRUST) * gpu.class_used_slots
-        cost = compute_cost(pool, demand, gpu, first_token_at, used_slots, prompt_tokens, now)
-        costs[gpu] = cost + _LOOKS_FULL_PRICE * (state.used_slots >= state.allowed_slots)
-    return heapq.nsmallest(_RESERVATION_COUNT * round_number, costs, key=costs.__getitem__)
+        first_token_at = max(start_at, gpu.state_at + state.backlog_ms / 1000) + prefill_s
+        trust = math.exp((gpu.state_at - now) / _REPORT_LIFETIME_S)
+        used_slots = trust * state.used_slots + (1 - trust) * gpu.class_used_slots
+        is_full = state.used_slots >= state.allowed_slots
+        full_chance = trust * is_full + (1 - trust) * gpu.class_full_share
+        costs[gpu] = compute_cost(pool, demand, gpu, first_token_at, used_slots, prefill_s, now)
+        noise = costs[gpu] * _RANK_NOISE * rng.random()
+        ranks[gpu] = 0 if gpu in cached_tokens else costs[gpu] + noise + _FULL_PRICE * full_chance
+    chosen = sorted(ranks, key=ranks.__getitem__)[: _RESERVATION_COUNT * round_number]
+    return {gpu: costs[gpu] for gpu in chosen}
 
 
 def compute_cost(
@@ -94,16 +82,46 @@ def compute_cost(
     gpu: Gpu,
     first_token_at: float,
     used_slots: float,
-    prefill_tokens: int,
+    prefill_s: float,
     now: float,
 ) -> float:
-    """Price this request's wait, the slot that it takes, and the decoding that it pauses."""
-    rate = gpu.state.prefill_tokens_per_s
+    """Price this request's wait, and what it takes from other requests.
+
+    The wait is cheap until it nears the target. Prefill time gets dearer as a GPU fills, because it
+    pauses the other streams, and dearest on a fast GPU, because long prompts can go nowhere else.
+    """
     wait_s = first_token_at - demand.started_at + gpu.node.reputation.get_penalty_s(now)
     urgency = 1.0 if demand.is_interactive else _NON_INTERACTIVE_URGENCY
-    occupancy = (used_slots + 1) / max(gpu.state.allowed_slots, 1)
+    speed = min(gpu.state.prefill_tokens_per_s, pool.best_prefill_rate) / pool.mean_prefill_rate
+    occupancy = (used_slots + 1) / max(gpu.state.allowed_slots, used_slots + 1)
     return (
-        urgency * math.pow(wait_s / TARGET_FIRST_TOKEN_S, 2)
-        + _SLOT_PRICE * rate / pool.mean_prefill_rate * occupancy * occupancy
-        + _INTERFERENCE_PRICE * used_slots * prefill_tokens / rate
+        urgency * math.pow(wait_s / TARGET_FIRST_TOKEN_S, 3)
+        + _SLOT_PRICE * math.pow(speed, _SLOT_SPEED_EXPONENT) * occupancy * occupancy
+        + prefill_s * occupancy * (_PREFILL_PRICE * speed * speed + _INTERFERENCE_PRICE)
     )
+
+
+def is_worth_another_round(pool: Pool, demand: Demand, first_token_at: float, now: float) -> bool:
+    """Return whether an offer is slow, and an idle fast GPU would beat it even a round later."""
+    fastest_s = 2 * pool.typical_rtt_s + demand.prompt.token_count / pool.best_prefill_rate
+    return (
+        demand.is_interactive
+        and first_token_at > demand.started_at + _SATISFACTORY_WAIT_S
+        and first_token_at > now + fastest_s + _MIN_GAIN_S
+    )
+
+
+def _sample_gpus(
+    pool: Pool, demand: Demand, round_number: int, now: float, rng: random.Random
+) -> list[Gpu]:
+    count, prompt_tokens = _SAMPLE_SIZE * round_number, demand.prompt.token_count
+    min_rate = prompt_tokens / max(demand.deadline_at - now - 2 * pool.typical_rtt_s, 0.001)
+    sample = list(pool.primary.sample_gpus(count, min_rate, rng))
+    if demand.is_interactive:
+        fast_rate = max(min_rate, prompt_tokens / _FAST_PREFILL_S)
+        sample += pool.primary.sample_gpus(count, fast_rate, rng)
+    else:
+        sample += pool.gray.sample_gpus(count, min_rate, rng)
+    if round_number > 1 or not pool.primary.gpus:
+        sample += pool.neighbours.sample_gpus(count, min_rate, rng)
+    return sample

@@ -1,26 +1,32 @@
 """The reservations of one placement, and the pulls that answer them."""
 
 import asyncio
+import math
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from hearthline.protocol.errors import ProtocolError
-from hearthline.protocol.messages import Decline, Priority, Pull, Release, Reserve
+from hearthline.protocol.messages import Decline, Pull, Release, Reserve
+from hearthline.router.demand import Demand
 from hearthline.router.node_link import Gpu, NodeReply
-from hearthline.router.ranking import DEADLINE_MARGIN_S, Demand
 from hearthline.runtime import Runtime
 
 _HOLD_S = 0.3
 """Beyond two round trips: covers the wait for other pulls, and a commit before the grant."""
+_DEADLINE_MARGIN_S = 0.03
 
 
 class Reservation:
     """One reservation. Once it is pulled, it is an offer that can be granted or released."""
 
-    __slots__ = ("_owner", "cached_tokens", "first_token_s", "gpu", "handle")
+    __slots__ = ("_owner", "cached_tokens", "cost", "first_token_s", "gpu", "handle")
 
-    def __init__(self, owner: "ReservationSet", gpu: Gpu, handle: int) -> None:
+    def __init__(self, owner: "ReservationSet", gpu: Gpu, cost: float) -> None:
         self.gpu = gpu
-        self.handle = handle
+        self.handle = gpu.node.allocate_handle()
+        self.cost = cost
+        """Estimated until the pull arrives."""
         self.first_token_s = 0.0
         self.cached_tokens = 0
         self._owner = owner
@@ -51,15 +57,22 @@ class Reservation:
 
 
 class ReservationSet:
-    """A context manager. On exit it releases every reservation that was not taken."""
+    """A context manager. On exit it releases every reservation that was not taken.
 
-    def __init__(self, demand: Demand, runtime: Runtime) -> None:
+    Only the cheapest pull is kept. The others are released at once, because each holds a slot.
+    """
+
+    def __init__(
+        self, demand: Demand, runtime: Runtime, price_pull: Callable[[Reservation], float]
+    ) -> None:
+        """A pull with an infinite price is never kept."""
         self.by_gpu: dict[Gpu, Reservation] = {}
         self.unanswered: dict[Reservation, None] = {}
         self.queued: dict[Reservation, None] = {}
-        self.offers: dict[Reservation, None] = {}
+        self.offer: Reservation | None = None
         self._demand = demand
         self._get_time = runtime.get_time
+        self._price_pull = price_pull
         self._is_done: Callable[[], object] = bool
         self._waiter: asyncio.Future[None] | None = None
 
@@ -70,12 +83,12 @@ class ReservationSet:
         for reservation in self.by_gpu.values():
             reservation.release()
         # Break the reference cycles, which would otherwise wait for the garbage collector.
-        self.by_gpu, self.unanswered, self.queued, self.offers = {}, {}, {}, {}
+        self.by_gpu, self.unanswered, self.queued, self.offer = {}, {}, {}, None
         self._is_done = bool
 
-    def reserve(self, gpu: Gpu, priority: Priority, queue_s: float) -> None:
+    def reserve(self, gpu: Gpu, estimated_cost: float, queue_s: float) -> None:
         node, demand, now = gpu.node, self._demand, self._get_time()
-        reservation = Reservation(self, gpu, node.allocate_handle())
+        reservation = Reservation(self, gpu, estimated_cost)
         self.by_gpu[gpu] = node.receivers[reservation.handle] = reservation
         self.unanswered[reservation] = None
         node.health.start_probe(reservation.handle, now)
@@ -86,20 +99,27 @@ class ReservationSet:
                 gpu.index,
                 demand.prompt.token_count,
                 demand.prompt.prefixes,
-                int(1000 * (demand.deadline_at - now - link_delay_s - DEADLINE_MARGIN_S)),
+                int(1000 * (demand.deadline_at - now - link_delay_s - _DEADLINE_MARGIN_S)),
                 int(1000 * (_HOLD_S + link_delay_s)),
                 int(1000 * queue_s),
-                priority,
+                demand.priority,
             )
         )
 
     def is_settled(self) -> bool:
         """Return whether a pull has arrived, or none can arrive any more."""
-        return bool(self.offers) or not (self.unanswered or self.queued)
+        return bool(self.offer) or not (self.unanswered or self.queued)
 
-    def take_offer(self, offer: Reservation) -> Reservation:
-        """Make the caller responsible for granting or releasing `offer`."""
-        return self.by_gpu.pop(offer.gpu)
+    def take_offer(self) -> Reservation | None:
+        """Make the caller responsible for granting or releasing the cheapest pull."""
+        if offer := self.offer:
+            gpu = offer.gpu
+            del self.by_gpu[gpu]
+            # The next request must not take the GPU to be as idle as its pull reported.
+            backlog_ms = int(1000 * (offer.first_token_s + gpu.node.health.rtt_s))
+            used_slots = gpu.state.used_slots + 1
+            gpu.state = replace(gpu.state, used_slots=used_slots, backlog_ms=backlog_ms)
+        return offer
 
     async def wait_until(self, is_done: Callable[[], object], timeout_at: float) -> None:
         """Wait until a reply makes `is_done` true, or until the monotonic time `timeout_at`."""
@@ -114,15 +134,24 @@ class ReservationSet:
             timer.cancel()
 
     def record_pull(self, reservation: Reservation) -> None:
+        if reservation is self.offer:
+            raise ProtocolError("a reservation was pulled twice")
         self.unanswered.pop(reservation, None)
         self.queued.pop(reservation, None)
-        self.offers[reservation] = None
+        reservation.cost = self._price_pull(reservation)
+        loser: Reservation | None = reservation
+        if reservation.cost < (self._price_pull(self.offer) if self.offer else math.inf):
+            loser, self.offer = self.offer, reservation
+        if loser:
+            loser.release()
         if self._is_done():
             self._wake_waiter()
 
     def record_refusal(self, reservation: Reservation, *, is_queued: bool) -> None:
-        for group in (self.unanswered, self.queued, self.offers):
-            group.pop(reservation, None)
+        self.unanswered.pop(reservation, None)
+        self.queued.pop(reservation, None)
+        if reservation is self.offer:
+            self.offer = None
         if is_queued:
             self.queued[reservation] = None
         if self._is_done():

@@ -6,11 +6,9 @@ from typing import Any
 import msgspec
 
 from hearthline.journal.records import Prompt
-from hearthline.protocol.messages import Prefix
+from hearthline.protocol.messages import MIN_PREFIX_TOKENS, Prefix
 
 BYTES_PER_TOKEN = 4
-MIN_PREFIX_TOKENS = 128
-"""A shorter prefix saves too little prefill time to influence placement."""
 
 _EARLIER_TURN_COUNT = 2
 
@@ -37,7 +35,15 @@ def build_prompt(tenant: str, request: dict[str, Any], body: bytes) -> Prompt:
         is_reusable = token_count >= MIN_PREFIX_TOKENS and (not prefixes or index in turn_ends)
         if is_reusable or index == len(messages) - 1:
             prefixes.append(Prefix(int.from_bytes(digest.digest()[:8]) >> 1, token_count))
-    return Prompt(body, prefixes[-1].token_count, prefixes)
+    return Prompt(_add_cache_salt(tenant, request, body), prefixes[-1].token_count, prefixes)
+
+
+def _add_cache_salt(tenant: str, request: dict[str, Any], body: bytes) -> bytes:
+    """Scope the engine's own prefix cache to the tenant, and to the client's salt within that."""
+    salt = hashlib.sha256(msgspec.json.encode((tenant, request.get("cache_salt")))).hexdigest()
+    if "cache_salt" in request:
+        return msgspec.json.encode(request | {"cache_salt": salt})
+    return b'%b,"cache_salt":"%b"}' % (body.rstrip()[:-1], salt.encode())
 
 
 def _find_turn_ends(messages: list[dict[str, Any]]) -> list[int]:

@@ -2,9 +2,8 @@
 
 import dataclasses
 
-from hearthline.protocol.messages import Priority
+from hearthline.router.demand import Demand
 from hearthline.router.placement import Placer
-from hearthline.router.ranking import Demand
 from hearthline.router.reservations import Reservation, ReservationSet
 
 _PROBE_COUNT = 2
@@ -22,12 +21,11 @@ class SparrowPlacer(Placer):
         gpus = [*pool.primary.gpus, *pool.gray.gpus] if pool else []
         timeout_at = self._runtime.get_time() + _QUEUE_S
         unhurried = dataclasses.replace(demand, deadline_at=timeout_at + _QUEUE_S)
-        with ReservationSet(unhurried, self._runtime) as reservations:
-            while gpus and not reservations.offers and self._runtime.get_time() < timeout_at:
+        with ReservationSet(unhurried, self._runtime, price_pull=lambda pull: 0.0) as reservations:
+            while gpus and not reservations.offer and self._runtime.get_time() < timeout_at:
                 for _ in range(min(_PROBE_COUNT, len(gpus))):
                     gpu = gpus.pop(self._runtime.rng.randrange(len(gpus)))
                     if gpu.node.is_open and gpu not in reservations.by_gpu:
-                        reservations.reserve(gpu, Priority.NEW, _QUEUE_S)
+                        reservations.reserve(gpu, 0.0, _QUEUE_S)
                 await reservations.wait_until(reservations.is_settled, timeout_at)
-            first_offer = next(iter(reservations.offers), None)
-            return reservations.take_offer(first_offer) if first_offer else None
+            return reservations.take_offer()

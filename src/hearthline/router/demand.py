@@ -1,0 +1,52 @@
+"""What one search for a GPU asks for, and the default deadline."""
+
+from dataclasses import dataclass
+
+from hearthline.journal.records import Mode, Prompt
+from hearthline.protocol.messages import Priority
+from hearthline.router.pools import Pool
+
+TARGET_FIRST_TOKEN_S = 0.8
+
+_DEADLINE_OVERHEAD_S = 0.2
+_DEADLINE_TOKENS_PER_S = 3500
+_BACKGROUND_DEADLINE_S = 10.0
+_PREFILL_SLACK = 1.25
+_HEALTHY_RTT_S = 0.06
+
+
+@dataclass(frozen=True, slots=True)
+class Demand:
+    """Its times are monotonic."""
+
+    model: str
+    prompt: Prompt
+    started_at: float
+    deadline_at: float
+    priority: Priority
+    is_interactive: bool
+    is_expendable: bool = False
+    """Its tenant is above its share of an overloaded fleet, so the search is kept short."""
+    min_context_tokens: int = 0
+    """The least context that is worth trying, if an engine has already found its own too small."""
+
+
+def compute_deadline_s(pool: Pool | None, prompt_tokens: int, mode: Mode) -> float:
+    """Return the default first-token deadline. It follows hardware and links, never load."""
+    floor_s = _BACKGROUND_DEADLINE_S if mode is Mode.BACKGROUND else TARGET_FIRST_TOKEN_S
+    rate: float = _DEADLINE_TOKENS_PER_S
+    if pool:
+        rate = min(rate, pool.best_prefill_rate / _PREFILL_SLACK)
+    return max(floor_s, _DEADLINE_OVERHEAD_S + prompt_tokens / rate) + _compute_link_delay_s(pool)
+
+
+def compute_refusal_time(pool: Pool, demand: Demand) -> float:
+    """Return when a search must end. Slow links stretch a deadline, but never delay a refusal."""
+    if demand.priority is Priority.ACCEPTED:
+        return demand.deadline_at
+    unstretched_at = demand.deadline_at - _compute_link_delay_s(pool)
+    return min(demand.deadline_at, max(unstretched_at, demand.started_at + TARGET_FIRST_TOKEN_S))
+
+
+def _compute_link_delay_s(pool: Pool | None) -> float:
+    return 3 * max(0.0, pool.typical_rtt_s - _HEALTHY_RTT_S) if pool else 0.0
