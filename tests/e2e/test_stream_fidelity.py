@@ -14,6 +14,7 @@ from hearthline.testbed.cluster.settings import MODEL
 from tests.support.api import MESSAGES, USAGE, build_chunk_fields, build_tool_call_deltas
 from tests.support.cluster import start_cluster, use_mock_engine
 from tests.support.scripted_engine import (
+    RESET,
     STREAM_END,
     STREAM_HEAD,
     build_error_reply,
@@ -200,8 +201,9 @@ def test_output_limit_separates_a_completion_from_an_explicit_failure(engine, cl
         create_chat(client, engine.add_script(build_text_stream(*texts)))
 
 
-def test_broken_engine_streams_fail_explicitly_and_leak_no_slot(cluster, engine, client):
-    script = engine.add_script([STREAM_HEAD, *map(encode_frame, map(build_text, "ab"))])
+@pytest.mark.parametrize("ending", [[], [RESET]], ids=["close", "reset"])
+def test_broken_engine_streams_fail_explicitly_and_leak_no_slot(cluster, engine, client, ending):
+    script = engine.add_script([STREAM_HEAD, *map(encode_frame, map(build_text, "ab")), *ending])
     for _ in range(10):
         with expect_error(502, "attempts_exhausted"):
             create_chat(client, script)

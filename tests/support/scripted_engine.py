@@ -3,6 +3,7 @@
 import contextlib
 import json
 import socket
+import struct
 import threading
 import uuid
 from collections.abc import Callable, Iterator, Sequence
@@ -15,6 +16,8 @@ Step = bytes | Callable[[], object]
 
 STREAM_HEAD = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nConnection: close\r\n\r\n"
 STREAM_END = b"data: [DONE]\n\n"
+RESET = b""
+"""The step that aborts the connection with a TCP reset."""
 
 
 def encode_frame(fields: dict[str, Any]) -> bytes:
@@ -69,7 +72,11 @@ class _Handler(BaseHTTPRequestHandler):
         self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         with contextlib.suppress(ConnectionError):
             for step in reply:
-                if isinstance(step, bytes):
+                if step == RESET:
+                    linger = struct.pack("ii", 1, 0)
+                    self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+                    self.connection.close()
+                elif isinstance(step, bytes):
                     self.wfile.write(step)
                 else:
                     step()

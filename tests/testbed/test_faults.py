@@ -69,6 +69,18 @@ def test_kill_outranks_pause_and_the_restart_waits_for_both():
     ]
 
 
+def test_drained_router_is_restarted():
+    assert run_faults((10, 5, "drain", {"role": "router"})) == [
+        (10, "drain", "router", "m-router-0"),
+        (15, "restart", "router", "m-router-0", "intact"),
+    ]
+
+
+def test_panel_is_silent_until_its_last_fault_ends():
+    calls = run_faults((10, 20, "silence_panel", {}), (20, 20, "silence_panel", {}))
+    assert [is_silent for _, _, is_silent in calls] == [True, True, True, False]
+
+
 def test_agent_stays_paused_when_its_home_resumes():
     assert run_faults((10, 10, "pause", {}), (15, 15, "pause", {"role": "agent"})) == [
         (10, "pause", "node"),

@@ -1,0 +1,78 @@
+"""The report's figures for each event, and the choice of an earlier event's targets."""
+
+import msgspec
+import pytest
+
+from hearthline.testbed.history import FaultRecord, History
+from hearthline.testbed.report.figures import build_report
+from tests.support.histories import (
+    NODE_ID,
+    create_error,
+    create_plan,
+    create_record,
+    create_run,
+    create_stream,
+)
+
+
+def measure_event(event, target_id, **records):
+    """Return the figures of `event`, which is applied at 10.5 s and undone at 20 s."""
+    plan = create_plan(
+        metros=[{"name": "m", "nodes": 1}], events=[{"at_s": 10, "for_s": 10, **event}]
+    )
+    faults = [FaultRecord("set_budget", "node", target_id, at, at) for at in (10.5, 20)]
+    return build_report(plan, History(0, faults=faults, **records))["per_event"][0]
+
+
+@pytest.mark.parametrize(("budget_fraction", "expected_s"), [(0, 2.0), (0.4, 1.0), (1, 0.0)])
+def test_stop_time_ends_when_the_work_fits_the_budget(budget_fraction, expected_s):
+    runs = [create_run(9, 11.5), create_run(10.75, 12.5), create_run(23, 24)]
+    event = {"action": "reclaim", "budget_fraction": budget_fraction}
+    figures = measure_event(event, NODE_ID, engine_runs=runs)
+    assert figures["stop_max_s"] == expected_s
+    assert (figures["last_start_s"], figures["return_max_s"]) == (0.25, 3)
+
+
+@pytest.mark.parametrize("run_count", [1, 2])
+def test_resume_time_counts_from_the_later_of_the_fault_and_the_last_token(run_count):
+    record = create_record(
+        create_stream(end=4, result="broken", last_token_at=10.4),
+        create_stream(start=4, kind="resume", requested_sequence=4, first_token_at=13.0),
+    )
+    runs = [create_run()] * run_count
+    event = {"action": "kill", "role": "router"}
+    figures = measure_event(event, "m-router-0", requests=[record], engine_runs=runs)
+    assert (figures["interrupted_streams"], figures["resume_max_s"]) == (1, 2.5)
+    assert figures["regenerated_streams"] == run_count - 1
+
+
+def test_journal_has_recovered_after_its_last_refusal():
+    refusals = [
+        create_error("submit", 503, "journal_unavailable", started_at=at - 0.5, ended_at=at)
+        for at in (5, 12, 22)
+    ]
+    record = create_record(*refusals, request_id=None, acknowledged_at=None)
+    event = {"action": "kill", "role": "journal_leader"}
+    figures = measure_event(event, "m-journal-0", requests=[record])
+    assert (figures["refusal_count"], figures["refusal_max_ms"]) == (2, 500)
+    assert figures["recovery_s"] == 2
+
+
+def test_same_targets_are_those_of_the_previous_event():
+    plan = create_plan(
+        metros=[{"name": "m", "nodes": 100}],
+        events=[
+            {"at_s": 1, "action": "pause", "role": "agent", "count": 4},
+            {"at_s": 2, "action": "reclaim", "same_targets": True},
+            {"at_s": 3, "action": "partition", "same_targets": True, "share": 0.5},
+        ],
+    )
+    target_ids = [fault.target_id for fault in plan.faults]
+    assert target_ids[4:] == target_ids[:4] + target_ids[:2]
+
+
+@pytest.mark.parametrize("earlier_events", [[], [{"at_s": 1, "action": "kill", "role": "router"}]])
+def test_same_targets_needs_a_previous_event_on_the_same_kind_of_target(earlier_events):
+    event = {"at_s": 2, "action": "reclaim", "same_targets": True}
+    with pytest.raises(msgspec.ValidationError, match="same_targets"):
+        create_plan(events=[*earlier_events, event])
