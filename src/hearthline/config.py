@@ -7,9 +7,9 @@ from typing import Annotated, Any, TypeVar
 
 import msgspec
 
-Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$")]
+Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
 Address = Annotated[str, msgspec.Meta(pattern=r"^\S+:\d{1,5}$")]
-SecretHash = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}$")]
+SecretHash = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
 """The SHA-256 of a key or token."""
 PositiveInt = Annotated[int, msgspec.Meta(gt=0)]
 PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]

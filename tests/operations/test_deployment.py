@@ -10,8 +10,11 @@ from hearthline.cli._admin import AdminConfig
 from hearthline.config import load_config
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.node.config import NodeConfig
+from hearthline.protocol.authority import Authority
 from hearthline.protocol.credentials import hash_secret
+from hearthline.protocol.link import Identity, Role
 from hearthline.router.config import RouterConfig
+from tests.support.commands import run_hearthline
 from tests.support.operations import invoke_command
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
@@ -27,6 +30,33 @@ def test_example_configs_load_and_agree():
     assert metro.admin_urls == journal.router_admin_urls
     client_urls = tuple(f"https://{replica.client_address}" for replica in journal.replicas)
     assert router.journal.etcd_endpoints == client_urls
+
+
+@pytest.mark.parametrize(
+    ("line", "replacement", "cause"),
+    [
+        ('advertised_link_address = "r1.denver.example:8600"', "", "homes cannot dial 0.0.0.0"),
+        ('api_certificate_path = "api/fullchain.pem"', "", "set both"),
+        ('router_id = "r1"', 'router_id = "r2"', "expected the router r2 in denver"),
+        ('metro = "denver"', 'metro = "Denver"', "expected the router r1 in Denver"),
+    ],
+)
+def test_router_refuses_a_mistaken_copy_of_the_example(tmp_path, line, replacement, cause):
+    identity = Identity(Role.ROUTER, "r1", "denver")
+    Authority.create(tmp_path).issue_credentials(tmp_path / "credentials", identity)
+    text = (DEPLOY_DIRECTORY / "router.toml").read_text().replace(line, replacement)
+    path = tmp_path / "router.toml"
+    path.write_text(text, encoding="utf-8-sig", newline="\r\n")
+    result = run_hearthline("router", "--config", path)
+    assert result.returncode == 2
+    assert cause in result.stderr
+
+
+def test_runbook_covers_every_alert():
+    alerts = re.findall(r"- alert: (\w+)", (DEPLOY_DIRECTORY / "alerts.yml").read_text())
+    guide = (DEPLOY_DIRECTORY.parent / "docs" / "deployment.md").read_text()
+    assert alerts
+    assert [name for name in alerts if f"`{name}`" not in guide.partition("## Runbook")[2]] == []
 
 
 @pytest.mark.parametrize("path", sorted(DEPLOY_DIRECTORY.glob("*.service")), ids=lambda p: p.name)

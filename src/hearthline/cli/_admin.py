@@ -105,11 +105,8 @@ def metro_options(command: Callable[..., None]) -> Callable[..., None]:
             if get_source("config_path") is ParameterSource.COMMANDLINE:
                 raise click.UsageError("Pass either --state-dir or --admin-config, not both.")
             config_path = None
-        metros = load_deployment(config_path) if config_path else _load_cluster(state_directory)
-        known_names = [metro.name for metro in metros]
-        if unknown_names := [name for name in names if name not in known_names]:
-            raise ConfigError(f"--metro is {unknown_names[0]}, expected one of {known_names}")
-        command([metro for metro in metros if not names or metro.name in names], **options)
+        metros = _load_deployment(config_path) if config_path else _load_cluster(state_directory)
+        command([find_metro(metros, name) for name in dict.fromkeys(names)] or metros, **options)
 
     return run_command
 
@@ -117,7 +114,14 @@ def metro_options(command: Callable[..., None]) -> Callable[..., None]:
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 
 
-def load_deployment(config_path: Path) -> list[MetroClient]:
+def find_metro(metros: Sequence[MetroClient], name: str) -> MetroClient:
+    for metro in metros:
+        if metro.name == name:
+            return metro
+    raise ConfigError(f"the metro is {name}, expected one of {[metro.name for metro in metros]}")
+
+
+def _load_deployment(config_path: Path) -> list[MetroClient]:
     config = load_config(config_path, AdminConfig)
     try:
         token = config.token_path.read_text(encoding="utf-8-sig").strip()

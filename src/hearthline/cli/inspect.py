@@ -20,9 +20,7 @@ def command(metros: list[MetroClient], request_id: str, as_json: bool) -> None:
     metro_name = parse_metro(request_id)
     if not metro_name:
         raise ConfigError(f"{request_id!r} is not a request ID, expected req_METRO_DIGITS")
-    metro = next((metro for metro in metros if metro.name == metro_name), None)
-    if not metro:
-        raise ConfigError(f"the request belongs to {metro_name}, which is not a selected metro")
+    metro = _admin.find_metro(metros, metro_name)
     history = metro.call_any_router(f"/requests/{request_id}", RequestHistory)
     if as_json:
         _admin.print_json(history)

@@ -70,13 +70,7 @@ class Authority:
         `hosts` are the names and IP addresses at which a journal replica serves. A node's
         certificate is never valid for a server, and only a router's names `ROUTER_HOSTNAME`.
         """
-        subject = x509.Name(
-            [
-                x509.NameAttribute(NameOID.LOCALITY_NAME, identity.metro),
-                x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, identity.role.value),
-                x509.NameAttribute(NameOID.COMMON_NAME, identity.name),
-            ]
-        )
+        subject = _build_subject(identity)
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if identity.role is not Role.NODE:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
@@ -108,6 +102,16 @@ def read_certificate(credentials_directory: Path) -> x509.Certificate:
     return x509.load_pem_x509_certificate((credentials_directory / CREDENTIAL_FILE).read_bytes())
 
 
+def check_identity(credentials_directory: Path, expected: Identity) -> None:
+    """Raise `ValueError` unless the directory's certificate is for `expected`."""
+    subject = read_certificate(credentials_directory).subject
+    if subject != _build_subject(expected):
+        raise ValueError(
+            f"the certificate in {credentials_directory} is for {subject.rfc4514_string()}, "
+            f"expected the {expected.role} {expected.name} in {expected.metro}"
+        )
+
+
 def write_credentials(
     credentials_directory: Path,
     key: ec.EllipticCurvePrivateKey,
@@ -131,6 +135,16 @@ def write_private_file(path: Path, content: bytes) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def _build_subject(identity: Identity) -> x509.Name:
+    return x509.Name(
+        [
+            x509.NameAttribute(NameOID.LOCALITY_NAME, identity.metro),
+            x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, identity.role.value),
+            x509.NameAttribute(NameOID.COMMON_NAME, identity.name),
+        ]
+    )
 
 
 def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:

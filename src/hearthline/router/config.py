@@ -7,6 +7,7 @@ import msgspec
 
 from hearthline.config import Address, Config, Name, PositiveFloat, SecretHash
 from hearthline.journal.config import JournalConfig
+from hearthline.protocol.link import split_address
 
 
 class TenantConfig(Config, frozen=True):
@@ -60,3 +61,10 @@ class RouterConfig(Config, frozen=True):
     drain_timeout_s: PositiveFloat = 30.0
     """After SIGTERM, how long streams may run before other routers adopt them."""
     prefix_affinity: bool = True
+
+    def __post_init__(self) -> None:
+        if bool(self.api_certificate_path) != bool(self.api_key_path):
+            raise ValueError("set both `api_certificate_path` and `api_key_path`, or neither")
+        address = self.advertised_link_address or self.link_address
+        if split_address(address)[0] in ("0.0.0.0", "::"):
+            raise ValueError(f"homes cannot dial {address}; set `advertised_link_address`")

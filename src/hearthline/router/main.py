@@ -14,7 +14,8 @@ from aiohttp.log import server_logger
 from hearthline.config import ConfigError
 from hearthline.journal.stores import open_store
 from hearthline.process import watch_stop_signals
-from hearthline.protocol.link import split_address
+from hearthline.protocol.authority import check_identity
+from hearthline.protocol.link import Identity, Role, split_address
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.api import create_application
@@ -39,6 +40,8 @@ async def serve_router(
     server_logger.addFilter(_is_server_fault)
     async with contextlib.AsyncExitStack() as stack:
         try:
+            identity = Identity(Role.ROUTER, config.router_id, config.metro)
+            check_identity(config.credentials_directory, identity)
             network = TlsNetwork(config.credentials_directory)
             store = await open_store(config.journal)
             stack.push_async_callback(store.close)
@@ -50,7 +53,7 @@ async def serve_router(
                 enrolment, ssl_context = create_enrolment_server(router, config.enrolment)
                 await _serve_http(stack, enrolment, config.enrolment.address, ssl_context)
             link_server = await network.listen(config.link_address, router.accept_link)
-        except OSError as error:
+        except (OSError, OverflowError, ValueError) as error:
             raise ConfigError(f"router {config.router_id} cannot start: {error}") from error
         router.start()
         stack.push_async_callback(router.stop)
@@ -91,7 +94,11 @@ def _create_api_context(config: RouterConfig) -> ssl.SSLContext | None:
     if not config.api_certificate_path:
         return None
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    context.load_cert_chain(config.api_certificate_path, config.api_key_path)
+    try:
+        context.load_cert_chain(config.api_certificate_path, config.api_key_path)
+    except OSError as error:
+        paths = f"{config.api_certificate_path} and {config.api_key_path}"
+        raise ConfigError(f"cannot load the API's certificate from {paths}: {error}") from error
     return context
 
 

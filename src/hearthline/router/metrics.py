@@ -29,3 +29,6 @@ class Metrics:
             buckets=_FIRST_TOKEN_BUCKETS_S,
             registry=registry,
         )
+        # Prometheus sees no increase in a series that first appears with the value 1.
+        for status in ("no_capacity", "attempts_exhausted"):
+            self.outcomes.labels(status)

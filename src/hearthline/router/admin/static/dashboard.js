@@ -134,7 +134,8 @@ function renderHomes(homes) {
 
 function renderTables(overview) {
   for (const key of ["outcomes", "refusals", "moves"]) {
-    const counts = Object.entries(overview[key]).sort((left, right) => right[1] - left[1]);
+    const counts = Object.entries(overview[key]).filter(([, count]) => count > 0);
+    counts.sort((left, right) => right[1] - left[1]);
     renderTable(key, counts.map(([name, count]) => [name, formatNumber(count)]));
   }
   const journal = overview.journal ?? {};
