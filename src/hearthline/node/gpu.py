@@ -17,6 +17,8 @@ class Gpu:
         self.is_healthy = False
         self.used_slots = 0
         """Engine calls that have not closed, whether or not they were cancelled."""
+        self.orphan_count = 0
+        """The part of `used_slots` that an earlier agent process left behind."""
         self.overdue_calls: set[object] = set()
         """Cancelled calls that the engine has failed to stop in time."""
         self.started_count = 0

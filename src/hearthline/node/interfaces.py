@@ -54,9 +54,14 @@ class Gauge(Protocol):
         """Return the engine's own count of running requests, or raise `OSError` or `ValueError`."""
 
 
+class HealthHandler(Protocol):
+    def __call__(self, is_healthy: bool, orphan_count: int = 0, /) -> None:
+        """`orphan_count` calls of an earlier agent process may still run, and draw power."""
+
+
 class Engine(Protocol):
     def start_call(self, body: bytes, listener: EngineListener) -> EngineCall:
         """Start one generation for `Grant.body`. Never calls `listener` before it returns."""
 
-    async def watch_health(self, handle_health: Callable[[bool], None]) -> None:
+    async def watch_health(self, handle_health: HealthHandler) -> None:
         """Report whether the engine can take work, until cancelled. It starts as unhealthy."""

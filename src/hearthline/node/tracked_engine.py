@@ -7,9 +7,15 @@ has suspended.
 
 import asyncio
 import logging
-from collections.abc import Callable
 
-from hearthline.node.interfaces import Engine, EngineCall, EngineListener, Gauge, JsonObject
+from hearthline.node.interfaces import (
+    Engine,
+    EngineCall,
+    EngineListener,
+    Gauge,
+    HealthHandler,
+    JsonObject,
+)
 from hearthline.node.state_files import EngineRecord, Phase
 from hearthline.protocol.messages import StopReason
 from hearthline.runtime import Runtime
@@ -91,16 +97,16 @@ class TrackedEngine:
         call.inner_call = self._engine.start_call(body, call)
         return call
 
-    async def watch_health(self, handle_health: Callable[[bool], None]) -> None:
+    async def watch_health(self, handle_health: HealthHandler) -> None:
         def handle_engine_health(is_healthy: bool) -> None:
             self._is_engine_healthy = is_healthy
-            handle_health(self.get_obstacle() is None)
+            handle_health(self.get_obstacle() is None, self._orphan_count)
 
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._engine.watch_health(handle_engine_health))
             tasks.create_task(self._wait_for_orphans())
             while True:
-                handle_health(self.get_obstacle() is None)
+                handle_health(self.get_obstacle() is None, self._orphan_count)
                 if self._is_suspended():
                     for call in [call for call in self._open_calls if not call.is_cancelled]:
                         call.handle_failure(StopReason.RECLAIMED, "stopped by the watchdog")
