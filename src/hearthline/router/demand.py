@@ -35,18 +35,8 @@ def compute_deadline_s(pool: Pool | None, prompt_tokens: int, mode: Mode) -> flo
     """Return the default first-token deadline. It follows hardware and links, never load."""
     floor_s = _BACKGROUND_DEADLINE_S if mode is Mode.BACKGROUND else TARGET_FIRST_TOKEN_S
     rate: float = _DEADLINE_TOKENS_PER_S
+    link_delay_s = 0.0
     if pool:
         rate = min(rate, pool.best_prefill_rate / _PREFILL_SLACK)
-    return max(floor_s, _DEADLINE_OVERHEAD_S + prompt_tokens / rate) + _compute_link_delay_s(pool)
-
-
-def compute_refusal_time(pool: Pool, demand: Demand) -> float:
-    """Return when a search must end. Slow links stretch a deadline, but never delay a refusal."""
-    if demand.priority is Priority.ACCEPTED:
-        return demand.deadline_at
-    unstretched_at = demand.deadline_at - _compute_link_delay_s(pool)
-    return min(demand.deadline_at, max(unstretched_at, demand.started_at + TARGET_FIRST_TOKEN_S))
-
-
-def _compute_link_delay_s(pool: Pool | None) -> float:
-    return 3 * max(0.0, pool.typical_rtt_s - _HEALTHY_RTT_S) if pool else 0.0
+        link_delay_s = 3 * max(0.0, pool.typical_rtt_s - _HEALTHY_RTT_S)
+    return max(floor_s, _DEADLINE_OVERHEAD_S + prompt_tokens / rate) + link_delay_s

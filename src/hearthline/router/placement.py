@@ -5,7 +5,7 @@ import math
 from collections.abc import Callable, Iterable, Mapping
 
 from hearthline.protocol.messages import Priority
-from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand, compute_refusal_time
+from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand
 from hearthline.router.fleet import Fleet
 from hearthline.router.node_link import Gpu
 from hearthline.router.pools import Pool
@@ -86,7 +86,10 @@ class _Search:
         else:
             limit_s = max(_BUSY_AFTER_S, 2 * self._round_s) + self._queue_s
         self._started_at = self._get_time()
-        self._refuse_at = compute_refusal_time(pool, demand)
+        self._refuse_at = demand.deadline_at
+        if demand.priority is not Priority.ACCEPTED:
+            # Slow links or GPUs stretch a deadline, but never delay a refusal.
+            self._refuse_at = min(self._refuse_at, demand.started_at + TARGET_FIRST_TOKEN_S)
         self._give_up_at = min(self._started_at + limit_s, self._refuse_at)
 
     async def run(self) -> None:

@@ -110,13 +110,12 @@ class Resolver:
     async def _find_unnoticed_outcome(self, request_id: str) -> Outcome | None:
         """Return the outcome of a request that this router still holds, as after a pause.
 
-        Another router may have served or deleted it. Without the journal, streams go on regardless.
+        Another router may have served or deleted it, so a new query must not rely on memory.
         """
-        request, context = self._requests.get_request(request_id), self._context
-        if request and request.may_be_final and context.membership.is_journal_available:
-            with contextlib.suppress(StoreUnavailableError):
-                found = await context.journal.read_request(request_id)
-                return found if isinstance(found, Outcome) else None
+        request = self._requests.get_request(request_id)
+        if request and request.may_be_final:
+            found = await self._context.journal.read_request(request_id)
+            return found if isinstance(found, Outcome) else None
         return None
 
     async def _ask_metro(self, metro: str, query: Query, sink: Sink | None) -> Answer:
