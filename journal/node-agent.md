@@ -32,7 +32,7 @@ threshold is high. Breaking them took the agent from 47 to 31 MB after 3,000 req
 
 A router releases three of four pulls, so the first version counted a held prefill at a quarter of its time.
 The figures are from `hearthline simulate scenarios/reference.toml` at commit 9228ca4, a model, and give
-the share within 800 ms. `_HOLD_WEIGHT` in `node/prediction.py` has the current value.
+the share within 800 ms. A hold now counts in full.
 
 | Weight of a hold | 1x, seed 1 | 2x, seed 1 | 2x, seed 2 |
 |---|---|---|---|

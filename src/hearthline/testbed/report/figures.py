@@ -22,6 +22,7 @@ from hearthline.testbed.report.samples import (
     divide,
     summarize_samples,
 )
+from hearthline.testbed.report.stages import summarize_slowest
 
 Report: TypeAlias = dict[str, Any]
 
@@ -90,6 +91,7 @@ def build_report(
         "per_metro": _summarize_groups(samples, lambda sample: sample.metro, scored_s),
         "per_event": measure_events(plan, history, samples),
         "per_window": [_summarize_window(samples, window) for window in windows],
+        "slowest_percent": summarize_slowest(plan, history, scenario.warmup_s),
         "per_second": [
             {"second": second, **summarize_samples(by_second[second], 1)}
             for second in range(int(scenario.warmup_s), math.ceil(scenario.duration_s))

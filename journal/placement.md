@@ -1,0 +1,82 @@
+# Placement
+
+## Problem
+
+Sparrow assumes equal workers and many short tasks a job. Here a request is one task of several seconds,
+GPUs differ sevenfold in prefill speed, and one prompt in nine has about 4,000 tokens, which only the
+fastest 30% of GPUs can start within 800 ms.
+
+An earlier model without journal or CPU costs gave these shares within 800 ms at 1x: two blind probes 84%,
+the better of two stale reports 83%, least connections weighted by prefill rate 99.0%, late binding with
+deadlines and a cost function 99.96%. Version 0.1.0 (commit 474450ed79c999bd7736901d88389f8993c191d6)
+implemented that last design as modelled.
+
+**Every figure below is from the simulator**, which runs the production code, on the reference metro.
+Most runs were shortened to 45 s with the reclaim compressed into 20 s, which is harsher than the
+reference. Unless a row says otherwise it is seed 1 and one run. The p99 at 1x sits on a cliff between long
+prompts that got an idle RTX 5090 (about 480 ms) and those that did not (600 ms or more), so it is noisy:
+treat differences under 60 ms in one run as ties. docs/benchmarks.md has the figures from real processes.
+
+| | Within 800 ms, 1x | p99, 1x | Within 800 ms, 2x |
+|---|---|---|---|
+| 0.1.0 | 99.71% | 618 ms | 98.39% |
+| Now, seeds 1 to 4 (1x at full length) | 99.91 to 99.95% | 520 to 541 ms | 99.65, 99.60, 99.04, 98.67% |
+
+The second row was measured just before the slot and prefill prices were lowered from 0.4 and 0.7 to 0.3
+and 0.6, between values that tied.
+
+## What worked, one change at a time
+
+| Change | Without | With | Why |
+|---|---|---|---|
+| Holds count in full in a node's prediction | 99.00% at 2x | 99.84% | With a weight of a quarter, 8% of first tokens at 2x came more than 50 ms after their prediction, because two holds on one GPU were both granted. Now 0.5% do. The tail does not care about expected values. |
+| Noise in the ranking (seeds 1 to 3) | p99 674, 722, 692 ms at 1x | 538, 537, 629 ms | Five routers ranked the same stale view the same way, and all reserved on the same few near RTX 5090s. This is the herding of the brief in miniature. |
+| A second sample from GPUs fast enough for the prompt (seeds 1 to 3) | p99 635, 633, 656 ms | 538, 537, 629 ms | A sample weighted by rate alone often holds no RTX 5090. |
+| Another round for an offer slower than 550 ms (seeds 1 to 3) | p99 609, 611, 624 ms | 538, 537, 629 ms | A round costs 30 ms, and waiting behind a long prefill 400 ms. |
+| The router adds its own grant to its view | p99 710 ms | 566 ms | The pull's state predates the grant. |
+| Prefill price scaled by occupancy (seeds 1 to 4, full length) | 0.14 to 0.21% of streams restarted, p50 227 to 244 ms | 0.12 to 0.15%, p50 207 to 216 ms | A fixed price pushed short prompts to slow GPUs even on an idle fleet, where their long answers were more often caught by the reclaim. |
+| 5 reservations instead of 4 (seeds 1 to 4) | 99.44, 99.56, 99.03, 98.69% at 2x | 99.65, 99.60, 99.04, 98.67% | Small, for three more frames a request. |
+| Releasing a losing pull at once, and waiting only for reservations that look cheaper | 95.6% at 2.1x when always waiting 30 ms | 96.8% | Near saturation, phantom holds take a third of the free slots. |
+| Queueing behind holds for 100 ms (seeds 1 to 4) | 99.54, 99.57, 97.85, 97.70% at 2x | 99.50, 99.63, 97.98, 98.03% | A tie at this size. It is there for small fleets, where a burst's own holds made an idle fleet look full. |
+
+## What failed
+
+- **The first rewrite was worse than 0.1.0 at 1x** (p99 750 ms). Better sampling found the fast GPUs for
+  every request, and medium prompts then filled them. A sharper tool needed a price on their prefill time.
+- **Announcing a freed slot to the router whose stream had ended**, as in Join-Idle-Queue. It cannot herd and
+  costs one frame, so it looked certain to help near saturation. At 2.1x: 96.8% without it, 96.8% with 12
+  remembered slots, 95.9% with 30. At that load the limit is the fleet's throughput, not finding the slot.
+- **Letting new requests queue for a slot at full nodes**, which is Sparrow's own mechanism: 97.8% without
+  it at 2.1x, 96.7% from the second round, 96.1% from the first.
+- **A step penalty for offers near 800 ms.** No effect once the wait was cubed (99.43% against 99.41% at 2x).
+- **A slot price proportional to the GPU's speed**, from the model: the exponent 2 gave 93.6% at 2.1x, 1 gave
+  96.8% and 0 gave 97.0%. An exponent of -0.5 was worse again (98.8% against 99.4% at 2x). It is 0.3.
+- **A fourth round**: 99.25% against 99.43% at 2x.
+
+## Prefix affinity: 5%, not 20%
+
+Five routers share a conversation's turns, so a router's own history finds the cache one time in five.
+Hashing conversations to GPUs would constrain the first turn. Nodes therefore announce fingerprints to all
+of their metro's routers, in frames that ride on the next message.
+
+With a third of requests being follow-ups, 24% of prompt tokens come from a cache at 1x and 17% at 1.9x. At
+1.9x the share within 800 ms is 99.6% with affinity and 98.9% without, and at 2x it is 97.8% with it. That is
+a gain of 2 to 5% in SLO capacity, against a goal of 20%.
+
+The goal is beyond this workload. By arithmetic, prefill takes about 41% of GPU time and follow-ups can skip
+at most about a third of it, so perfect hits would add about 16%. The measured hits are half of that bound
+for two reasons: near capacity the GPU with the prefix usually has no free slot, and an engine's 65,536-token
+cache turns over in about the time between two turns. Waiting 450 ms for that GPU instead of 150 ms raised
+the hits from 11% to 12% at 2.1x and changed nothing else. Keeping each GPU's last slot free lowered both.
+
+## Overload
+
+| Controller | Result at 3x |
+|---|---|
+| Admit 1.1 times the placed rate until refusals fall | Kept refusing a tenth of requests for seconds after the overload ended, because its own refusals counted as evidence of overload. |
+| Admit 1.2 or 1.3 times the placed rate | Goodput 2 to 4% higher, but the fleet was so full that tenants within their share fell to 96 to 98%, and their slow refusals put busy p99 at 130 ms. |
+| Enter overload on one 200 ms window with 15% failures | Fired by chance near capacity. Seeds 3 and 4 at 2x: 97.98 and 98.03%, against 99.03 and 98.69% with a one-second average (measured together with the occupancy-scaled price). |
+| Admit 1.03 times, grow while nothing fails, and give tenants above their share a 40 ms search | Chosen. With one hot tenant the others keep 98.6 to 99.8%, busy p99 is 40 ms after the first two seconds, and refusals end within a second of the overload. |
+
+When all 20 Zipf tenants triple together, those close to the fair level are sometimes taken to be above it,
+because each router sees only a fifth of their traffic. The two smallest that we looked at kept 98%.

@@ -1,0 +1,79 @@
+"""Where production placement sends requests, in virtual time."""
+
+from msgspec.structs import replace
+
+from hearthline.testbed.outcomes import get_status, get_ttft_ms
+from hearthline.testbed.report.stages import summarize_slowest
+from hearthline.testbed.scenario import GpuClass, Metro
+from hearthline.testbed.workload.bodies import Request, plan_requests
+from hearthline.testbed.workload.trace import TraceRow
+from tests.support.simulator import METRO, create_cluster, create_request, run_requests
+
+SLOW = GpuClass(
+    name="slow",
+    share=0.9,
+    slots=4,
+    prefill_tokens_per_s=2000,
+    decode_tokens_per_s=100,
+    decode_slowdown_per_stream=0.05,
+    idle_watts=50,
+    watts_per_slot=40,
+)
+FAST = replace(SLOW, name="fast", share=0.1, prefill_tokens_per_s=10_000)
+
+
+def create_metro(node_count, gpu_classes=(SLOW, FAST), **fields):
+    metros = (Metro(METRO, nodes=node_count, routers=3),)
+    return create_cluster(metros=metros, gpu_classes=gpu_classes, **fields)
+
+
+def create_turns(conversation_count, turn_count):
+    rows = [
+        TraceRow(2000 * turn, METRO, "tenant", f"c{conversation}", 1000 + 100 * turn, 20, True)
+        for turn in range(turn_count)
+        for conversation in range(conversation_count)
+    ]
+    return plan_requests(rows, seed=1)
+
+
+def test_long_prompts_find_the_few_fast_gpus():
+    cluster = create_metro(40)
+    requests = [create_request(i, 400 * i, prompt_tokens=5000, output_tokens=5) for i in range(20)]
+    run = run_requests(cluster, requests)
+    assert max(map(get_ttft_ms, run.history.requests)) < 800
+    slowest = summarize_slowest(cluster.plan, run.history, 0)
+    assert slowest["own_prefill_ms"] == 500
+    assert 0 < slowest["placement_ms"] < slowest["ttft_ms"] - 500
+
+
+def test_prompt_that_no_gpu_can_start_in_800_ms_is_served_and_not_busy():
+    cluster = create_metro(4, (replace(SLOW, share=1.0),))
+    (record,) = run_requests(cluster, [create_request(prompt_tokens=16_000)]).history.requests
+    assert get_status(record) == "completed"
+    assert 8000 < get_ttft_ms(record) < record.deadline_ms
+
+
+def test_burst_that_fits_is_not_refused_because_of_its_own_holds():
+    cluster = create_metro(4, (replace(FAST, share=1.0),))
+    run = run_requests(cluster, [create_request(i, prompt_tokens=50) for i in range(8)])
+    assert [get_status(record) for record in run.history.requests] == ["completed"] * 8
+
+
+def test_follow_up_turns_reach_their_cache_through_any_router():
+    def count_cache_hits(prefix_affinity):
+        cluster = create_metro(40, (replace(SLOW, share=1.0),), prefix_affinity=prefix_affinity)
+        run = run_requests(cluster, create_turns(conversation_count=5, turn_count=3))
+        return sum(engine_run.cached_tokens > 900 for engine_run in run.history.engine_runs)
+
+    assert count_cache_hits(prefix_affinity=True) == 10
+    assert count_cache_hits(prefix_affinity=False) < 10
+
+
+def test_hot_prefix_spreads_instead_of_overloading_its_gpu():
+    cluster = create_metro(40)
+    row = TraceRow(0, METRO, "tenant", "c", 1000, 200, True)
+    requests = [Request(f"r{i}", replace(row, arrival_ms=50 * i), "hot") for i in range(60)]
+    run = run_requests(cluster, requests)
+    assert run.violations == []
+    assert max(map(get_ttft_ms, run.history.requests)) < 800
+    assert len({engine_run.node_id for engine_run in run.history.engine_runs}) >= 8
