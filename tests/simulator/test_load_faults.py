@@ -1,5 +1,6 @@
-"""Failures that other LLM routers have had: endless quarantine, herding, slow and hung nodes."""
+"""Faults under load: endless quarantine, herding, slow and hung homes, and orphaned calls."""
 
+import msgspec
 import pytest
 
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
@@ -60,3 +61,19 @@ def test_frozen_home_delays_only_its_own_requests_which_move():
         else:
             assert get_ttft_ms(record) < 800
     assert moved_count
+
+
+def test_restarted_agent_charges_the_calls_of_its_predecessor():
+    """The budget covers 4 of 8 slots, and the killed agent's calls go on using them."""
+    events = (
+        Event(0, "reclaim", budget_fraction=0.62),
+        Event(6, "kill", role="agent", for_s=0.1),
+    )
+    metros = (Metro(METRO, nodes=1, dual_gpu_share=1),)
+    cluster = create_cluster(gpu_classes=UNIFORM_GPUS, metros=metros, events=events)
+    for engine in cluster.homes[f"{METRO}-node-0"].engines:
+        engine.config = msgspec.structs.replace(engine.config, ignore_cancels=True)
+    requests = [create_request(0, 4000, 600), *(create_request(i, 9000, 600) for i in (1, 2, 3))]
+    run = run_requests(cluster, requests)
+    assert (run.violations, run.leaks) == ([], {})
+    assert len(run.history.engine_runs) > 3

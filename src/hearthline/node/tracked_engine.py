@@ -98,7 +98,7 @@ class TrackedEngine:
         return call
 
     async def watch_health(self, handle_health: HealthHandler) -> None:
-        def handle_engine_health(is_healthy: bool) -> None:
+        def handle_engine_health(is_healthy: bool, _: int = 0) -> None:
             self._is_engine_healthy = is_healthy
             handle_health(self.get_obstacle() is None, self._orphan_count)
 
