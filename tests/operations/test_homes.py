@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ssl
 import sys
+import time
 import tomllib
 from pathlib import Path
 
@@ -131,8 +132,14 @@ def test_home_of_the_next_version_enrols_renews_serves_and_is_revoked(cluster, t
     ):
         with drain_homes(cluster):
             wait_until(lambda: list_home_states(cluster, "garage") == {"idle"})
-            wait_until(lambda: "credential renewed" in log_path.read_text())
+            expires_at = first_certificate.not_valid_after_utc.timestamp()
+            wait_until(lambda: time.time() > expires_at + 1)
             assert read_certificate(credentials).public_key() != first_certificate.public_key()
+            # Only a renewed certificate can open a link to the restarted router.
+            cluster.kill_member("router", "west-router-0")
+            cluster.restart_member("router", "west-router-0")
+            cluster.wait_until_ready()
+            wait_until(lambda: list_home_states(cluster, "garage") == {"idle"})
             assert client.chat.completions.create(**build_chat_request()).choices
             stream = client.chat.completions.create(**build_chat_request(250), stream=True)
             request_id = next(stream).id

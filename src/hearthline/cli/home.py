@@ -98,7 +98,7 @@ def _change_home(metros: list[MetroClient], change: RevokeHome | DrainHome, forc
         overview = metro.call_any_router("/overview", Overview)
         return change.node_id in (*overview.revoked_ids, *(h.node_id for h in overview.homes))
 
-    # A metro that does not answer may know the home, and must not delay a revocation elsewhere.
+    # A metro that does not answer may know the home, so its error counts as a yes.
     if not force and not any(result for _, result in _admin.call_concurrently(knows_home, metros)):
         raise _admin.AdminError(
             f"no router has seen a home {change.node_id} since it started; "

@@ -25,7 +25,7 @@ from hearthline.journal.store import (
 )
 
 MAX_REGISTRY_BYTES = 1 << 20
-"""Compressed, which is about 25,000 keys. Only revocations and drains may exceed it."""
+"""Compressed, which is about 25,000 keys. Beyond it, no tenant, key or token is added."""
 KEY_ID_LENGTH = 12
 """A key's ID is this many leading digits of its hash."""
 
@@ -76,14 +76,17 @@ class Registry(msgspec.Struct, omit_defaults=True):
         if node_id in self.revoked_homes:
             raise RegistryError(f"home {node_id} was revoked; enrol it under a new ID")
 
-    def redeem_token(self, token_hash: str, public_key: bytes, now: float) -> None:
+    def check_token(self, token_hash: str, public_key: bytes, now: float) -> None:
         token = self.tokens.get(token_hash)
         if not token or token.expires_at <= now:
             raise RegistryError("the enrolment token is unknown or has expired")
         if token.public_key not in (b"", public_key):
             raise RegistryError("the enrolment token was already used")
         self.check_home(token.node_id)
-        self.tokens[token_hash] = replace(token, public_key=public_key)
+
+    def redeem_token(self, token_hash: str, public_key: bytes, now: float) -> None:
+        self.check_token(token_hash, public_key, now)
+        self.tokens[token_hash] = replace(self.tokens[token_hash], public_key=public_key)
 
 
 class _Change(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):

@@ -4,6 +4,7 @@ The router alone decides a certificate's content: the role is always `node`, and
 from the token's entry in the registry or from the certificate that is being renewed.
 """
 
+import asyncio
 import datetime
 import logging
 import ssl
@@ -16,7 +17,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import load_der_public_key
 
 from hearthline.config import ConfigError
-from hearthline.journal.registry import RegistryError, read_registry, update_registry
+from hearthline.journal.registry import Registry, RegistryError, read_registry, update_registry
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.authority import Authority
 from hearthline.protocol.credentials import (
@@ -50,6 +51,7 @@ def create_enrolment_server(
 class _Issuer:
     def __init__(self, router: Router, config: EnrolmentConfig) -> None:
         self._router = router
+        self._read_lock = asyncio.Lock()
         self._lifetime = datetime.timedelta(seconds=config.credential_lifetime_s)
         try:
             self._authority = Authority.load(config.authority_directory)
@@ -65,10 +67,7 @@ class _Issuer:
         router = self._router
         body, public_key = await _read_request(request)
         token_hash, now = hash_secret(body.token_secret), router.context.runtime.get_wall_time()
-        # Anyone can reach this port, so an unknown token costs one read without a value.
-        known = (await read_registry(router.store, router.registry.current)).registry
-        if token_hash not in known.tokens:
-            raise RegistryError("the enrolment token is unknown or has expired")
+        (await self._read_registry()).check_token(token_hash, body.public_key, now)
         registry = await update_registry(
             router.store, lambda latest: latest.redeem_token(token_hash, body.public_key, now)
         )
@@ -82,8 +81,14 @@ class _Issuer:
                 text=f"renewal needs the certificate of a home in {router.config.metro}"
             )
         _, public_key = await _read_request(request)
-        (await read_registry(router.store, router.registry.current)).registry.check_home(peer.name)
+        (await self._read_registry()).check_home(peer.name)
         return self._issue_certificate(peer.name, public_key, "renewed")
+
+    async def _read_registry(self) -> Registry:
+        """Anyone can reach this port, so together its callers get one cheap read at a time."""
+        router = self._router
+        async with self._read_lock:
+            return (await read_registry(router.store, router.registry.current)).registry
 
     def _issue_certificate(
         self, node_id: str, public_key: ec.EllipticCurvePublicKey, cause: str
