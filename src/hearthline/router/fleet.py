@@ -94,12 +94,12 @@ class Fleet:
         return self._pools.get(model)
 
     def handle_tick(self, now: float) -> None:
-        silent_count = 0
         for node in self._links:
             node.handle_tick(now)
-            silent_count += node.silent_tick_count > _SUSPECT_TICK_COUNT
+        # Each home counts once, however many links it opens.
+        silent_count = sum(n.silent_tick_count > _SUSPECT_TICK_COUNT for n in self.nodes.values())
         self.is_mostly_silent = (
-            silent_count >= _MIN_SUSPECT_LINK_COUNT and silent_count > 0.8 * len(self._links)
+            silent_count >= _MIN_SUSPECT_LINK_COUNT and silent_count > 0.8 * len(self.nodes)
         )
 
     def publish_directory(

@@ -41,7 +41,6 @@ READER_TIMEOUT_S = 30.0
 
 _ADOPTION_LINK_TIMEOUT_S = 2.0
 _RETRY_DELAY_S = 0.1
-_NODE_FAULTS = frozenset({"engine_failed", "stalled", "slow", "cancelled"})
 
 _T = TypeVar("_T")
 _logger = logging.getLogger(__name__)
@@ -186,8 +185,9 @@ class OwnedRequest:
     async def _supervise(self, attempt: Attempt | None) -> None:
         while True:
             ending: Ending = self._failure or Loss("link_closed", "no link to the node")
-            if attempt:
+            if attempt and (detector := self._stall_detector):
                 ending = await attempt.ending
+                detector.record_ending(ending, self.info.tenant, self._context.runtime.get_time())
             if isinstance(ending, Loss):
                 self._attempt = None
                 ending = self._failure or self._review_loss(ending, attempt) or ending
@@ -199,10 +199,7 @@ class OwnedRequest:
 
     def _review_loss(self, loss: Loss, attempt: Attempt | None) -> Failure | None:
         """Return the failure to end with, or None if the request should move."""
-        if attempt and loss.cause in _NODE_FAULTS:
-            attempt.node.reputation.record_fault(self._context.runtime.get_time())
-        if attempt and loss.stop_reason is StopReason.REJECTED:
-            attempt.node.reputation.record_rejection(self._context.runtime.get_time())
+        if loss.stop_reason is StopReason.REJECTED:
             return None
         pool = self._context.fleet.get_pool(self.info.model)
         if attempt and pool and loss.stop_reason is StopReason.CONTEXT_OVERFLOW:

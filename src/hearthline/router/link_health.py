@@ -16,6 +16,9 @@ _RTT_SMOOTHING = 0.25
 _PENALTY_HALF_LIFE_S = 10.0
 _MAX_PENALTY_S = 8.0
 _TOLERATED_LATENESS_S = 0.15
+_SLOW_OUTPUT_PENALTY_S = 2.0
+_REPEAT_WINDOW_S = 30.0
+_BAN_S = 30.0
 
 
 class LinkHealth:
@@ -76,11 +79,17 @@ class Reputation:
     The penalty decays with time, so a node needs no success to return.
     """
 
-    __slots__ = ("_penalty_s", "_updated_at")
+    __slots__ = ("_banned_until", "_lost_at", "_penalty_s", "_refused_tenant", "_updated_at")
 
     def __init__(self) -> None:
         self._penalty_s = 0.0
         self._updated_at = 0.0
+        self._lost_at = -math.inf
+        self._banned_until = -math.inf
+        self._refused_tenant: str | None = None
+
+    def is_banned(self, now: float) -> bool:
+        return now < self._banned_until
 
     def get_penalty_s(self, now: float) -> float:
         if not self._penalty_s:
@@ -98,6 +107,31 @@ class Reputation:
     def record_fault(self, now: float) -> None:
         """Count an attempt that the node pulled and did not serve. Repeats double the penalty."""
         self._add_penalty(0.5 + self.get_penalty_s(now), now)
+
+    def record_loss(self, granted_at: float, now: float) -> None:
+        """Count an attempt lost to a power cut or a closed link, as far as the router can tell.
+
+        One real outage loses only attempts that were granted before it, and costs no rank.
+        """
+        if self._lost_at < granted_at < self._lost_at + _REPEAT_WINDOW_S:
+            self.record_fault(now)
+        self._lost_at = now
+
+    def record_refusal(self, tenant: str, now: float) -> None:
+        """Count a request that the node called invalid. One tenant's requests may all be."""
+        if self._refused_tenant not in (None, tenant):
+            self.record_fault(now)
+        self._refused_tenant = tenant
+
+    def record_completion(self) -> None:
+        self._refused_tenant = None
+
+    def record_slow_output(self, now: float) -> None:
+        """Repeats do not add up, because one pause of an engine delays all of its streams."""
+        self._add_penalty(max(0.0, _SLOW_OUTPUT_PENALTY_S - self.get_penalty_s(now)), now)
+
+    def record_flood(self, now: float) -> None:
+        self._banned_until = now + _BAN_S
 
     def _add_penalty(self, penalty_s: float, now: float) -> None:
         self._penalty_s = min(self.get_penalty_s(now) + penalty_s, _MAX_PENALTY_S)

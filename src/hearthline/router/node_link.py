@@ -28,6 +28,10 @@ from hearthline.router.link_health import LinkHealth, Reputation
 TICK_INTERVAL_S = 0.2
 """Silence is counted in ticks, so that it grows only while the router's own loop runs."""
 
+MAX_MESSAGES_PER_S = 10_000
+"""Twice what two of the fastest GPUs send without coalescing. A dropped event counts too."""
+
+_MAX_MESSAGE_BURST = MAX_MESSAGES_PER_S * LINK_TIMEOUT_S
 _TIMEOUT_TICK_COUNT = round(LINK_TIMEOUT_S / TICK_INTERVAL_S)
 
 NodeReply: TypeAlias = Pull | Decline | Events | Finish | Stopped
@@ -98,6 +102,8 @@ class NodeLink:
         self._fleet = fleet
         self._get_time = get_time
         self._last_handle = 0
+        self._message_debt = 0.0
+        self._ticked_at = get_time()
 
     def allocate_handle(self) -> int:
         self._last_handle += 1
@@ -105,7 +111,12 @@ class NodeLink:
 
     def handle_tick(self, now: float) -> None:
         self.silent_tick_count += 1
-        if self.silent_tick_count > _TIMEOUT_TICK_COUNT:
+        allowance = MAX_MESSAGES_PER_S * (now - self._ticked_at)
+        self._message_debt, self._ticked_at = max(0.0, self._message_debt - allowance), now
+        if self._message_debt > _MAX_MESSAGE_BURST:
+            self.reputation.record_flood(now)
+            self.link.close(f"more than {MAX_MESSAGES_PER_S} messages per second")
+        elif self.silent_tick_count > _TIMEOUT_TICK_COUNT:
             self.link.close(f"no message for {LINK_TIMEOUT_S:g} s")
         elif self.health.probe_handle is not None:
             self.health.check_probe(now)
@@ -121,7 +132,10 @@ class NodeLink:
 
     def handle_message(self, message: Message) -> None:
         self.silent_tick_count = 0
+        self._message_debt += 1
         try:
+            if not self.gpus and not isinstance(message, Hello):
+                raise ProtocolError(f"{type(message).__name__} before Hello")
             if isinstance(message, (Events, Finish, Stopped)):
                 pass
             elif isinstance(message, (Pull, Decline)):
@@ -131,6 +145,8 @@ class NodeLink:
                 return
             if receiver := self.receivers.get(message.handle):
                 receiver.handle_reply(message)
+            elif isinstance(message, (Events, Finish)):
+                self._message_debt += len(message.events)
         except ProtocolError:
             self.reputation.record_fault(self._get_time())
             raise
@@ -154,6 +170,9 @@ class NodeLink:
             raise ProtocolError(f"unexpected {type(message).__name__} from a node")
 
     def _greet_node(self, hello: Hello) -> None:
+        if self.reputation.is_banned(self._get_time()):
+            self.link.close("this home is temporarily banned for a flood of messages")
+            return
         version = min(hello.max_version, PROTOCOL_VERSION)
         if version < max(hello.min_version, MIN_PROTOCOL_VERSION):
             raise ProtocolError(
