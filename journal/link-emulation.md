@@ -69,6 +69,8 @@ and the delay line on the host:
 | Gray link, 10 streams of 40 messages/s for 60 s: latency p50 / p90 / p99 | 195 / 453 / 682 ms | 180 / 427 / 629 ms |
 | Gaps above 200 ms, per stream and minute | 58 | 53 |
 
+The comparison on a whole scenario is in [docs/links.md](../docs/links.md).
+
 ## What failed
 
 - Closing the network of 30 metros took 34 s, because closing a TUN descriptor removes its device
