@@ -110,10 +110,11 @@ class _Search:
                 lambda: reservations.offer or 2 * len(reservations.unanswered) <= asked_count,
                 self._refuse_at,
             )
-        await self._wait_for_saving(
-            lambda: (queued for queued in reservations.queued if queued.gpu in self._cached_tokens),
-            self._started_at + _HOLDER_WAIT_S,
-        )
+        await self._wait_for_saving(self._list_pending_holders, self._started_at + _HOLDER_WAIT_S)
+
+    def _list_pending_holders(self) -> list[Reservation]:
+        pending = (*self._reservations.unanswered, *self._reservations.queued)
+        return [reservation for reservation in pending if reservation.gpu in self._cached_tokens]
 
     async def _run_round(self, round_number: int) -> None:
         reservations, cached_tokens, now = self._reservations, self._cached_tokens, self._get_time()
