@@ -28,10 +28,11 @@ def create_metro(node_count, gpu_classes=(SLOW, FAST), **fields):
 
 
 def create_turns(conversation_count, turn_count):
+    """Arrivals are apart, since another request's hold on a GPU may outweigh its cache."""
     rows = [
-        TraceRow(2000 * turn, METRO, "tenant", f"c{conversation}", 1000 + 100 * turn, 20, True)
+        TraceRow(2000 * turn + 200 * index, METRO, "t", f"c{index}", 1000 + 100 * turn, 20, True)
         for turn in range(turn_count)
-        for conversation in range(conversation_count)
+        for index in range(conversation_count)
     ]
     return plan_requests(rows, seed=1)
 
