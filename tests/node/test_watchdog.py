@@ -28,6 +28,9 @@ class ScriptedProcess:
     def find_process_id(self):
         return self.process_id
 
+    def is_stopped(self):
+        return self.signals[-1:] == [SIGSTOP]
+
     def send_signal(self, number):
         self.signals.append(number)
         if number == SIGKILL:

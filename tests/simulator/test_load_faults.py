@@ -1,8 +1,11 @@
 """Faults under load: endless quarantine, herding, slow and hung homes, and orphaned calls."""
 
+import asyncio
+
 import msgspec
 import pytest
 
+from hearthline.testbed.history import FaultRecord
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
 from hearthline.testbed.scenario import Event, GpuClass, Links, Metro
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
@@ -10,13 +13,19 @@ from tests.support.simulator import METRO, create_cluster, create_request, run_r
 UNIFORM_GPUS = (GpuClass("uniform", 1, 4, 4000, 60, 0.05, 50, 40),)
 
 
-def run_steady_load(duration_s, **scenario_fields):
-    cluster = create_cluster(gpu_classes=UNIFORM_GPUS, **scenario_fields)
-    arrivals_ms = range(0, 1000 * duration_s, 250)
-    requests = [create_request(i, ms, output_tokens=40) for i, ms in enumerate(arrivals_ms)]
-    run = run_requests(cluster, requests)
+def create_steady_requests(duration_s):
+    return [create_request(i, 250 * i, output_tokens=40) for i in range(4 * duration_s)]
+
+
+def assert_all_completed(run):
     assert (run.violations, run.leaks) == ([], {})
     assert {get_status(record) for record in run.history.requests} == {"completed"}
+
+
+def run_steady_load(duration_s, **scenario_fields):
+    cluster = create_cluster(gpu_classes=UNIFORM_GPUS, **scenario_fields)
+    run = run_requests(cluster, create_steady_requests(duration_s))
+    assert_all_completed(run)
     return cluster.plan, run
 
 
@@ -51,8 +60,22 @@ def test_requests_complete_when_every_link_is_slow():
 
 
 def test_frozen_home_delays_only_its_own_requests_which_move():
-    plan, run = run_steady_load(12, events=(Event(3, "pause", for_s=20),))
-    frozen_id = plan.faults[0].target_id
+    cluster = create_cluster(gpu_classes=UNIFORM_GPUS)
+
+    async def freeze_busy_home():
+        await asyncio.sleep(3)
+        node_id = next(name for name, home in cluster.homes.items() if home.engines[0].outputs)
+        records = []
+        for action, delay_s in (("pause", 20), ("resume", 0)):
+            now = cluster.runtime.get_wall_time()
+            records.append(FaultRecord(action, "node", node_id, now, now))
+            await getattr(cluster, action)("node", node_id)
+            await asyncio.sleep(delay_s)
+        return records
+
+    run = run_requests(cluster, create_steady_requests(12), freeze_busy_home)
+    assert_all_completed(run)
+    frozen_id = run.history.faults[0].target_id
     moved_count = 0
     for record in run.history.requests:
         trace = run.audit.traces[record.request_id]
@@ -77,3 +100,14 @@ def test_restarted_agent_charges_the_calls_of_its_predecessor():
     run = run_requests(cluster, requests)
     assert (run.violations, run.leaks) == ([], {})
     assert len(run.history.engine_runs) > 3
+
+
+def test_thaw_of_a_home_does_not_release_an_engine_that_the_watchdog_stopped():
+    events = (
+        Event(1, "pause", role="agent", for_s=20),
+        Event(1, "reclaim", for_s=20),
+        Event(6, "pause", for_s=1),
+    )
+    cluster = create_cluster(metros=(Metro(METRO, nodes=1),), events=events)
+    run = run_requests(cluster, [create_request(output_tokens=600)])
+    assert (run.violations, run.leaks) == ([], {})

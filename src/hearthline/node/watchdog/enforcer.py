@@ -36,6 +36,9 @@ class WatchedEngine(Protocol):
     def find_process_id(self) -> int | None:
         """Return the ID of the engine's process, if it is alive and can be signalled."""
 
+    def is_stopped(self) -> bool:
+        """Return whether the process that was last found is stopped by a signal."""
+
     def send_signal(self, number: signal.Signals) -> None:
         """Signal the process that was last found, and its descendants."""
 
@@ -88,6 +91,8 @@ class Enforcer:
             if engine.record.checked_at != now:
                 continue  # Its process is gone, and the phase keeps the agent from using it.
             if engine.record.phase == Phase.SUSPENDED:
+                if not engine.is_stopped():  # A SIGCONT to its process group has woken it.
+                    self._change_phase(index, Phase.SUSPENDED, signal.SIGSTOP)
                 self._try_resume(index, slot_counts)
             elif engine.record.phase == Phase.DRAINING:
                 self._check_drain(index, slot_counts[index])

@@ -49,6 +49,11 @@ class _EngineProcess:
             self.record.suspended_count = self._slots
         return process.pid
 
+    def is_stopped(self) -> bool:
+        with contextlib.suppress(psutil.Error):
+            return self.process is None or self.process.status() == psutil.STATUS_STOPPED
+        return True
+
     def send_signal(self, number: signal.Signals) -> None:
         if self.process is None:
             return

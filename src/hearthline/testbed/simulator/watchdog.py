@@ -26,6 +26,9 @@ class EngineProbe:
         process = self._engine.process
         return None if process.has_exited else process.process_id
 
+    def is_stopped(self) -> bool:
+        return self._engine.process.state is ProcessState.PAUSED
+
     def send_signal(self, number: signal.Signals) -> None:
         engine = self._engine
         actions = {signal.SIGSTOP: engine.pause, signal.SIGCONT: engine.resume}
