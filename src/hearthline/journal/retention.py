@@ -5,6 +5,7 @@ batch number is then an export cursor that neither skips nor repeats a record. E
 compare-and-swap, so it is safe for several routers to run it at once.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from hearthline.journal import keys
@@ -39,23 +40,27 @@ async def seal_batch(store: Store) -> bool:
         return False
     number = decode_value(counter.value, int) if counter else 0
     receipts = [decode_value(entry.value, Receipt) for entry in entries]
+    await store.transact(
+        Transaction(
+            conditions=[(keys.NEXT_BATCH, counter.revision if counter else ABSENT)],
+            puts=[(keys.NEXT_BATCH, encode_value(number + 1)), *encode_batch(number, receipts)],
+            deletes=[entry.key for entry in entries],
+        )
+    )
+    return len(entries) == BATCH_SIZE
+
+
+def encode_batch(number: int, receipts: Sequence[Receipt]) -> list[tuple[bytes, bytes]]:
+    """Return the key and value of the usage batch, then those of the expiry batch."""
     expiry = ExpiryBatch(
         max(receipt.usage.finished_at for receipt in receipts),
         [keys.OUTCOME + receipt.usage.request_id.encode() for receipt in receipts]
         + [keys.IDEMPOTENCY + r.idempotency_hash for r in receipts if r.idempotency_hash],
     )
-    await store.transact(
-        Transaction(
-            conditions=[(keys.NEXT_BATCH, counter.revision if counter else ABSENT)],
-            puts=[
-                (keys.NEXT_BATCH, encode_value(number + 1)),
-                (_get_key(keys.USAGE_BATCH, number), encode_value([r.usage for r in receipts])),
-                (_get_key(keys.EXPIRY_BATCH, number), encode_value(expiry)),
-            ],
-            deletes=[entry.key for entry in entries],
-        )
-    )
-    return len(entries) == BATCH_SIZE
+    return [
+        (_get_key(keys.USAGE_BATCH, number), encode_value([r.usage for r in receipts])),
+        (_get_key(keys.EXPIRY_BATCH, number), encode_value(expiry)),
+    ]
 
 
 async def expire_batch(store: Store, finished_before: float) -> bool:

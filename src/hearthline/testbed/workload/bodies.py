@@ -46,7 +46,7 @@ def plan_requests(rows: Iterable[TraceRow], seed: int) -> list[Request]:
 def build_body(request: Request, model: str, label: str) -> bytes:
     """Return the Chat Completions body, with `label` as its `user`."""
     row = request.row
-    text = _build_text(request.text_key, row.prompt_tokens * BYTES_PER_TOKEN)
+    text = build_text(request.text_key, row.prompt_tokens * BYTES_PER_TOKEN)
     # A later turn repeats the earlier messages, then adds an answer and a question.
     ends: list[tuple[str, int]] = []
     turns = (*request.earlier_turns, (row.prompt_tokens, 0))
@@ -74,7 +74,7 @@ def build_body(request: Request, model: str, label: str) -> bytes:
     )
 
 
-def _build_text(key: str, length: int) -> str:
+def build_text(key: str, length: int) -> str:
     """Return `length` ASCII bytes. For one `key`, a shorter text is a prefix of a longer one."""
     digest = hashlib.blake2b(key.encode(), digest_size=16).digest()
     offset = int.from_bytes(digest[8:]) % _POOL_BYTES
