@@ -6,6 +6,7 @@ from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
 from hearthline.router.admission import HedgeBudget
 from hearthline.router.fleet import Fleet
+from hearthline.router.loop_lag import LoopLag
 from hearthline.router.metrics import Metrics
 from hearthline.router.placement import Placer
 from hearthline.runtime import Runtime
@@ -22,6 +23,7 @@ class RouterContext:
     fleet: Fleet
     placer: Placer
     metrics: Metrics = field(default_factory=Metrics)
+    loop_lag: LoopLag = field(default_factory=LoopLag)
     hedge_budget: HedgeBudget = field(default_factory=HedgeBudget)
     has_journal_room: bool = True
     is_draining: bool = False

@@ -81,6 +81,7 @@ class Router:
             self._recovery.run(),
             run_upkeep(context, self.store, self.config.journal.retention_s),
             self._run_ticks(),
+            context.loop_lag.run(context.runtime),
         )
         self._loops = [context.runtime.spawn_task(loop) for loop in loops]
 

@@ -107,8 +107,14 @@ class Intake:
         if not overload:
             overload = self._overload_by_model[submission.model] = OverloadControl(now)
         admission = overload.admit(tenant, self._tenants.get_weight(tenant), now)
-        is_full = len(self._requests) + self._placing_count >= MAX_REQUEST_COUNT
+        request_count = len(self._requests) + self._placing_count
+        is_full = request_count >= MAX_REQUEST_COUNT
         if is_full or (context.placer.sheds_load and admission is Admission.REFUSED):
+            raise RequestError(failures.FLEET_BUSY)
+        shed_share = context.loop_lag.compute_shed_share(request_count)
+        if shed_share and context.runtime.rng.random() < shed_share:
+            # As a failure, it makes lasting saturation fall on the tenants above their share.
+            overload.record_placement(is_placed=False)
             raise RequestError(failures.FLEET_BUSY)
         return overload, admission
 
@@ -132,8 +138,8 @@ class Intake:
             offer = await self._context.placer.find_offer(demand)
         finally:
             self._placing_count -= 1
-        # A client's own tight deadline says nothing about the fleet's load.
-        if offer or deadline_s >= default_s:
+        # Neither a client's tight deadline nor a router that lacks its links is the fleet's load.
+        if offer or (deadline_s >= default_s and self._context.knows_fleet):
             overload.record_placement(is_placed=bool(offer))
         if not offer:
             raise RequestError(failures.FLEET_BUSY)

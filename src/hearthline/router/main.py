@@ -15,18 +15,18 @@ from hearthline.config import ConfigError
 from hearthline.journal.stores import open_store
 from hearthline.process import watch_stop_signals
 from hearthline.protocol.authority import check_identity
-from hearthline.protocol.link import Identity, Role, split_address
+from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.api import create_application
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.enrolment import create_enrolment_server
+from hearthline.router.listener import Listener
 from hearthline.router.placement import Placer
 from hearthline.runtime import Runtime
 
 _HTTP_SHUTDOWN_TIMEOUT_S = 1.5
-_LISTEN_BACKLOG = 4096
 
 _logger = logging.getLogger(__name__)
 
@@ -116,5 +116,5 @@ async def _serve_http(
     )
     await runner.setup()
     stack.push_async_callback(runner.cleanup)
-    host, port = split_address(address)
-    await web.TCPSite(runner, host, port, ssl_context=ssl_context, backlog=_LISTEN_BACKLOG).start()
+    assert runner.server
+    stack.callback(Listener(address, runner.server, ssl_context).close)

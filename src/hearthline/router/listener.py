@@ -1,0 +1,68 @@
+"""A TCP listener that empties its backlog in each iteration of the event loop.
+
+uvloop's own server accepts one connection in each iteration. On a busy router, new clients would
+wait in the backlog for seconds, where no deadline covers them.
+"""
+
+import asyncio
+import contextlib
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+
+from hearthline.protocol.link import split_address
+
+_BACKLOG = 4096
+_ERROR_PAUSE_S = 0.1
+
+_logger = logging.getLogger(__name__)
+
+
+class Listener:
+    def __init__(
+        self,
+        address: str,
+        create_protocol: Callable[[], asyncio.Protocol],
+        ssl_context: ssl.SSLContext | None,
+    ) -> None:
+        self._create_protocol = create_protocol
+        self._ssl_context = ssl_context
+        self._loop = asyncio.get_running_loop()
+        self._tasks: set[asyncio.Task[None]] = set()
+        family, *_, socket_address = socket.getaddrinfo(*split_address(address))[0]
+        self._socket = socket.create_server(socket_address, family=family, backlog=_BACKLOG)
+        self._socket.setblocking(False)
+        self._resume_accepting()
+
+    def close(self) -> None:
+        self._loop.remove_reader(self._socket)
+        self._socket.close()
+        for task in self._tasks:
+            task.cancel()
+
+    def _resume_accepting(self) -> None:
+        if self._socket.fileno() >= 0:
+            self._loop.add_reader(self._socket, self._accept_connections)
+
+    def _accept_connections(self) -> None:
+        for _ in range(_BACKLOG):
+            try:
+                connection, _ = self._socket.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError as error:
+                # Out of descriptors, the socket would stay readable and the loop would spin.
+                _logger.warning("cannot accept a connection", extra={"error": str(error)})
+                self._loop.remove_reader(self._socket)
+                self._loop.call_later(_ERROR_PAUSE_S, self._resume_accepting)
+                return
+            task = self._loop.create_task(self._open_transport(connection))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+
+    async def _open_transport(self, connection: socket.socket) -> None:
+        with contextlib.suppress(OSError):  # The client left, or failed the TLS handshake.
+            await self._loop.connect_accepted_socket(
+                self._create_protocol, connection, ssl=self._ssl_context
+            )

@@ -1,0 +1,60 @@
+"""A router whose event loop is slow."""
+
+import asyncio
+import contextlib
+import socket
+
+import pytest
+import uvloop
+
+from hearthline.router.listener import Listener
+from hearthline.router.loop_lag import LoopLag
+
+CONNECTION_COUNT = 200
+
+
+def test_listener_accepts_its_whole_backlog_within_a_few_iterations():
+    transports = []
+
+    class Protocol(asyncio.Protocol):
+        def connection_made(self, transport):
+            transports.append(transport)
+
+    async def accept_backlog() -> None:
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            host, port = probe.getsockname()
+        with contextlib.ExitStack() as stack:
+            stack.callback(Listener(f"{host}:{port}", Protocol, None).close)
+            for _ in range(CONNECTION_COUNT):
+                stack.enter_context(socket.create_connection((host, port)))
+            for _ in range(10):
+                await asyncio.sleep(0)
+            for transport in transports:
+                transport.abort()
+
+    uvloop.run(accept_backlog())
+    assert len(transports) == CONNECTION_COUNT
+
+
+def measure_shed_share(lags_s: list[float], request_count: int = 1000) -> float:
+    loop_lag = LoopLag()
+    for lag_s in lags_s:
+        loop_lag.record_lag(lag_s)
+    return loop_lag.compute_shed_share(request_count)
+
+
+def test_shed_share_rises_with_lasting_lag():
+    shares = [measure_shed_share([lag_s] * 40) for lag_s in (0.01, 0.03, 0.06, 1)]
+    assert 0 == shares[0] < shares[1] < shares[2] < shares[3] == pytest.approx(1, abs=0.01)
+
+
+def test_single_pause_sheds_nothing():
+    assert measure_shed_share([0.001] * 10 + [6]) == 0
+
+
+def test_shedding_ends_with_the_lag():
+    assert measure_shed_share([1] * 40 + [0.001] * 6) == 0
+
+
+def test_router_with_few_requests_sheds_nothing():
+    assert measure_shed_share([1] * 40, request_count=10) == 0
