@@ -51,6 +51,15 @@ def test_only_the_tenant_above_its_share_is_shed_and_goodput_holds(seed):
     assert counts["hot", "placed"] + counts["quiet", "placed"] > 0.95 * CAPACITY_PER_S * 20
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_tenants_just_below_the_level_are_not_taken_to_be_above_it(seed):
+    fleet, rates = Fleet(seed), {"hot": 200, **{f"quiet-{index}": 8 for index in range(10)}}
+    fleet.offer_load(rates, 3)
+    counts = fleet.offer_load(rates, 30)
+    for tenant in rates.keys() - {"hot"}:
+        assert counts[tenant, Admission.REFUSED] == counts[tenant, Admission.ABOVE_SHARE] == 0
+
+
 def test_weights_divide_an_overloaded_fleet():
     fleet, rates, weights = Fleet(1), {"large": 200, "small": 200}, {"large": 3.0}
     fleet.offer_load(rates, 3, weights)

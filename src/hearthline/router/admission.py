@@ -5,6 +5,10 @@ fair level: the rate, per unit of weight, at which all tenants together would fi
 has just been taking. A tenant below it is served as usual. A tenant above it is held to that
 level, and its requests get one short search, so that its busy replies are prompt. The level is
 always a little too high, and rises while nothing fails, so a recovery is noticed.
+
+Who is above the level is judged separately from how much is admitted. It goes by each tenant's
+accumulated excess, which the noise in one router's sample of its traffic hardly moves, and against
+a level that stays below the largest tenant's rate even while the fleet briefly takes everything.
 """
 
 import enum
@@ -16,10 +20,17 @@ _WINDOW_S = 0.2
 _RATE_TIME_CONSTANT_S = 1.0
 _ONSET_FAILURE_RATIO = 0.12
 _MIN_ONSET_FAILURES_PER_S = 4.0
-_OVERSUBSCRIPTION = 1.03
-"""Admitted rate over placed rate. More raises goodput, and fails tenants within their share."""
+_OVERSUBSCRIPTION_GAIN = 0.15
+"""The admitted rate exceeds the placed rate by this much of the share that is not placed.
+
+More raises goodput, and fails tenants within their share. A router that refuses more than the
+others pushes harder, which keeps their shares of the fleet together.
+"""
 _GROWTH_PER_S = 1.3
 _RELEASE_AFTER_S = 0.6
+_PROTECTION_S = 3.0
+_MAX_PROTECTED_SHARE = 0.85
+_TOLERATED_EXCESS_COUNT = 10
 _MIN_LEVEL = 2.0
 _BURST_S = 0.25
 _FORGOTTEN_RATE_PER_S = 0.01
@@ -54,7 +65,17 @@ class _TenantLoad:
     weight: float
     offered_count: int = 0
     offered_per_s: float = 0.0
+    excess_count: float = 0.0
+    requested_at: float = 0.0
     bucket: TokenBucket = field(default_factory=TokenBucket)
+
+    def record_request(self, protected_level: float, now: float) -> None:
+        self.offered_count += 1
+        excess_count = 0.0
+        if protected_level < math.inf:
+            allowance = (now - self.requested_at) * protected_level * self.weight
+            excess_count = max(0.0, self.excess_count - allowance) + 1
+        self.excess_count, self.requested_at = min(excess_count, 2 * _TOLERATED_EXCESS_COUNT), now
 
 
 class OverloadControl:
@@ -63,6 +84,7 @@ class OverloadControl:
     def __init__(self, now: float) -> None:
         self._capacity_per_s = math.inf
         self._level = math.inf
+        self._protected_level = math.inf
         self._tenants: dict[str, _TenantLoad] = {}
         self._window_started_at = now
         self._overloaded_at = -math.inf
@@ -75,11 +97,13 @@ class OverloadControl:
         if now - self._window_started_at >= _WINDOW_S:
             self._close_window(now)
         load = self._tenants.get(tenant) or self._tenants.setdefault(tenant, _TenantLoad(weight))
-        load.offered_count += 1
-        share_per_s = self._level * weight
-        if max(load.offered_per_s, load.offered_count / _RATE_TIME_CONSTANT_S) <= share_per_s:
+        load.record_request(self._protected_level, now)
+        is_overloaded = now - self._overloaded_at <= _PROTECTION_S
+        if not is_overloaded or load.excess_count <= _TOLERATED_EXCESS_COUNT:
             return Admission.WITHIN_SHARE
-        if load.bucket.take_token(share_per_s, 2 + share_per_s * _BURST_S, now):
+        share_per_s = self._level * weight
+        burst_count = 2 + share_per_s * _BURST_S
+        if share_per_s == math.inf or load.bucket.take_token(share_per_s, burst_count, now):
             return Admission.ABOVE_SHARE
         self._overloaded_at = now
         return Admission.REFUSED
@@ -91,17 +115,22 @@ class OverloadControl:
     def _close_window(self, now: float) -> None:
         elapsed_s = now - self._window_started_at
         self._update_rates(elapsed_s)
+        demands = [(load.offered_per_s, load.weight) for load in self._tenants.values()]
+        offered_per_s = sum(rate for rate, _ in demands)
         onset_per_s = max(_MIN_ONSET_FAILURES_PER_S, _ONSET_FAILURE_RATIO * self._placed_per_s)
         if self._failed_count and self._failed_per_s >= onset_per_s:
             self._overloaded_at = self._window_started_at + _WINDOW_S
         if now - self._overloaded_at > _RELEASE_AFTER_S:
             self._capacity_per_s = math.inf
         elif self._failed_count:
-            self._capacity_per_s = _OVERSUBSCRIPTION * self._placed_per_s
+            lost_share = 1 - self._placed_per_s / max(offered_per_s, self._placed_per_s, 1)
+            self._capacity_per_s = (1 + _OVERSUBSCRIPTION_GAIN * lost_share) * self._placed_per_s
         else:
             self._capacity_per_s *= _GROWTH_PER_S**elapsed_s
-        demands = ((load.offered_per_s, load.weight) for load in self._tenants.values())
         self._level = max(compute_fair_level(demands, self._capacity_per_s), _MIN_LEVEL)
+        protected_per_s = _MAX_PROTECTED_SHARE * offered_per_s
+        protected_level = max(compute_fair_level(demands, protected_per_s), _MIN_LEVEL)
+        self._protected_level = min(self._level, protected_level)
         self._window_started_at, self._placed_count, self._failed_count = now, 0, 0
 
     def _update_rates(self, elapsed_s: float) -> None:
