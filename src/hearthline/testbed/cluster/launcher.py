@@ -47,20 +47,22 @@ class Cluster:
         metro = self.layout.metros[metro_name]
         return self.configs.build_replica_config(metro, metro.replicas[0])
 
-    async def start(self) -> None:
+    async def start(self, *, waits_for_journals: bool) -> None:
         """Start every process, or raise `ConfigError` with the cause."""
-        # Agents start last, because one that finds no router waits before it dials again.
+        # Agents start last: one that finds no router waits before it dials again, and the
+        # handshakes of many can starve the journal's first election.
         clients = [spec for spec in self.specs if spec.role in ("agent", "watchdog")]
         servers = [spec for spec in self.specs if spec.role not in ("agent", "watchdog")]
         await self._start_processes(servers)
         addresses = [address for spec in servers for address in spec.listen_addresses]
         await self._supervise_wait("listeners", readiness.wait_for_listeners(addresses))
+        if waits_for_journals:
+            await self._supervise_wait("journal replicas", self._wait_for_journals())
         await self._start_processes(clients)
 
     async def wait_until_ready(self) -> None:
         """Wait until every replica votes and every router knows its homes."""
-        if self.settings.uses_etcd:
-            await self._supervise_wait("journal replicas", self._wait_for_journals())
+        await self._supervise_wait("journal replicas", self._wait_for_journals())
         await self._supervise_wait("routers", self._wait_for_routers())
 
     async def stop(self) -> None:
@@ -86,7 +88,8 @@ class Cluster:
             await asyncio.sleep(0)  # Lets a stop signal interrupt a long start.
 
     async def _wait_for_journals(self) -> None:
-        configs = map(self.build_journal_config, self.layout.metros)
+        metro_names = self.layout.metros if self.settings.uses_etcd else ()
+        configs = map(self.build_journal_config, metro_names)
         await asyncio.gather(*map(readiness.wait_for_journal, configs))
 
     async def _wait_for_routers(self) -> None:
@@ -133,7 +136,9 @@ async def run_cluster(
     def prepare_all(deployment: Deployment) -> Iterable[ProcessSpec]:
         return (spec for metro in metros.values() for spec in deployment.prepare_metro(metro))
 
-    async with run_processes(layout, state, settings, prepare_all) as cluster:
+    async with run_processes(
+        layout, state, settings, prepare_all, waits_for_journals=True
+    ) as cluster:
         await cluster.wait_until_ready()
         state.finish_bootstrap()
         yield cluster
@@ -145,6 +150,8 @@ async def run_processes(
     state: StateDirectory,
     settings: ClusterSettings,
     prepare_specs: Callable[[Deployment], Iterable[ProcessSpec]],
+    *,
+    waits_for_journals: bool = False,
 ) -> AsyncIterator[Cluster]:
     """Run the processes that `prepare_specs` selects. None of them outlives the context."""
     fork_server = ForkServer(PRELOADED_MODULES, state.lock_descriptor, state.description_path)
@@ -155,7 +162,7 @@ async def run_processes(
         state.save_state()
         cluster = Cluster(configs, specs, ProcessTable(fork_server))
         try:
-            await cluster.start()
+            await cluster.start(waits_for_journals=waits_for_journals)
             yield cluster
         finally:
             await cluster.stop()
