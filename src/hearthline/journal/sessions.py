@@ -35,6 +35,8 @@ _MAX_HEARTBEAT_GAP_S = 1.2
 # not grow with the square of the router count.
 _WATCHER_COUNT = 5
 _BYSTANDER_READ_INTERVAL_S = 3.0
+_BYSTANDER_HEARTBEAT_INTERVAL_S = 0.5
+_FULL_RATE_MEMBER_COUNT = 20
 
 _logger = logging.getLogger(__name__)
 
@@ -80,6 +82,12 @@ class Membership:
         """Return the sessions that notice a dead router first, and share its requests."""
         return list(self.members)[:_WATCHER_COUNT]
 
+    def get_poll_delay_s(self, interval_s: float) -> float:
+        """Return a jittered delay that keeps the load of all routers' polls on the journal flat."""
+        is_first = self.session_id == next(iter(self.members), None)
+        factor = 1.0 if is_first else max(1.0, len(self.members) / _FULL_RATE_MEMBER_COUNT)
+        return self._runtime.add_jitter(factor * interval_s)
+
     async def run(self) -> None:
         while True:
             try:
@@ -88,8 +96,10 @@ class Membership:
             except StoreUnavailableError as error:
                 self._set_availability(False, str(error))
             is_healthy = self.is_journal_available and self.session_id
-            retry_delay_s = self._runtime.add_jitter(_RETRY_INTERVAL_S)
-            await asyncio.sleep(_HEARTBEAT_INTERVAL_S if is_healthy else retry_delay_s)
+            retry_delay_s = self.get_poll_delay_s(_RETRY_INTERVAL_S)
+            is_watcher = self.session_id in self.list_watchers()
+            interval_s = _HEARTBEAT_INTERVAL_S if is_watcher else _BYSTANDER_HEARTBEAT_INTERVAL_S
+            await asyncio.sleep(interval_s if is_healthy else retry_delay_s)
 
     async def resign(self) -> None:
         """End the session now, so that other routers need not wait for its timeout."""

@@ -52,7 +52,7 @@ class Router:
             config.metro, runtime, RequestJournal(store), membership, fleet, placer
         )
         self.homes = Homes(fleet)
-        self.registry = RegistryFollower(store, runtime, self.tenants, self.homes)
+        self.registry = RegistryFollower(store, membership, self.tenants, self.homes)
         self._peers = Peers(network, runtime)
         self._recovery = Recovery(context, self.requests)
         self._resolver = Resolver(context, self.requests, self._peers, config.journal.retention_s)

@@ -14,11 +14,11 @@ from hearthline.journal.registry import (
     read_registry,
     update_registry,
 )
+from hearthline.journal.sessions import Membership
 from hearthline.journal.store import Store, StoreUnavailableError
 from hearthline.router.config import TenantConfig
 from hearthline.router.homes import Homes
 from hearthline.router.tenants import Tenants
-from hearthline.runtime import Runtime
 
 _POLL_INTERVAL_S = 0.5
 _FIRST_READ_RETRY_DELAY_S = 0.1
@@ -27,10 +27,12 @@ _logger = logging.getLogger(__name__)
 
 
 class RegistryFollower:
-    def __init__(self, store: Store, runtime: Runtime, tenants: Tenants, homes: Homes) -> None:
+    def __init__(
+        self, store: Store, membership: Membership, tenants: Tenants, homes: Homes
+    ) -> None:
         self.current: VersionedRegistry | None = None
         self._store = store
-        self._runtime = runtime
+        self._membership = membership
         self._tenants = tenants
         self._homes = homes
         self._pending_seeds: Sequence[TenantConfig] = ()
@@ -48,7 +50,7 @@ class RegistryFollower:
                 await self._read_changes()
             self._homes.close_revoked_links()
             delay_s = _POLL_INTERVAL_S if self.current else _FIRST_READ_RETRY_DELAY_S
-            await asyncio.sleep(self._runtime.add_jitter(delay_s))
+            await asyncio.sleep(self._membership.get_poll_delay_s(delay_s))
 
     async def _write_seeds(self) -> None:
         if not (seeds := self._pending_seeds):

@@ -27,7 +27,7 @@ async def run_upkeep(context: RouterContext, store: Store, retention_s: float) -
             context.has_journal_room = status.used_bytes < limit_bytes
             if is_responsible:
                 await _tidy_journal(store, context.runtime.get_wall_time() - retention_s)
-        await asyncio.sleep(context.runtime.add_jitter(_INTERVAL_S))
+        await asyncio.sleep(membership.get_poll_delay_s(_INTERVAL_S))
 
 
 async def _tidy_journal(store: Store, finished_before: float) -> None:
