@@ -143,8 +143,9 @@ async def test_sse_syntax_in_a_nodes_text_stays_text(cluster, start_node):
     chunk = Chunk(json.dumps({"choices": [{"delta": {"content": text}}]}, indent=1).encode())
     finish = send_frames(lambda handle: [Finish(handle, 0, [text, chunk, LAST_CHUNK], b"{\n\n}")])
     async with start_node(finish) as node:
-        assert await complete_on_node(cluster, node) == 2 * text
-        assert await asyncio.to_thread(lambda: join_text(open_stream(cluster))) == 2 * text
+        while not node.list_received(Grant):
+            chunks = await asyncio.to_thread(lambda: list(open_stream(cluster)))
+    assert join_text(chunks) == fetch_text(cluster.create_client(1), chunks[0].id) == 2 * text
 
 
 async def test_node_that_looks_idle_and_never_pulls_sees_no_prompt(cluster, start_node):
@@ -188,8 +189,9 @@ async def test_flood_of_messages_closes_the_link_and_bans_the_node(cluster, star
     stream = await asyncio.to_thread(open_stream, cluster, 100)
     flood = encode_frame(Report(0, IDLE_STATES)) * 5000
     async with start_node(is_pulling=False) as node, asyncio.timeout(60):
+        first_writer = node.writer
         while not any("banned" in reason for reason in node.list_close_reasons()):
-            if node.writer.transport.get_write_buffer_size() < len(flood):
+            if node.writer is first_writer:
                 node.send(flood)
             await asyncio.sleep(0.01)
     assert_single_run(await asyncio.to_thread(join_text, stream), 100)

@@ -102,8 +102,8 @@ class NodeLink:
         self._fleet = fleet
         self._get_time = get_time
         self._last_handle = 0
-        self._message_debt = 0.0
-        self._ticked_at = get_time()
+        self._message_count = 0
+        self._counted_since = get_time()
 
     def allocate_handle(self) -> int:
         self._last_handle += 1
@@ -111,12 +111,7 @@ class NodeLink:
 
     def handle_tick(self, now: float) -> None:
         self.silent_tick_count += 1
-        allowance = MAX_MESSAGES_PER_S * (now - self._ticked_at)
-        self._message_debt, self._ticked_at = max(0.0, self._message_debt - allowance), now
-        if self._message_debt > _MAX_MESSAGE_BURST:
-            self.reputation.record_flood(now)
-            self.link.close(f"more than {MAX_MESSAGES_PER_S} messages per second")
-        elif self.silent_tick_count > _TIMEOUT_TICK_COUNT:
+        if self.silent_tick_count > _TIMEOUT_TICK_COUNT:
             self.link.close(f"no message for {LINK_TIMEOUT_S:g} s")
         elif self.health.probe_handle is not None:
             self.health.check_probe(now)
@@ -132,7 +127,9 @@ class NodeLink:
 
     def handle_message(self, message: Message) -> None:
         self.silent_tick_count = 0
-        self._message_debt += 1
+        self._message_count += 1
+        if self._message_count > _MAX_MESSAGE_BURST:
+            self._check_message_rate()
         try:
             if not self.gpus and not isinstance(message, Hello):
                 raise ProtocolError(f"{type(message).__name__} before Hello")
@@ -146,7 +143,7 @@ class NodeLink:
             if receiver := self.receivers.get(message.handle):
                 receiver.handle_reply(message)
             elif isinstance(message, (Events, Finish)):
-                self._message_debt += len(message.events)
+                self._message_count += len(message.events)
         except ProtocolError:
             self.reputation.record_fault(self._get_time())
             raise
@@ -158,6 +155,14 @@ class NodeLink:
         receivers, self.receivers = self.receivers, {}
         for receiver in receivers.values():
             receiver.handle_link_close(reason)
+
+    def _check_message_rate(self) -> None:
+        """This cannot wait for a tick, because a flood may keep the ticks from running."""
+        now = self._get_time()
+        if self._message_count > MAX_MESSAGES_PER_S * (now - self._counted_since):
+            self.reputation.record_flood(now)
+            raise ProtocolError(f"more than {MAX_MESSAGES_PER_S} messages per second")
+        self._message_count, self._counted_since = 0, now
 
     def _handle_link_message(self, message: Message) -> None:
         if isinstance(message, Report):
