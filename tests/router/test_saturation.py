@@ -7,7 +7,7 @@ import socket
 import pytest
 import uvloop
 
-from hearthline.router.listener import Listener
+from hearthline.protocol.listener import Listener
 from hearthline.router.loop_lag import LoopLag
 
 CONNECTION_COUNT = 200

@@ -14,6 +14,7 @@ from hearthline.protocol.credentials import (
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.framing import MAX_FRAME_BYTES, FrameDecoder, encode_frame
 from hearthline.protocol.link import HandlerFactory, Identity, LinkHandler, split_address
+from hearthline.protocol.listener import Listener
 from hearthline.protocol.messages import Goodbye, Message
 
 CONNECT_TIMEOUT_S = 5.0
@@ -113,13 +114,6 @@ class TlsNetwork:
                 local_addr=self._source_address,
             )
 
-    async def listen(self, address: str, create_handler: HandlerFactory) -> asyncio.Server:
-        host, port = split_address(address)
-        return await asyncio.get_running_loop().create_server(
-            lambda: _TlsLink(create_handler),
-            host,
-            port,
-            ssl=create_server_context(self._credentials_directory),
-            ssl_handshake_timeout=CONNECT_TIMEOUT_S,
-            backlog=4096,
-        )
+    def listen(self, address: str, create_handler: HandlerFactory) -> Listener:
+        ssl_context = create_server_context(self._credentials_directory)
+        return Listener(address, lambda: _TlsLink(create_handler), ssl_context)

@@ -16,13 +16,13 @@ from hearthline.journal.stores import open_store
 from hearthline.process import watch_stop_signals
 from hearthline.protocol.authority import check_identity
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.listener import Listener
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.api import create_application
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.enrolment import create_enrolment_server
-from hearthline.router.listener import Listener
 from hearthline.router.placement import Placer
 from hearthline.runtime import Runtime
 
@@ -52,12 +52,12 @@ async def serve_router(
             if config.enrolment:
                 enrolment, ssl_context = create_enrolment_server(router, config.enrolment)
                 await _serve_http(stack, enrolment, config.enrolment.address, ssl_context)
-            link_server = await network.listen(config.link_address, router.accept_link)
+            link_listener = network.listen(config.link_address, router.accept_link)
         except (OSError, OverflowError, ValueError) as error:
             raise ConfigError(f"router {config.router_id} cannot start: {error}") from error
         router.start()
         stack.push_async_callback(router.stop)
-        stack.callback(link_server.close)
+        stack.callback(link_listener.close)
         loop = asyncio.get_running_loop()
         loop.add_signal_handler(signal.SIGHUP, _reload_config, router, read_config)
         _logger.info("router started", extra={"router": config.router_id})

@@ -1,7 +1,8 @@
 """A TCP listener that empties its backlog in each iteration of the event loop.
 
 uvloop's own server accepts one connection in each iteration. On a busy router, new clients would
-wait in the backlog for seconds, where no deadline covers them.
+wait in the backlog for seconds, where no deadline covers them. aiofastnet's server (1.2.0) keeps
+polling when it runs out of descriptors, so only its transports are used; see journal/io-stack.md.
 """
 
 import asyncio
@@ -11,10 +12,13 @@ import socket
 import ssl
 from collections.abc import Callable
 
+import aiofastnet
+
 from hearthline.protocol.link import split_address
 
 _BACKLOG = 4096
 _ERROR_PAUSE_S = 0.1
+_HANDSHAKE_TIMEOUT_S = 10.0
 
 _logger = logging.getLogger(__name__)
 
@@ -63,6 +67,7 @@ class Listener:
 
     async def _open_transport(self, connection: socket.socket) -> None:
         with contextlib.suppress(OSError):  # The client left, or failed the TLS handshake.
-            await self._loop.connect_accepted_socket(
-                self._create_protocol, connection, ssl=self._ssl_context
-            )
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+                await aiofastnet.connect_accepted_socket(
+                    self._loop, self._create_protocol, connection, ssl=self._ssl_context
+                )
