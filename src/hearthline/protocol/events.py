@@ -15,6 +15,7 @@ ENVELOPE_KEYS = frozenset({"id", "object", "created", "model", "usage", "error",
 """Top-level keys that the router writes, and that a `Chunk` therefore never holds."""
 
 _EVENT_OVERHEAD_BYTES = 8
+_decode_object = msgspec.json.Decoder(dict[str, Any]).decode
 
 
 class Chunk(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -49,15 +50,13 @@ class TokenCounts(msgspec.Struct, frozen=True):
 
 def get_event_size(event: Event) -> int:
     """Return the bytes that `event` counts toward `MAX_OUTPUT_BYTES`."""
-    if isinstance(event, Chunk):
-        return len(event.json) + _EVENT_OVERHEAD_BYTES
-    return (len(event) if event.isascii() else len(event.encode())) + _EVENT_OVERHEAD_BYTES
+    return len(event.encode() if isinstance(event, str) else event.json) + _EVENT_OVERHEAD_BYTES
 
 
 def sanitize_chunk(chunk: Chunk, *, is_last: bool) -> Chunk:
     """Validate a chunk from a node and re-encode it, so that it has no line break."""
     try:
-        fields = msgspec.json.decode(chunk.json, type=dict[str, Any])
+        fields = _decode_object(chunk.json)
         choices = msgspec.convert(fields, _Shape).choices
         encoded = msgspec.json.encode(fields)
     except (ValueError, RecursionError) as error:
@@ -76,7 +75,7 @@ def sanitize_usage(usage: bytes) -> tuple[bytes, TokenCounts]:
     if len(usage) > MAX_USAGE_BYTES:
         raise ProtocolError(f"usage has {len(usage)} bytes, the limit is {MAX_USAGE_BYTES}")
     try:
-        fields = msgspec.json.decode(usage, type=dict[str, Any])
+        fields = _decode_object(usage)
         counts = msgspec.convert(fields, TokenCounts)
         encoded = msgspec.json.encode(fields)
     except (ValueError, RecursionError) as error:

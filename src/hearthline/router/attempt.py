@@ -86,7 +86,7 @@ class Attempt:
         for event in events:
             self._count_output(event)
             self.events.append(
-                sanitize_chunk(event, is_last=False) if isinstance(event, Chunk) else event
+                event if isinstance(event, str) else sanitize_chunk(event, is_last=False)
             )
         if events:
             self._notify()
