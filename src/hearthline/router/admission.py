@@ -20,6 +20,9 @@ _WINDOW_S = 0.2
 _RATE_TIME_CONSTANT_S = 1.0
 _ONSET_FAILURE_RATIO = 0.12
 _MIN_ONSET_FAILURES_PER_S = 4.0
+_HYSTERESIS = 0.25
+"""This share of the onset's failures keeps an overload going. Otherwise a router would leave it
+while the others still shed load for it."""
 _OVERSUBSCRIPTION_GAIN = 0.15
 """The admitted rate exceeds the placed rate by this much of the share that is not placed.
 
@@ -118,6 +121,8 @@ class OverloadControl:
         demands = [(load.offered_per_s, load.weight) for load in self._tenants.values()]
         offered_per_s = sum(rate for rate, _ in demands)
         onset_per_s = max(_MIN_ONSET_FAILURES_PER_S, _ONSET_FAILURE_RATIO * self._placed_per_s)
+        if now - self._overloaded_at <= _PROTECTION_S:
+            onset_per_s *= _HYSTERESIS
         if self._failed_count and self._failed_per_s >= onset_per_s:
             self._overloaded_at = self._window_started_at + _WINDOW_S
         if now - self._overloaded_at > _RELEASE_AFTER_S:
