@@ -10,6 +10,9 @@ from hearthline.protocol.events import Event
 from hearthline.router import failures
 from hearthline.router.service import Cursor, Sink
 
+READER_TIMEOUT_S = 30.0
+"""How long a request outlives its client, and how long a client waits for a stalled commit."""
+
 
 def find_cursor_conflict(
     cursor: Cursor, request_id: str, attempt: int, *, was_restarted: bool
