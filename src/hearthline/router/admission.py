@@ -87,6 +87,7 @@ class OverloadControl:
     def __init__(self, now: float) -> None:
         self._capacity_per_s = math.inf
         self._level = math.inf
+        self._protected_per_s = math.inf
         self._protected_level = math.inf
         self._tenants: dict[str, _TenantLoad] = {}
         self._window_started_at = now
@@ -133,8 +134,10 @@ class OverloadControl:
         else:
             self._capacity_per_s *= _GROWTH_PER_S**elapsed_s
         self._level = max(compute_fair_level(demands, self._capacity_per_s), _MIN_LEVEL)
-        protected_per_s = _MAX_PROTECTED_SHARE * offered_per_s
-        protected_level = max(compute_fair_level(demands, protected_per_s), _MIN_LEVEL)
+        # Between the release and the end of the protection, a load that falls is protected whole.
+        if not _RELEASE_AFTER_S < now - self._overloaded_at <= _PROTECTION_S:
+            self._protected_per_s = _MAX_PROTECTED_SHARE * offered_per_s
+        protected_level = max(compute_fair_level(demands, self._protected_per_s), _MIN_LEVEL)
         self._protected_level = min(self._level, protected_level)
         self._window_started_at, self._placed_count, self._failed_count = now, 0, 0
 
