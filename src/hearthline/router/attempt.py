@@ -84,10 +84,10 @@ class Attempt:
         if sequence != len(self.events):
             raise ProtocolError(f"got event {sequence}, expected {len(self.events)}")
         for event in events:
-            self._count_output(event)
-            self.events.append(
-                event if isinstance(event, str) else sanitize_chunk(event, is_last=False)
-            )
+            # Counted after the re-encoding, which can lengthen a chunk's numbers.
+            sanitized = event if isinstance(event, str) else sanitize_chunk(event, is_last=False)
+            self._count_output(sanitized)
+            self.events.append(sanitized)
         if events:
             self._notify()
 
@@ -97,7 +97,7 @@ class Attempt:
             raise ProtocolError("the last event has no finish_reason")
         last_event = sanitize_chunk(last_event, is_last=True)
         usage, counts = sanitize_usage(finish.usage)
-        self._count_output(finish.events[-1])
+        self._count_output(last_event)
         self._append_events(finish.sequence, finish.events[:-1])
         self.end(Completion([*self.events, last_event], self._output_bytes, usage, counts))
 

@@ -66,15 +66,18 @@ class Fleet:
         self._is_stale = True
 
     def record_prefixes(self, gpu: Gpu, fingerprints: list[int]) -> None:
-        self._prefixes.record_prefixes(gpu, fingerprints)
+        self._prefixes.record_prefixes((gpu.node.node_id, gpu.index), fingerprints)
 
     def find_prefix_holder(self, model: str, prefixes: Sequence[Prefix]) -> dict[Gpu, int]:
         """Return the GPU that probably caches most of a prompt, if any, with the token count."""
-        return {
-            gpu: token_count
-            for gpu, token_count in self._prefixes.find_holder(prefixes).items()
-            if gpu.info.model == model and gpu.node.node_id not in self.drained_ids
-        }
+        if not (holder := self._prefixes.find_holder(prefixes)):
+            return {}
+        (node_id, gpu_index), token_count = holder
+        node = self.nodes.get(node_id)
+        if not node or node_id in self.drained_ids or gpu_index >= len(node.gpus):
+            return {}
+        gpu = node.gpus[gpu_index]
+        return {gpu: token_count} if gpu.info.model == model else {}
 
     def list_models(self) -> list[str]:
         """Return each model that a node has offered. One whose nodes are gone is merely busy."""

@@ -1,0 +1,66 @@
+"""Bounds on the memory that one node can make a router hold."""
+
+import gc
+import weakref
+
+import pytest
+
+from hearthline.protocol.errors import ProtocolError
+from hearthline.protocol.events import MAX_OUTPUT_BYTES, Chunk
+from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.messages import PROTOCOL_VERSION, Cached, Events, GpuInfo, Hello, Prefix
+from hearthline.router.attempt import Attempt
+from hearthline.router.fleet import Fleet
+from hearthline.runtime import Runtime
+from tests.support.mock_node import IDLE_STATES
+
+MODEL = "model"
+PREFIX = Prefix(fingerprint=7, token_count=500)
+
+
+class NullLink:
+    peer = Identity(Role.NODE, "home", "denver")
+
+    def send(self, message):
+        pass
+
+
+@pytest.fixture
+def fleet():
+    return Fleet("denver", Runtime(), prefix_affinity=True)
+
+
+def connect_node(fleet, gpu_count=1):
+    node = fleet.accept_link(NullLink())
+    gpus = [GpuInfo(MODEL, 32_768, 8)] * gpu_count
+    node.handle_message(Hello(PROTOCOL_VERSION, PROTOCOL_VERSION, gpus, IDLE_STATES * gpu_count))
+    return node
+
+
+async def test_output_limit_applies_to_chunks_as_reencoded(fleet):
+    node = connect_node(fleet)
+    Attempt(node, 1, lambda: None)
+    # Each `1e15` becomes `1000000000000000.0`.
+    chunk = Chunk(b'{"choices":[],"numbers":[%b0]}' % (b"1e15," * (MAX_OUTPUT_BYTES // 10)))
+    with pytest.raises(ProtocolError, match="output exceeds"):
+        node.handle_message(Events(1, 0, [chunk]))
+
+
+def test_prefix_index_does_not_retain_a_closed_link(fleet):
+    node = connect_node(fleet)
+    node.handle_message(Cached(0, [PREFIX.fingerprint]))
+    node.handle_close("closed by the test")
+    link_reference = weakref.ref(node.link)
+    del node
+    gc.collect()
+    assert link_reference() is None
+    assert fleet.find_prefix_holder(MODEL, [PREFIX]) == {}
+
+
+@pytest.mark.parametrize("new_gpu_count", [1, 2])
+def test_prefix_follows_its_gpu_to_a_new_link(fleet, new_gpu_count):
+    node = connect_node(fleet, gpu_count=2)
+    node.handle_message(Cached(1, [PREFIX.fingerprint]))
+    node.handle_close("closed by the test")
+    expected = dict.fromkeys(connect_node(fleet, new_gpu_count).gpus[1:], PREFIX.token_count)
+    assert fleet.find_prefix_holder(MODEL, [PREFIX]) == expected
