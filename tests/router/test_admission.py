@@ -67,6 +67,14 @@ def test_weights_divide_an_overloaded_fleet():
     assert counts["large", "placed"] / counts["small", "placed"] == pytest.approx(3, rel=0.15)
 
 
+def test_new_weight_applies_to_a_tenant_that_is_already_sending():
+    fleet, rates, weights = Fleet(0), {"promoted": 80, "hot": 300}, {"promoted": 10.0}
+    fleet.offer_load(rates, 3)
+    fleet.offer_load(rates, 3, weights)
+    counts = fleet.offer_load(rates, 20, weights)
+    assert counts["promoted", Admission.ABOVE_SHARE] == counts["promoted", Admission.REFUSED] == 0
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_shedding_ends_within_two_seconds_of_the_overload(seed):
     fleet = Fleet(seed)

@@ -101,6 +101,7 @@ class OverloadControl:
         if now - self._window_started_at >= _WINDOW_S:
             self._close_window(now)
         load = self._tenants.get(tenant) or self._tenants.setdefault(tenant, _TenantLoad(weight))
+        load.weight = weight
         load.record_request(self._protected_level, now)
         is_overloaded = now - self._overloaded_at <= _PROTECTION_S
         if not is_overloaded or load.excess_count <= _TOLERATED_EXCESS_COUNT:
