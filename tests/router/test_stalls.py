@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import pytest
 
 from hearthline.protocol.messages import StopReason
-from hearthline.router.attempt import Loss
 from hearthline.router.link_health import Reputation
+from hearthline.router.outcomes import Loss
 from hearthline.router.stalls import StallDetector, Verdict
 
 

@@ -15,7 +15,7 @@ from typing import BinaryIO
 import msgspec
 
 from hearthline.config import ConfigError
-from hearthline.protocol.authority import write_private_file
+from hearthline.protocol.files import write_private_file
 from hearthline.router.admin.schema import UsagePage
 
 

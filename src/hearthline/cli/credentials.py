@@ -7,8 +7,9 @@ from pathlib import Path
 import click
 
 from hearthline.config import Config, ConfigError, Name, load_config
-from hearthline.protocol.authority import AUTHORITY_KEY_FILE, Authority, write_private_file
+from hearthline.protocol.authority import AUTHORITY_KEY_FILE, Authority
 from hearthline.protocol.credentials import generate_admin_token, hash_secret
+from hearthline.protocol.files import write_private_file
 from hearthline.protocol.link import Identity, Role
 
 

@@ -12,7 +12,7 @@ from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.credentials import issue_journal_credentials
 from hearthline.journal.supervisor.group import Phase
 from hearthline.journal.supervisor.server import serve_replica
-from hearthline.process import run_process, watch_stop_signals
+from hearthline.process import run_until_signal
 
 _ConfigLoader = Callable[[], SupervisorConfig]
 _DIRECTORY = click.Path(file_okay=False, resolve_path=True, path_type=Path)
@@ -27,7 +27,7 @@ def command(context: click.Context, /, config_path: Path | None, **overrides: ob
     """Run one journal replica: etcd under its supervisor."""
     context.obj = lambda: load_config(config_path, SupervisorConfig, overrides)
     if context.invoked_subcommand is None:
-        run_process(_serve_until_signal(context.obj()))
+        run_until_signal(_serve_replica(context.obj()))
 
 
 @command.command("bootstrap")
@@ -95,13 +95,6 @@ def issue_credentials(
     click.echo(f"Wrote {output_directory}")
 
 
-async def _serve_until_signal(config: SupervisorConfig) -> None:
-    stop = asyncio.create_task(watch_stop_signals().get())
-    replica = asyncio.create_task(serve_replica(config))
-    await asyncio.wait([stop, replica], return_when=asyncio.FIRST_COMPLETED)
-    if stop.done():
-        replica.cancel()
-        await asyncio.wait([replica])
-    else:
-        replica.result()
-        raise click.ClickException("etcd was ended by a signal")
+async def _serve_replica(config: SupervisorConfig) -> None:
+    await serve_replica(config)
+    raise click.ClickException("etcd was ended by a signal")

@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from hearthline.config import Address, Config, Name, PositiveFloat
-from hearthline.protocol.messages import MAX_GPU_COUNT
+from hearthline.protocol.messages import MAX_COUNT, MAX_GPU_COUNT
 
 _Rate = Annotated[float, msgspec.Meta(ge=1, le=1_000_000)]
 
@@ -18,7 +18,7 @@ class EngineConfig(Config, frozen=True, omit_defaults=True):
     """The server's root, without `/v1`."""
     model: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
     slots: Annotated[int, msgspec.Meta(ge=1, le=256)]
-    context_tokens: Annotated[int, msgspec.Meta(ge=1, le=100_000_000)]
+    context_tokens: Annotated[int, msgspec.Meta(ge=1, le=MAX_COUNT)]
     idle_watts: Annotated[float, msgspec.Meta(ge=0)]
     watts_per_slot: PositiveFloat
     prefill_tokens_per_s: _Rate

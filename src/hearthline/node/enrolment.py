@@ -17,10 +17,10 @@ from hearthline.protocol.authority import (
     generate_key,
     read_certificate,
     write_credentials,
-    write_private_file,
 )
 from hearthline.protocol.credentials import AUTHORITY_FILE, ROUTER_HOSTNAME, create_client_context
 from hearthline.protocol.enrolment import ENROL_PATH, RENEW_PATH, CertificateRequest, Token
+from hearthline.protocol.files import write_private_file
 from hearthline.runtime import Runtime
 
 _CALL_TIMEOUT = aiohttp.ClientTimeout(total=10)

@@ -18,7 +18,7 @@ from hearthline.node.power import PowerLease, compute_spare_watts
 from hearthline.node.prediction import Prefill
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.link import Link
-from hearthline.protocol.messages import Decline, GpuState, Priority, Pull, Reserve
+from hearthline.protocol.messages import MAX_COUNT, Decline, GpuState, Priority, Pull, Reserve
 
 MIN_HOLD_S = 0.02
 MAX_HOLD_S = 2.0
@@ -33,7 +33,6 @@ _CONTENTION_QUEUE_S = 0.1
 """A reservation that only holds are blocking waits this long, since most holds are released."""
 _SURPLUS_HEADROOM_SHARE = 0.25
 _SURPLUS_MAX_BACKLOG_S = 0.2
-_MAX_COUNT = 100_000_000
 
 Route: TypeAlias = tuple[Link, int]
 """A link and a handle on it."""
@@ -193,7 +192,7 @@ class SlotLedger:
         reservation.expires_at = now + reservation.hold_s
         self._reservations[reservation.route] = reservation
         self._holds.append(reservation)
-        cached_tokens = min(prefill.cached_tokens, _MAX_COUNT)
+        cached_tokens = min(prefill.cached_tokens, MAX_COUNT)
         return Pull(
             reservation.route[1], _convert_to_ms(first_token_s), cached_tokens, self.get_states(now)
         )
@@ -247,4 +246,4 @@ def _can_wait(reservation: Reservation, now: float) -> bool:
 
 
 def _convert_to_ms(duration_s: float) -> int:
-    return min(int(duration_s * 1000), _MAX_COUNT)
+    return min(int(duration_s * 1000), MAX_COUNT)

@@ -2,8 +2,6 @@
 
 import datetime
 import ipaddress
-import os
-import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Self
@@ -14,6 +12,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE, ROUTER_HOSTNAME
+from hearthline.protocol.files import write_private_file
 from hearthline.protocol.link import Identity, Role
 
 AUTHORITY_KEY_FILE = "authority-key.pem"
@@ -53,6 +52,11 @@ class Authority:
         if not isinstance(key, ec.EllipticCurvePrivateKey):
             raise ValueError(f"{directory / AUTHORITY_KEY_FILE} does not hold an EC key")
         return cls(key, x509.load_pem_x509_certificate(content))
+
+    @classmethod
+    def load_or_create(cls, directory: Path) -> Self:
+        has_authority = (directory / AUTHORITY_KEY_FILE).exists()
+        return cls.load(directory) if has_authority else cls.create(directory)
 
     @property
     def certificate_pem(self) -> bytes:
@@ -120,21 +124,6 @@ def write_credentials(
 ) -> None:
     write_private_file(credentials_directory / AUTHORITY_FILE, authority_pem)
     write_private_file(credentials_directory / CREDENTIAL_FILE, certificate_pem + _encode_key(key))
-
-
-def write_private_file(path: Path, content: bytes) -> None:
-    """Replace `path` atomically and durably with a file that only its owner can read."""
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    Path(file.name).replace(path)
-    descriptor = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def _build_subject(identity: Identity) -> x509.Name:

@@ -20,6 +20,10 @@ PROTOCOL_VERSION = 1
 MIN_PROTOCOL_VERSION = 1
 MAX_GPU_COUNT = 8
 
+MAX_COUNT = 100_000_000
+"""Limit on a token count, or on milliseconds, in a node's message."""
+BYTES_PER_TOKEN = 4
+"""The router's estimate, since it has no tokenizer."""
 MIN_PREFIX_TOKENS = 128
 """A shorter prefix saves too little prefill time to influence placement."""
 
@@ -27,7 +31,7 @@ LINK_TIMEOUT_S = 5.0
 """Either end closes a link on which it has received nothing for this long."""
 
 _SlotCount = Annotated[int, msgspec.Meta(ge=0, le=256)]
-_Count = Annotated[int, msgspec.Meta(ge=0, le=100_000_000)]
+_Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_COUNT)]
 _Rate = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
 _Text = Annotated[str, msgspec.Meta(max_length=2000)]
 

@@ -2,46 +2,22 @@
 
 import asyncio
 from collections.abc import Callable
-from dataclasses import dataclass
-from typing import TypeAlias
 
-from hearthline.protocol.errors import Failure, ProtocolError
+from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.events import (
     MAX_OUTPUT_BYTES,
     Chunk,
     Event,
-    TokenCounts,
     get_event_size,
     sanitize_chunk,
     sanitize_usage,
 )
-from hearthline.protocol.messages import Cancel, Events, Finish, Stopped, StopReason
+from hearthline.protocol.messages import Cancel, Events, Finish, Stopped
 from hearthline.router.node_link import NodeLink, NodeReply
+from hearthline.router.outcomes import Completion, Ending, Loss
 
 _CANCEL_TIMEOUT_S = 2.0
 _CANCEL_POLL_INTERVAL_S = 0.2
-
-
-@dataclass(frozen=True, slots=True)
-class Completion:
-    events: list[Event]
-    output_bytes: int
-    usage: bytes
-    counts: TokenCounts
-
-
-@dataclass(frozen=True, slots=True)
-class Loss:
-    """The attempt will not complete, and the request has to move."""
-
-    cause: str
-    """A short label for metrics and logs."""
-    message: str = ""
-    stop_reason: StopReason | None = None
-    """Set if the node itself reported the end."""
-
-
-Ending: TypeAlias = Completion | Loss | Failure
 
 
 class Attempt:

@@ -1,9 +1,10 @@
 """The errors that the request lifecycle reports to clients."""
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from hearthline.protocol.errors import Failure
-from hearthline.runtime import Runtime
 
 _RETRY_AFTER_S = 0.8
 
@@ -41,11 +42,11 @@ NO_CAPACITY = Failure(503, "no_capacity", "The request had to move, and no GPU t
 TIMED_OUT = Failure(504, "request_timeout", "The request ran longer than the limit.")
 
 
-def add_retry_delay(failure: Failure, runtime: Runtime) -> Failure:
+def add_retry_delay(failure: Failure, add_jitter: Callable[[float], float]) -> Failure:
     """Mark a refusal as transient. SDKs obey the delay exactly, so it carries the jitter."""
     if failure.status not in (429, 503):
         return failure
-    return replace(failure, retry_after_ms=round(1000 * runtime.add_jitter(_RETRY_AFTER_S)))
+    return replace(failure, retry_after_ms=round(1000 * add_jitter(_RETRY_AFTER_S)))
 
 
 def describe_abandonment(request_id: str, attempt: int | None, next_attempt: int) -> Failure:

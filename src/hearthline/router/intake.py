@@ -57,7 +57,7 @@ class Intake:
                 return claim.request_id
             failure = failures.KEY_REUSED if claim else failure
         self._context.metrics.refusals.labels(failure.code).inc()
-        raise RequestError(failures.add_retry_delay(failure, self._context.runtime))
+        raise RequestError(failures.add_retry_delay(failure, self._context.runtime.add_jitter))
 
     def abandon(self, request_id: str) -> None:
         request = self._requests.get_request(request_id)

@@ -20,11 +20,11 @@ from hearthline.journal.store import BATCH_DELAY_S
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Adopt, Confirm, Grant, StopReason
 from hearthline.router import failures
-from hearthline.router.attempt import Attempt, Completion, Ending, Loss, send_cancel
+from hearthline.router.attempt import Attempt, send_cancel
 from hearthline.router.context import RouterContext
 from hearthline.router.moves import Mover
 from hearthline.router.node_link import NodeLink
-from hearthline.router.outcomes import build_outcome
+from hearthline.router.outcomes import Completion, Ending, Loss, build_outcome
 from hearthline.router.readers import (
     READER_TIMEOUT_S,
     Readers,

@@ -8,7 +8,6 @@ import ssl
 from collections.abc import Callable
 
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
 from aiohttp.log import server_logger
 
 from hearthline.config import ConfigError
@@ -20,6 +19,7 @@ from hearthline.protocol.listener import Listener
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.api import create_application
+from hearthline.router.api.errors import is_safe_to_log
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.enrolment import create_enrolment_server
@@ -37,7 +37,7 @@ async def serve_router(
     """Serve until a signal. SIGTERM drains first, and SIGHUP calls `read_config` again."""
     config, runtime = read_config(), Runtime()
     stop_signals = watch_stop_signals()
-    server_logger.addFilter(_is_server_fault)
+    server_logger.addFilter(is_safe_to_log)
     async with contextlib.AsyncExitStack() as stack:
         try:
             identity = Identity(Role.ROUTER, config.router_id, config.metro)
@@ -82,12 +82,6 @@ def _reload_config(router: Router, read_config: Callable[[], RouterConfig]) -> N
         _logger.info("configuration reloaded")
     except ConfigError as error:
         _logger.warning("configuration not reloaded", extra={"error": str(error)})
-
-
-def _is_server_fault(record: logging.LogRecord) -> bool:
-    """aiohttp logs a malformed request by quoting it, with any key or prompt that it holds."""
-    error = record.exc_info[1] if record.exc_info else None
-    return not isinstance(error, HttpProcessingError | web.RequestPayloadError)
 
 
 def _create_api_context(config: RouterConfig) -> ssl.SSLContext | None:

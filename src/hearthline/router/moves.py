@@ -8,10 +8,10 @@ from hearthline.journal.records import Mode, Work
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.messages import Priority, StopReason
 from hearthline.router import failures
-from hearthline.router.attempt import Attempt, Loss, cancel_attempt
+from hearthline.router.attempt import Attempt, cancel_attempt
 from hearthline.router.context import RouterContext
 from hearthline.router.demand import Demand, compute_deadline_s
-from hearthline.router.outcomes import find_final_failure
+from hearthline.router.outcomes import Loss, find_final_failure
 from hearthline.router.record_writer import RecordWriter
 from hearthline.router.reservations import Reservation
 

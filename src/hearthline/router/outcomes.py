@@ -1,19 +1,42 @@
-"""From the end of a request to its outcome and its usage record."""
+"""How an attempt ends, and the outcome and usage record that follow from it."""
+
+from dataclasses import dataclass
+from typing import TypeAlias
 
 import msgspec
 
 from hearthline.journal.records import Outcome, Record, UsageRecord, Work
 from hearthline.protocol.errors import Failure
-from hearthline.protocol.events import MAX_OUTPUT_BYTES
-from hearthline.protocol.messages import StopReason
+from hearthline.protocol.events import MAX_OUTPUT_BYTES, Event, TokenCounts
+from hearthline.protocol.messages import BYTES_PER_TOKEN, StopReason
 from hearthline.router import failures
-from hearthline.router.attempt import Completion, Loss
 
-_BYTES_PER_TOKEN = 4
 _TEMPLATE_TOKENS = 2048
 """Allowance for what a chat template adds to a prompt."""
 _SPECIAL_TOKENS = 64
 """Allowance for generated tokens that have no text."""
+
+
+@dataclass(frozen=True, slots=True)
+class Completion:
+    events: list[Event]
+    output_bytes: int
+    usage: bytes
+    counts: TokenCounts
+
+
+@dataclass(frozen=True, slots=True)
+class Loss:
+    """The attempt will not complete, and the request has to move."""
+
+    cause: str
+    """A short label for metrics and logs."""
+    message: str = ""
+    stop_reason: StopReason | None = None
+    """Set if the node itself reported the end."""
+
+
+Ending: TypeAlias = Completion | Loss | Failure
 
 
 def find_final_failure(loss: Loss) -> Failure | None:
@@ -54,7 +77,7 @@ def build_outcome(
         *billed,
         "completed",
         counts.prompt_tokens if is_plausible else work.prompt.token_count,
-        counts.completion_tokens if is_plausible else ending.output_bytes // _BYTES_PER_TOKEN,
+        counts.completion_tokens if is_plausible else ending.output_bytes // BYTES_PER_TOKEN,
         is_estimated=not is_plausible,
     )
     return Outcome(*common, ending.events, ending.usage, abandoned_attempts=history), usage

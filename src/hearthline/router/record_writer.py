@@ -17,8 +17,8 @@ from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.messages import StopReason
 from hearthline.router import failures
-from hearthline.router.attempt import Loss
 from hearthline.router.context import RouterContext
+from hearthline.router.outcomes import Loss
 from hearthline.router.readers import READER_TIMEOUT_S, Readers
 
 _RETRY_DELAY_S = 0.2

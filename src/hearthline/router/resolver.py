@@ -62,7 +62,9 @@ class Resolver:
             failure = failures.JOURNAL_UNAVAILABLE
             if isinstance(error, RequestError):
                 failure = error.failure
-            raise RequestError(failures.add_retry_delay(failure, self._context.runtime)) from None
+            raise RequestError(
+                failures.add_retry_delay(failure, self._context.runtime.add_jitter)
+            ) from None
         finally:
             self.active_count -= 1
 

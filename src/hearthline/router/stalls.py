@@ -3,9 +3,8 @@
 import enum
 import math
 
-from hearthline.router.attempt import Completion, Ending, Loss
 from hearthline.router.node_link import NodeLink
-from hearthline.router.outcomes import find_final_failure
+from hearthline.router.outcomes import Completion, Ending, Loss, find_final_failure
 
 STALL_TIMEOUT_S = 120.0
 """The longest wait for an event, beyond the predicted one. A sound node gives up sooner itself."""

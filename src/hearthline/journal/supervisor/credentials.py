@@ -10,7 +10,7 @@ from pathlib import Path
 from cryptography import x509
 
 from hearthline.config import ConfigError
-from hearthline.protocol.authority import AUTHORITY_KEY_FILE, Authority
+from hearthline.protocol.authority import Authority, read_certificate
 from hearthline.protocol.credentials import CREDENTIAL_FILE
 from hearthline.protocol.link import Identity, Role
 
@@ -19,9 +19,7 @@ _JOURNAL_HOSTNAME = "journal.hearthline.invalid"
 
 
 def ensure_journal_authority(authority_directory: Path, metro: str) -> Authority:
-    directory = authority_directory / f"journal-{metro}"
-    has_authority = (directory / AUTHORITY_KEY_FILE).exists()
-    return Authority.load(directory) if has_authority else Authority.create(directory)
+    return Authority.load_or_create(authority_directory / f"journal-{metro}")
 
 
 def issue_journal_credentials(
@@ -44,7 +42,7 @@ def check_journal_credentials(credentials_directory: Path) -> None:
     """Raise `ConfigError` unless the directory came from `issue_journal_credentials`."""
     path = credentials_directory / CREDENTIAL_FILE
     try:
-        extensions = x509.load_pem_x509_certificate(path.read_bytes()).extensions
+        extensions = read_certificate(credentials_directory).extensions
         names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
         if x509.DNSName(_JOURNAL_HOSTNAME) in names:
             return

@@ -8,7 +8,6 @@ lock        held by the supervisor
 
 import contextlib
 import fcntl
-import os
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
@@ -16,6 +15,7 @@ from pathlib import Path
 from hearthline.config import ConfigError
 from hearthline.journal.supervisor.decisions import LogPosition
 from hearthline.journal.supervisor.raft_log import read_log_tail
+from hearthline.protocol.files import sync_directory
 
 
 class ReplicaDisk:
@@ -62,20 +62,13 @@ class ReplicaDisk:
                 self.delete_replaced_data()
                 self.etcd_directory.rename(self._replaced_directory)
         self._learner_path.touch()
-        self._sync_directory()
+        sync_directory(self._data_directory)
 
     def mark_as_voter(self) -> None:
         """Call this before requesting promotion, which may succeed without a response."""
         self._learner_path.unlink(missing_ok=True)
-        self._sync_directory()
+        sync_directory(self._data_directory)
 
     def delete_replaced_data(self) -> None:
         if self._replaced_directory.exists():
             shutil.rmtree(self._replaced_directory)
-
-    def _sync_directory(self) -> None:
-        descriptor = os.open(self._data_directory, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)

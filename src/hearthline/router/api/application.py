@@ -4,18 +4,16 @@ import logging
 from typing import Any
 
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.api.chat import ChatEndpoints
 from hearthline.router.api.endpoints import authenticate
-from hearthline.router.api.errors import INTERNAL_ERROR, create_error_response
+from hearthline.router.api.errors import INTERNAL_ERROR, create_error_response, is_safe_to_log
 from hearthline.router.api.event_stream import WRITE_BUFFER_BYTES, write_body_end
 from hearthline.router.api.inputs import MAX_BODY_BYTES
 from hearthline.router.api.responses.endpoints import ResponsesEndpoints
-from hearthline.router.failures import NOT_READY
 from hearthline.router.service import RequestService
 from hearthline.runtime import Runtime
 
@@ -24,7 +22,7 @@ _logger = logging.getLogger(__name__)
 
 def create_application(service: RequestService, runtime: Runtime) -> web.Application:
     """Return the public API. Run it with `handler_cancellation=True`, to detect disconnects."""
-    _logger.addFilter(_is_safe_to_log)
+    _logger.addFilter(is_safe_to_log)
     application = web.Application(
         middlewares=[_send_response],
         client_max_size=MAX_BODY_BYTES,
@@ -35,12 +33,6 @@ def create_application(service: RequestService, runtime: Runtime) -> web.Applica
     application.add_routes(ResponsesEndpoints(service, runtime).get_routes())
     application.add_routes(_StatusEndpoints(service, runtime).get_routes())
     return application
-
-
-def _is_safe_to_log(record: logging.LogRecord) -> bool:
-    """An HTTP parser's error quotes the client's bytes, which may hold a key or a prompt."""
-    error = record.exc_info[1] if record.exc_info else None
-    return not isinstance(error, HttpProcessingError | web.RequestPayloadError)
 
 
 class _StatusEndpoints:
@@ -74,7 +66,7 @@ class _StatusEndpoints:
 
     async def _handle_readiness(self, request: web.Request) -> web.Response:
         if not self._service.is_ready:
-            raise RequestError(NOT_READY)
+            raise RequestError(failures.NOT_READY)
         return web.json_response({"status": "ready"})
 
     def _render_model(self, model: str) -> dict[str, Any]:

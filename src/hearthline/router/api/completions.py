@@ -14,7 +14,9 @@ import msgspec
 from hearthline.journal.records import Outcome
 from hearthline.protocol.events import Event
 
-_BATCH_EVENT_COUNT = 256
+BATCH_EVENT_COUNT = 256
+"""How many events are rendered before other streams get to run."""
+
 _IDENTIFYING_KEYS = frozenset({"role", "id", "type", "name"})
 """Strings that some engines repeat in every delta. All other strings are fragments."""
 
@@ -33,11 +35,11 @@ _encoder = msgspec.json.Encoder(enc_hook=lambda text: "".join(text.fragments))
 
 async def iterate_batches(events: Sequence[Event]) -> AsyncIterator[list[Event]]:
     """Yield `events` with runs of text joined, and let other streams run between batches."""
-    for start in range(0, len(events), _BATCH_EVENT_COUNT):
+    for start in range(0, len(events), BATCH_EVENT_COUNT):
         if start:
             await asyncio.sleep(0)
         batch: list[Event] = []
-        for event_type, run in itertools.groupby(events[start : start + _BATCH_EVENT_COUNT], type):
+        for event_type, run in itertools.groupby(events[start : start + BATCH_EVENT_COUNT], type):
             group = list(run)
             batch += ["".join(cast(list[str], group))] if event_type is str else group
         yield batch

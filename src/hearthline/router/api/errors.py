@@ -1,9 +1,11 @@
 """Failures in OpenAI's error format, with the headers that control the SDKs' retries."""
 
+import logging
 from typing import Any
 
 import msgspec
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
@@ -79,3 +81,9 @@ def create_error_response(failure: Failure, *, may_retry: bool = True) -> web.Re
         headers=headers,
         content_type="application/json",
     )
+
+
+def is_safe_to_log(record: logging.LogRecord) -> bool:
+    """An HTTP parser's error quotes the client's bytes, which may hold a key or a prompt."""
+    error = record.exc_info[1] if record.exc_info else None
+    return not isinstance(error, HttpProcessingError | web.RequestPayloadError)

@@ -11,6 +11,7 @@ from aiohttp import HttpVersion11, web
 from hearthline.journal.records import Outcome
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
+from hearthline.router.api.completions import BATCH_EVENT_COUNT
 from hearthline.runtime import Runtime
 
 KEEP_ALIVE_INTERVAL_S = 5.0
@@ -19,7 +20,6 @@ WRITE_TIMEOUT_S = 30.0
 WRITE_BUFFER_BYTES = 64 << 10
 """With more unsent bytes than this, events wait unrendered in the backlog."""
 
-_BATCH_EVENT_COUNT = 256
 _STREAM_HEADERS = {
     "Content-Type": "text/event-stream; charset=utf-8",
     "Cache-Control": "no-cache",
@@ -82,13 +82,13 @@ class EventStream:
             return
         if (
             self._backlog_task is None
-            and len(events) <= _BATCH_EVENT_COUNT
+            and len(events) <= BATCH_EVENT_COUNT
             and self._transport.get_write_buffer_size() <= WRITE_BUFFER_BYTES
         ):
             self._write_batch(attempt, sequence, events)
             return
-        for start in range(0, len(events), _BATCH_EVENT_COUNT):
-            batch = events[start : start + _BATCH_EVENT_COUNT]
+        for start in range(0, len(events), BATCH_EVENT_COUNT):
+            batch = events[start : start + BATCH_EVENT_COUNT]
             self._backlog.append((attempt, sequence + start, batch))
         if self._backlog_task is None:
             self._backlog_task = self._runtime.spawn_task(self._write_backlog())

@@ -6,9 +6,7 @@ from typing import Any
 import msgspec
 
 from hearthline.journal.records import Prompt
-from hearthline.protocol.messages import MIN_PREFIX_TOKENS, Prefix
-
-BYTES_PER_TOKEN = 4
+from hearthline.protocol.messages import BYTES_PER_TOKEN, MIN_PREFIX_TOKENS, Prefix
 
 _EARLIER_TURN_COUNT = 2
 

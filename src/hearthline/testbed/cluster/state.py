@@ -12,8 +12,9 @@ from typing import BinaryIO
 import msgspec
 
 from hearthline.config import ConfigError
-from hearthline.protocol.authority import AUTHORITY_KEY_FILE, Authority, write_private_file
+from hearthline.protocol.authority import Authority
 from hearthline.protocol.credentials import generate_admin_token, generate_api_key
+from hearthline.protocol.files import write_private_file
 from hearthline.testbed.cluster.description import DESCRIPTION_FILE, ClusterDescription
 
 _STATE_FILE = "state.json"
@@ -108,8 +109,7 @@ def open_state_directory(path: Path) -> Iterator[StateDirectory]:
             lock_file = stack.enter_context((path / _LOCK_FILE).open("ab"))
             _acquire_lock(lock_file, path)
             (path / DESCRIPTION_FILE).unlink(missing_ok=True)
-            has_authority = (path / AUTHORITY_KEY_FILE).exists()
-            authority = Authority.load(path) if has_authority else Authority.create(path)
+            authority = Authority.load_or_create(path)
             content = (path / _STATE_FILE).read_bytes() if (path / _STATE_FILE).exists() else b"{}"
             saved = msgspec.json.decode(content, type=SavedState)
         except (OSError, ValueError, msgspec.DecodeError) as error:
