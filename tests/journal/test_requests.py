@@ -21,6 +21,7 @@ from hearthline.journal.store import Transaction, select_prefix
 from hearthline.journal.stores import open_store
 
 RECORD = Record("a", 1, "home-1")
+RECEIPTS = select_prefix(keys.RECEIPT, 250)
 
 
 @pytest.fixture
@@ -124,9 +125,10 @@ async def test_idempotency_key_belongs_to_the_first_request_even_after_a_delete(
 async def test_outcome_and_key_expire_together_and_usage_stays(journal, store):
     await finish_request(journal, build_work("r1", b"key"), finished_at=200.0)
     await journal.create(build_work("unfinished"), RECORD, b"")
-    await retention.seal_batch(store)
-    assert not await retention.expire_batch(store, finished_before=200.0)
-    assert await retention.expire_batch(store, finished_before=201.0)
+    await retention.seal_receipts(store, RECEIPTS)
+    await retention.expire_batches(store, finished_before=200.0)
+    assert await journal.read_request("r1")
+    await retention.expire_batches(store, finished_before=201.0)
     assert await journal.read_request("r1") is None
     assert await journal.read_claim(b"key") is None
     assert await journal.read_request("unfinished") == RECORD
@@ -142,7 +144,7 @@ async def test_usage_cursor_yields_each_outcome_once(journal, store, seed):
     for request_id in request_ids:
         await finish_request(journal, build_work(request_id))
         if rng.random() < 0.4 or request_id == request_ids[-1]:
-            await retention.seal_batch(store)
+            await retention.seal_receipts(store, RECEIPTS)
         if rng.random() < 0.3:
             records, cursor = await retention.read_usage(store, cursor, rng.randint(1, 3))
             exported += records

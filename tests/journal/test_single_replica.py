@@ -10,6 +10,8 @@ import aiohttp
 import pytest
 
 from hearthline.config import ConfigError
+from hearthline.journal.etcd import maintenance
+from hearthline.journal.etcd import store as etcd_store
 from hearthline.journal.store import StoreFullError, Transaction
 from hearthline.journal.supervisor import operations
 from hearthline.journal.supervisor.credentials import issue_journal_credentials
@@ -136,3 +138,19 @@ async def test_space_alarm_is_cleared_by_reclaiming_history(group, store):
 
     assert (await wait_for_result(write_after_reclaim)).is_applied
     assert (await store.get_status()).used_bytes < 1 << 20
+
+
+async def test_routers_share_one_periodic_compaction(group, monkeypatch):
+    revisions = []
+
+    async def record_compaction(endpoint, revision, is_awaited):
+        revisions.append(revision)
+
+    monkeypatch.setattr(maintenance, "compact_history", record_compaction)
+    monkeypatch.setattr(etcd_store, "COMPACTION_INTERVAL_S", 2.0)
+    stores = [await group.open_store() for _ in range(3)]
+    await asyncio.sleep(2.1)
+    await asyncio.gather(*(store.reclaim_space() for store in stores[:2]))
+    await stores[2].reclaim_space()
+    await asyncio.gather(*(store.close() for store in stores))
+    assert len(revisions) == 1

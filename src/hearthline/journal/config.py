@@ -9,7 +9,7 @@ from hearthline.config import Config, PositiveFloat, PositiveInt
 from hearthline.journal.etcd.security import check_url_security
 
 DEFAULT_RETENTION_S = 3600.0
-DEFAULT_QUOTA_BYTES = 8 << 30
+DEFAULT_QUOTA_BYTES = 12 << 30
 
 Url = Annotated[str, msgspec.Meta(pattern=r"^https?://[^\s/]+:\d{1,5}$")]
 

@@ -28,17 +28,16 @@ from hearthline.journal.records import (
     decode_value,
     encode_value,
 )
+from hearthline.journal.scans import select_next_page, split_prefix
 from hearthline.journal.store import (
     ABSENT,
     BATCH_DELAY_S,
     PRESENT,
+    KeyRange,
     Result,
     Store,
     Transaction,
-    select_prefix,
 )
-
-_SCAN_PAGE_SIZE = 250
 
 
 class OwnershipLostError(Exception):
@@ -150,23 +149,21 @@ class RequestJournal:
         result = await self._store.transact(Transaction(reads=[key]))
         return decode_value(result.entries[0].value, IdempotencyClaim) if result.entries else None
 
-    async def scan_records(self) -> AsyncIterator[list[VersionedRecord]]:
-        """Yield every unfinished request, a page at a time."""
-        last_key = None
-        while True:
-            page = select_prefix(keys.RECORD, _SCAN_PAGE_SIZE, after=last_key)
-            entries = (await self._store.transact(Transaction(reads=[page]))).entries
-            yield [
-                VersionedRecord(
-                    entry.key.removeprefix(keys.RECORD).decode(),
-                    decode_value(entry.value, Record),
-                    entry.revision,
-                )
-                for entry in entries
-            ]
-            if len(entries) < _SCAN_PAGE_SIZE:
-                return
-            last_key = entries[-1].key
+    async def scan_records(self, metro: str, now: float) -> AsyncIterator[list[VersionedRecord]]:
+        """Yield every unfinished request, a page at a time. `now` is a wall time."""
+        for key_range in split_prefix(keys.RECORD, metro, now):
+            page: KeyRange | None = key_range
+            while page:
+                entries = (await self._store.transact(Transaction(reads=[page]))).entries
+                page = select_next_page(page, entries)
+                yield [
+                    VersionedRecord(
+                        entry.key.removeprefix(keys.RECORD).decode(),
+                        decode_value(entry.value, Record),
+                        entry.revision,
+                    )
+                    for entry in entries
+                ]
 
 
 def _require_session(record: Record) -> tuple[bytes, int]:

@@ -3,6 +3,9 @@
 Receipts commit in no useful key order, so they are moved into consecutively numbered batches. A
 batch number is then an export cursor that neither skips nor repeats a record. Every step is a
 compare-and-swap, so it is safe for several routers to run it at once.
+
+Batches are deleted oldest first, so those of each kind are one interval of numbers. No read spans
+that interval, for the reason given in `scans.py`.
 """
 
 from collections.abc import Sequence
@@ -10,12 +13,11 @@ from typing import NamedTuple
 
 from hearthline.journal import keys
 from hearthline.journal.records import Receipt, Stored, UsageRecord, decode_value, encode_value
-from hearthline.journal.store import ABSENT, Store, Transaction, select_prefix
+from hearthline.journal.scans import select_next_page
+from hearthline.journal.store import ABSENT, Entry, KeyRange, Store, Transaction
 
-BATCH_SIZE = 250
-"""Larger transactions delay the commits of new requests."""
-
-_DELETE_PAGE_SIZE = 100
+_WINDOW_SIZE = 256
+"""The most batch numbers that one search reads or one transaction deletes."""
 
 
 class ExpiryBatch(Stored, frozen=True):
@@ -31,23 +33,25 @@ class UsageBacklog(NamedTuple):
     oldest_finished_at: float | None
 
 
-async def seal_batch(store: Store) -> bool:
-    """Move up to `BATCH_SIZE` receipts into a new batch. Return whether more may be waiting."""
-    page = select_prefix(keys.RECEIPT, BATCH_SIZE)
-    entries = list((await store.transact(Transaction(reads=[keys.NEXT_BATCH, page]))).entries)
-    counter = entries.pop(0) if entries and entries[0].key == keys.NEXT_BATCH else None
-    if not entries:
-        return False
-    number = decode_value(counter.value, int) if counter else 0
-    receipts = [decode_value(entry.value, Receipt) for entry in entries]
-    await store.transact(
-        Transaction(
-            conditions=[(keys.NEXT_BATCH, counter.revision if counter else ABSENT)],
-            puts=[(keys.NEXT_BATCH, encode_value(number + 1)), *encode_batch(number, receipts)],
-            deletes=[entry.key for entry in entries],
+async def seal_receipts(store: Store, key_range: KeyRange) -> None:
+    """Move each page of the receipts in `key_range` into a new batch, until a conflict."""
+    page: KeyRange | None = key_range
+    while page:
+        # In one read, so that an unchanged counter proves that the receipts are still there.
+        entries = list((await store.transact(Transaction(reads=[keys.NEXT_BATCH, page]))).entries)
+        counter = entries.pop(0) if entries and entries[0].key == keys.NEXT_BATCH else None
+        if not entries:
+            return
+        number = decode_value(counter.value, int) if counter else 0
+        receipts = [decode_value(entry.value, Receipt) for entry in entries]
+        result = await store.transact(
+            Transaction(
+                conditions=[(keys.NEXT_BATCH, counter.revision if counter else ABSENT)],
+                puts=[(keys.NEXT_BATCH, encode_value(number + 1)), *encode_batch(number, receipts)],
+                deletes=[entry.key for entry in entries],
+            )
         )
-    )
-    return len(entries) == BATCH_SIZE
+        page = select_next_page(page, entries) if result.is_applied else None
 
 
 def encode_batch(number: int, receipts: Sequence[Receipt]) -> list[tuple[bytes, bytes]]:
@@ -63,53 +67,82 @@ def encode_batch(number: int, receipts: Sequence[Receipt]) -> list[tuple[bytes, 
     ]
 
 
-async def expire_batch(store: Store, finished_before: float) -> bool:
-    """Delete the oldest batch's outcomes if all are old enough, and return whether they were.
+async def expire_batches(store: Store, finished_before: float) -> None:
+    """Delete the outcomes of the oldest batches, up to the first that has a later outcome.
 
     This puts nothing, so it also works on a full store.
     """
-    result = await store.transact(Transaction(reads=[select_prefix(keys.EXPIRY_BATCH, 1)]))
-    if not result.entries:
-        return False
-    (entry,) = result.entries
-    batch = decode_value(entry.value, ExpiryBatch)
-    if batch.last_finished_at >= finished_before:
-        return False
-    deletes = [entry.key, *batch.expiring_keys]
-    await store.transact(Transaction([(entry.key, entry.revision)], deletes=deletes))
-    return True
+    entry, _ = await _find_first_batch(store, keys.EXPIRY_BATCH)
+    while entry:
+        batch = decode_value(entry.value, ExpiryBatch)
+        if batch.last_finished_at >= finished_before:
+            return
+        result = await store.transact(
+            Transaction(
+                conditions=[(entry.key, entry.revision)],
+                deletes=[entry.key, *batch.expiring_keys],
+                reads=[_get_key(keys.EXPIRY_BATCH, _parse_number(entry) + 1)],
+            )
+        )
+        entry = next(iter(result.entries), None)
 
 
 async def read_usage(store: Store, cursor: int, batch_limit: int) -> tuple[list[UsageRecord], int]:
-    """Return the usage records from `cursor` on, and the cursor that follows them."""
-    after = _get_key(keys.USAGE_BATCH, cursor - 1) if cursor else None
-    page = select_prefix(keys.USAGE_BATCH, batch_limit, after)
-    entries = (await store.transact(Transaction(reads=[page]))).entries
+    """Return the records of `batch_limit` batch numbers from `cursor` on, and the next cursor."""
+    entries = await _read_batches(store, keys.USAGE_BATCH, cursor, batch_limit, batch_limit)
     records = [usage for e in entries for usage in decode_value(e.value, list[UsageRecord])]
-    return records, int(entries[-1].key.removeprefix(keys.USAGE_BATCH)) + 1 if entries else cursor
+    return records, _parse_number(entries[-1]) + 1 if entries else cursor
 
 
 async def read_usage_backlog(store: Store) -> UsageBacklog:
-    reads = Transaction(reads=[keys.NEXT_BATCH, select_prefix(keys.USAGE_BATCH, 1)])
-    entries = (await store.transact(reads)).entries
-    end_cursor = decode_value(entries[0].value, int) if entries else 0
-    if len(entries) < 2:
+    entry, end_cursor = await _find_first_batch(store, keys.USAGE_BATCH)
+    if not entry:
         return UsageBacklog(end_cursor, end_cursor, None)
-    finished_at = min(r.finished_at for r in decode_value(entries[1].value, list[UsageRecord]))
-    return UsageBacklog(int(entries[1].key.removeprefix(keys.USAGE_BATCH)), end_cursor, finished_at)
+    finished_at = min(r.finished_at for r in decode_value(entry.value, list[UsageRecord]))
+    return UsageBacklog(_parse_number(entry), end_cursor, finished_at)
 
 
 async def discard_usage(store: Store, cursor: int) -> None:
     """Delete the usage records before `cursor`, which the caller has stored elsewhere."""
-    page = select_prefix(keys.USAGE_BATCH, _DELETE_PAGE_SIZE)
-    end_key = _get_key(keys.USAGE_BATCH, cursor)
-    while True:
-        entries = (await store.transact(Transaction(reads=[page]))).entries
-        exported_keys = [entry.key for entry in entries if entry.key < end_key]
-        if not exported_keys:
-            return
-        await store.transact(Transaction(deletes=exported_keys))
+    backlog = await read_usage_backlog(store)
+    numbers = range(backlog.start_cursor, min(cursor, backlog.end_cursor))
+    for index in range(0, len(numbers), _WINDOW_SIZE):
+        window = numbers[index : index + _WINDOW_SIZE]
+        await store.transact(Transaction(deletes=[_get_key(keys.USAGE_BATCH, n) for n in window]))
+
+
+async def _find_first_batch(store: Store, prefix: bytes) -> tuple[Entry | None, int]:
+    """Return the oldest batch of `prefix`, and a later number that was next to be sealed.
+
+    This is an exponential search from the newest batch. No batch below `low` exists, which
+    concurrent deletes keep true.
+    """
+    counters = (await store.transact(Transaction(reads=[keys.NEXT_BATCH]))).entries
+    end = decode_value(counters[0].value, int) if counters else 0
+    low, high, step = 0, end, _WINDOW_SIZE
+    while high - low > _WINDOW_SIZE:
+        number = max(high - step, (low + high) // 2)
+        if await _read_batches(store, prefix, number, 1, limit=1):
+            high, step = number, 2 * step
+        else:
+            low = number + 1
+    for number in range(low, end, _WINDOW_SIZE):
+        count = min(_WINDOW_SIZE, end - number)
+        if entries := await _read_batches(store, prefix, number, count, limit=1):
+            return entries[0], end
+    return None, end
+
+
+async def _read_batches(
+    store: Store, prefix: bytes, first_number: int, count: int, limit: int
+) -> Sequence[Entry]:
+    page = KeyRange(_get_key(prefix, first_number), _get_key(prefix, first_number + count), limit)
+    return (await store.transact(Transaction(reads=[page]))).entries
 
 
 def _get_key(prefix: bytes, batch_number: int) -> bytes:
     return b"%b%016d" % (prefix, batch_number)
+
+
+def _parse_number(entry: Entry) -> int:
+    return int(entry.key.rpartition(b"/")[2])

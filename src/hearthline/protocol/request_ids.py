@@ -20,7 +20,12 @@ class RequestOrigin(NamedTuple):
 
 def format_request_id(metro: str, created_at: float, secret: bytes, tenant: str) -> str:
     digits = secret.hex()
-    return f"req_{metro}_{int(created_at * 1000):011x}{digits}{_compute_tag(digits, tenant)}"
+    return f"{format_id_prefix(metro, created_at)}{digits}{_compute_tag(digits, tenant)}"
+
+
+def format_id_prefix(metro: str, created_at: float) -> str:
+    """Return a string that sorts between the metro's IDs before `created_at` and the others."""
+    return f"req_{metro}_{int(created_at * 1000):011x}"
 
 
 def parse_request_id(request_id: str, tenant: str) -> RequestOrigin | None:

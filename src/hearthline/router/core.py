@@ -23,7 +23,7 @@ from hearthline.router.recovery import Recovery
 from hearthline.router.registry_follower import RegistryFollower
 from hearthline.router.resolver import Resolver
 from hearthline.router.tenants import Tenants
-from hearthline.router.upkeep import run_upkeep
+from hearthline.router.upkeep import Upkeep
 from hearthline.runtime import Runtime
 
 _logger = logging.getLogger(__name__)
@@ -79,7 +79,7 @@ class Router:
             self.registry.run(),
             context.membership.run(),
             self._recovery.run(),
-            run_upkeep(context, self.store, self.config.journal.retention_s),
+            Upkeep(context, self.store, self.config.journal.retention_s).run(),
             self._run_ticks(),
             context.loop_lag.run(context.runtime),
         )

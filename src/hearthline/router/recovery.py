@@ -49,8 +49,9 @@ class Recovery:
 
     async def _sweep_records(self, pass_index: int) -> bool:
         """Claim this router's part of the orphans, and return whether there were any."""
-        has_orphans = False
-        async for page in self._context.journal.scan_records():
+        context, has_orphans = self._context, False
+        now = context.runtime.get_wall_time()
+        async for page in context.journal.scan_records(context.metro, now):
             orphans = [current for current in page if self._is_orphan(current)]
             has_orphans |= bool(orphans)
             await asyncio.gather(

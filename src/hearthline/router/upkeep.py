@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable
 
-from hearthline.journal.retention import expire_batch, seal_batch
+from hearthline.journal import keys
+from hearthline.journal.retention import expire_batches, seal_receipts
+from hearthline.journal.scans import split_prefix
 from hearthline.journal.store import Store, StoreUnavailableError
 from hearthline.router.context import RouterContext
 
@@ -11,31 +14,60 @@ ADMISSION_QUOTA_SHARE = 0.8
 """New requests are refused above this share. The rest is room for accepted requests' outcomes."""
 
 _INTERVAL_S = 1.0
-_MAX_BATCHES_PER_PASS = 40
+_OLDER_SLICES_PER_PASS = 2
 
 
-async def run_upkeep(context: RouterContext, store: Store, retention_s: float) -> None:
-    membership = context.membership
-    while True:
-        # A full store fails every heartbeat, so then any router may have to free the space.
-        is_responsible = not membership.is_journal_available or (
-            membership.session_id == next(iter(membership.members), None)
-        )
-        with contextlib.suppress(StoreUnavailableError):
-            status = await store.get_status()
-            limit_bytes = ADMISSION_QUOTA_SHARE * status.quota_bytes
-            context.has_journal_room = status.used_bytes < limit_bytes
-            if is_responsible:
-                await _tidy_journal(store, context.runtime.get_wall_time() - retention_s)
-        await asyncio.sleep(membership.get_poll_delay_s(_INTERVAL_S))
+class Upkeep:
+    def __init__(self, context: RouterContext, store: Store, retention_s: float) -> None:
+        self._context = context
+        self._membership = context.membership
+        self._store = store
+        self._retention_s = retention_s
+        self._older_slice_index = 0
 
+    async def run(self) -> None:
+        """Each step has its own loop, because a compaction near the quota can take a minute."""
+        steps = (self._check_room, self._seal_receipts, self._expire_outcomes, self._reclaim_space)
+        async with asyncio.TaskGroup() as group:
+            for step in steps:
+                group.create_task(self._repeat_step(step))
 
-async def _tidy_journal(store: Store, finished_before: float) -> None:
-    """Sealing comes last, because it is the one step that fails on a full store."""
-    for _ in range(_MAX_BATCHES_PER_PASS):
-        if not await expire_batch(store, finished_before):
-            break
-    await store.reclaim_space()
-    for _ in range(_MAX_BATCHES_PER_PASS):
-        if not await seal_batch(store):
-            break
+    @property
+    def _is_first_member(self) -> bool:
+        return self._membership.session_id == next(iter(self._membership.members), "")
+
+    @property
+    def _should_free_space(self) -> bool:
+        """A full store fails every heartbeat, so then any router may have to free the space."""
+        return self._is_first_member or not self._membership.is_journal_available
+
+    async def _repeat_step(self, step: Callable[[], Awaitable[None]]) -> None:
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                await step()
+            await asyncio.sleep(self._membership.get_poll_delay_s(_INTERVAL_S))
+
+    async def _check_room(self) -> None:
+        status = await self._store.get_status()
+        limit_bytes = ADMISSION_QUOTA_SHARE * status.quota_bytes
+        self._context.has_journal_room = status.used_bytes < limit_bytes
+
+    async def _seal_receipts(self) -> None:
+        """Most receipts are in the newest slice, so the older slices are read in rotation."""
+        if not self._is_first_member:
+            return
+        now = self._context.runtime.get_wall_time()
+        newest, *older = split_prefix(keys.RECEIPT, self._context.metro, now)
+        await seal_receipts(self._store, newest)
+        for _ in range(_OLDER_SLICES_PER_PASS):
+            await seal_receipts(self._store, older[self._older_slice_index])
+            self._older_slice_index = (self._older_slice_index + 1) % len(older)
+
+    async def _expire_outcomes(self) -> None:
+        if self._should_free_space:
+            now = self._context.runtime.get_wall_time()
+            await expire_batches(self._store, now - self._retention_s)
+
+    async def _reclaim_space(self) -> None:
+        if self._should_free_space:
+            await self._store.reclaim_space()

@@ -15,6 +15,7 @@ from hearthline.journal.etcd.codec import decode_batch, encode_batch
 from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.etcd.testimony import Testimony
 from hearthline.journal.store import (
+    ABSENT,
     Result,
     StoreFullError,
     StoreStatus,
@@ -30,6 +31,7 @@ COMPACTION_INTERVAL_S = 120.0
 """A compaction walks every retained key, so it runs more often only near the quota."""
 
 _RECLAIM_KEY = b"\0reclaim"
+_COMPACTION_TIME_KEY = b"\0compacted-at"
 _NEAR_QUOTA_SHARE = 0.7
 _TRY_TIMEOUT_GROWTH = 1.25
 _MIN_THROUGHPUT_BYTES_PER_S = 4e6
@@ -87,10 +89,7 @@ class EtcdStore:
         ):
             await self._compact_urgently(status.header.revision)
         elif idle_s > COMPACTION_INTERVAL_S:
-            await maintenance.compact_history(
-                self._endpoints[0], status.header.revision, is_awaited=False
-            )
-            self._compacted_at = self._loop.time()
+            await self._compact_if_due(status.header.revision)
         if status.has_space_alarm:
             statuses = await maintenance.fetch_statuses(self._endpoints)
             if voters := [endpoint for endpoint in statuses if not statuses[endpoint].is_learner]:
@@ -106,6 +105,18 @@ class EtcdStore:
         await self._queue.close()
         for endpoint in self._endpoints:
             endpoint.close()
+
+    async def _compact_if_due(self, revision: int) -> None:
+        """Compact unless another client has. etcd would queue one full walk for each of them."""
+        entries = (await self.transact(Transaction(reads=[_COMPACTION_TIME_KEY]))).entries
+        now = self._runtime.get_wall_time()
+        if entries and (age_s := abs(now - float(entries[0].value))) < COMPACTION_INTERVAL_S:
+            self._compacted_at = self._loop.time() - age_s
+            return
+        condition = (_COMPACTION_TIME_KEY, entries[0].revision if entries else ABSENT)
+        claim = Transaction([condition], [(_COMPACTION_TIME_KEY, b"%f" % now)])
+        if (await self.transact(claim)).is_applied:
+            await maintenance.compact_history(self._endpoints[0], revision, is_awaited=False)
 
     async def _compact_urgently(self, revision: int) -> None:
         started_at = self._loop.time()

@@ -30,7 +30,7 @@ class SupervisorConfig(Config, frozen=True):
     etcd_command: str = "etcd"
     heartbeat_interval_ms: PositiveInt = 25
     election_timeout_ms: PositiveInt = 200
-    backend_quota_bytes: PositiveInt = 12 << 30
+    backend_quota_bytes: PositiveInt = 16 << 30
     """etcd's limit on its file. Keep it well above the routers' `journal.quota_bytes`."""
 
     def __post_init__(self) -> None:

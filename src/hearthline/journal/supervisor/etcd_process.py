@@ -22,6 +22,12 @@ _PR_SET_PDEATHSIG = 1
 _STOP_TIMEOUT_S = 1.0
 _INHERITED_VARIABLES = ("GOMAXPROCS", "GOGC", "GOMEMLIMIT", "ETCD_UNSUPPORTED_ARCH")
 """Any other `ETCD_` variable could override the supervisor's decisions."""
+_TUNING_VARIABLES = {
+    "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "5000",
+    "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE": "map",
+}
+"""For millions of keys; see journal/retention.md. Unlike a flag, a variable that a later version
+of etcd has renamed does not stop it from starting."""
 
 
 def find_etcd(etcd_command: str = "etcd") -> str:
@@ -56,7 +62,8 @@ async def run_etcd(
         find_etcd(config.etcd_command),
         *await asyncio.to_thread(_format_flags, config, etcd_directory),
         *extra_flags,
-        env={name: os.environ[name] for name in _INHERITED_VARIABLES if name in os.environ},
+        env=_TUNING_VARIABLES
+        | {name: os.environ[name] for name in _INHERITED_VARIABLES if name in os.environ},
         preexec_fn=bind_to_supervisor,
     )
     try:

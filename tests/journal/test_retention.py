@@ -1,0 +1,123 @@
+"""Scans, batches and expiry at sizes where one read must not span a whole prefix."""
+
+import asyncio
+import random
+
+import pytest
+
+from hearthline.journal import keys, retention
+from hearthline.journal.config import JournalConfig
+from hearthline.journal.records import Receipt, Record, UsageRecord, encode_value
+from hearthline.journal.requests import RequestJournal
+from hearthline.journal.scans import split_prefix
+from hearthline.journal.store import KeyRange, Transaction, select_prefix
+from hearthline.journal.stores import open_store
+from hearthline.protocol.request_ids import format_request_id
+
+NOW = 1_800_000_000.0
+
+
+class ObservedStore:
+    """Records the most keys that one range has spanned, counting deleted keys as etcd does."""
+
+    def __init__(self, store):
+        self.max_visited_count = 0
+        self._store = store
+        self._keys = set()
+
+    async def transact(self, transaction):
+        self._keys.update(key for key, _ in transaction.puts)
+        for read in transaction.reads:
+            if isinstance(read, KeyRange):
+                visited_count = sum(read.start <= key < read.end for key in self._keys)
+                self.max_visited_count = max(self.max_visited_count, visited_count)
+        return await self._store.transact(transaction)
+
+    async def put_all(self, puts):
+        for start in range(0, len(puts), 2000):
+            await self.transact(Transaction(puts=puts[start : start + 2000]))
+
+    async def count_keys(self, prefix):
+        scan = Transaction(reads=[select_prefix(prefix, 10**6)])
+        return len((await self._store.transact(scan)).entries)
+
+
+@pytest.fixture
+async def store(tmp_path):
+    store = await open_store(JournalConfig(sqlite_path=tmp_path / "journal.db"))
+    yield ObservedStore(store)
+    await store.close()
+
+
+def build_request_ids():
+    """Return three minutes of IDs, and some from other clocks and another metro name."""
+    rng = random.Random(1)
+    origins = [("denver", NOW - index * 0.03) for index in range(6000)]
+    origins += [("denver", NOW - 86_400), ("denver", NOW + 600), ("austin", NOW), ("tulsa", NOW)]
+    return [format_request_id(*origin, rng.randbytes(16), "acme") for origin in origins]
+
+
+def build_receipt(request_id, finished_at=NOW):
+    return Receipt(UsageRecord(request_id, "acme", "m", None, finished_at, "completed"))
+
+
+async def put_batches(store, numbers):
+    """Batch `n` has one outcome, which finished at time `n`."""
+    puts = [(keys.NEXT_BATCH, encode_value(numbers.stop))]
+    for number in numbers:
+        puts += retention.encode_batch(number, [build_receipt(f"r{number}", number)])
+        puts.append((keys.OUTCOME + b"r%d" % number, b""))
+    await store.put_all(puts)
+
+
+@pytest.mark.parametrize("now", [NOW, NOW - 100, 0.0])
+async def test_scan_yields_each_record_once_whatever_the_clock(store, now):
+    request_ids, value = build_request_ids(), encode_value(Record("a", 1, None))
+    await store.put_all([(keys.RECORD + name.encode(), value) for name in request_ids])
+    pages = RequestJournal(store).scan_records("denver", now)
+    assert sorted([r.request_id async for page in pages for r in page]) == sorted(request_ids)
+    if now == NOW:
+        assert store.max_visited_count < 300
+
+
+async def test_competing_routers_seal_each_receipt_once(store):
+    request_ids = build_request_ids()
+    await store.put_all(
+        [(keys.RECEIPT + name.encode(), encode_value(build_receipt(name))) for name in request_ids]
+    )
+
+    async def seal_all(now):
+        while await store.count_keys(keys.RECEIPT):
+            for key_range in split_prefix(keys.RECEIPT, "denver", now):
+                await retention.seal_receipts(store, key_range)
+
+    await asyncio.gather(seal_all(NOW), seal_all(NOW), seal_all(NOW - 3))
+    records, _ = await retention.read_usage(store, 0, 1000)
+    assert sorted(usage.request_id for usage in records) == sorted(request_ids)
+
+
+@pytest.mark.parametrize("batch_count", [0, 1, 255, 256, 257, 513, 3000])
+@pytest.mark.parametrize("start_cursor", [0, 10**9])
+async def test_backlog_is_found_with_short_reads(store, start_cursor, batch_count):
+    end_cursor = start_cursor + batch_count
+    await put_batches(store, range(start_cursor, end_cursor))
+    oldest_finished_at = start_cursor if batch_count else None
+    backlog = await retention.read_usage_backlog(store)
+    assert backlog == (start_cursor, end_cursor, oldest_finished_at)
+
+    cursor = start_cursor + batch_count * 2 // 3
+    await retention.discard_usage(store, cursor)
+    assert (await retention.read_usage_backlog(store)).start_cursor == cursor
+    assert await store.count_keys(keys.USAGE_BATCH) == end_cursor - cursor
+    records, _ = await retention.read_usage(store, cursor, 8)
+    assert [usage.finished_at for usage in records] == list(range(cursor, end_cursor)[:8])
+    assert store.max_visited_count <= 256
+
+
+async def test_competing_routers_expire_only_what_is_due(store):
+    await put_batches(store, range(5000, 7000))
+    await asyncio.gather(*(retention.expire_batches(store, at) for at in (5100, 5300, 5300)))
+    await retention.expire_batches(store, 5300)
+    assert await store.count_keys(keys.OUTCOME) == 1700
+    assert await store.count_keys(keys.EXPIRY_BATCH) == 1700
+    assert store.max_visited_count <= 256
