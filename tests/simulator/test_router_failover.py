@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from hearthline.journal import keys
-from hearthline.protocol.messages import Directory, Hello, Ping, Report, Welcome
+from hearthline.protocol.messages import Cancel, Directory, Hello, Ping, Report, Welcome
 from hearthline.testbed.history import FaultRecord
 from hearthline.testbed.outcomes import get_status
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
@@ -72,8 +72,10 @@ def steps():
 
 
 def test_steps_cover_the_life_of_a_request(steps):
-    expected = ["Reserve", "Pull", "commit record", "Grant", "Events", "Finish", "commit outcome"]
-    assert set(steps) >= set(expected)
+    """The record's commit and the grant are concurrent. Every other order is fixed."""
+    for step in ("commit record", "Grant"):
+        expected = ["Reserve", "Pull", step, "Events", "Finish", "commit outcome", "Confirm"]
+        assert [name for name in dict.fromkeys(steps) if name in expected] == expected
 
 
 @pytest.mark.parametrize(
@@ -88,19 +90,28 @@ def test_request_completes_without_regeneration(steps, action, drain_timeout_s):
         assert (run.violations, run.leaks) == ([], {}), context
         assert get_status(record) == "completed", context
         trace = run.audit.traces[record.request_id]
-        assert trace.outcome.attempt == 1, context
+        # A partition can drop a grant whose request is acknowledged. Only attempt 2 then runs.
+        is_grant_lost = action == "partition" and "Grant" not in fault.steps[: step_index + 1]
+        is_first_run = len(run.history.engine_runs) == 1
+        assert trace.outcome.attempt <= (2 if is_grant_lost and is_first_run else 1), context
         labels = [engine_run.label for engine_run in run.history.engine_runs]
         assert len(labels) == len(set(labels)), context
+        # Only a client that had no acknowledgement yet may submit a second request.
+        max_run_count = 1 if record.acknowledged_at <= fault.failed_at else 2
+        assert len(labels) == len(run.audit.traces) <= max_run_count, context
         for committed_at, version in trace.records[1:]:
             assert version.owner != trace.records[0][1].owner, context
             assert committed_at - fault.failed_at < MAX_ADOPTION_DELAY_S, context
 
 
 @pytest.mark.parametrize("wake_delay_s", [3.0, 4.5, 12.0])
-def test_router_that_wakes_changes_nothing(wake_delay_s):
+def test_router_that_wakes_changes_nothing(monkeypatch, wake_delay_s):
     """The old owner wakes during or after the adopted stream, with a cancel in its queue."""
+    # A batched write would wait until the overdue heartbeat has ended the session.
+    monkeypatch.setattr("hearthline.journal.requests.BATCH_DELAY_S", 0.0)
     cluster = create_cluster()
     late_writes = []
+    late_cancels = []
 
     async def pause_owner():
         await asyncio.sleep(1)
@@ -117,7 +128,12 @@ def test_router_that_wakes_changes_nothing(wake_delay_s):
             ):
                 late_writes.append(result.is_applied)
 
+        def observe_message(link, message):
+            if link.peer.name == owner.host.name and isinstance(message, Cancel):
+                late_cancels.append(message)
+
         journal.observers.append(observe_transaction)
+        cluster.fabric.observers.append(observe_message)
         owner.resume()
 
     journal = cluster.journals[METRO]
@@ -125,7 +141,8 @@ def test_router_that_wakes_changes_nothing(wake_delay_s):
     assert (run.violations, run.leaks) == ([], {})
     assert get_status(run.history.requests[0]) == "completed"
     assert len(run.history.engine_runs) == 1
-    assert not any(late_writes)
+    assert set(late_writes) == {False}, "expected the old owner to write, and to be refused"
+    assert late_cancels == []
 
 
 @pytest.mark.parametrize("drain_timeout_s", [0.5, 30])
