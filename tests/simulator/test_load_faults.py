@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
+from hearthline.protocol.messages import Pull
 from hearthline.testbed.history import FaultRecord
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
 from hearthline.testbed.scenario import Event, GpuClass, Links, Metro
@@ -22,24 +23,31 @@ def assert_all_completed(run):
     assert {get_status(record) for record in run.history.requests} == {"completed"}
 
 
-def run_steady_load(duration_s, **scenario_fields):
-    cluster = create_cluster(gpu_classes=UNIFORM_GPUS, **scenario_fields)
-    run = run_requests(cluster, create_steady_requests(duration_s))
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_gray_home_gets_no_work_and_serves_again_after_it_heals(seed):
+    """Its slow pulls would lose anyway, so only their absence shows that it was judged gray."""
+    cluster = create_cluster(
+        gpu_classes=UNIFORM_GPUS,
+        seed=seed,
+        links=Links(rtt_ms=20),
+        events=(Event(4, "degrade_link", for_s=18),),
+    )
+    gray_id = cluster.plan.faults[0].target_id
+    pull_times = []
+
+    def observe_message(link, message):
+        if link.peer.name == gray_id and isinstance(message, Pull):
+            pull_times.append(cluster.runtime.get_wall_time())
+
+    cluster.fabric.observers.append(observe_message)
+    run = run_requests(cluster, create_steady_requests(30))
     assert_all_completed(run)
-    return cluster.plan, run
-
-
-def test_gray_home_gets_no_work_and_serves_again_after_it_heals():
-    events = (Event(2, "degrade_link", for_s=20),)
-    metros = (Metro(METRO, nodes=3, routers=2),)
-    plan, run = run_steady_load(52, events=events, metros=metros)
-    start_times_s = [
-        engine_run.started_at - run.history.started_at
-        for engine_run in run.history.engine_runs
-        if engine_run.node_id == plan.faults[0].target_id
-    ]
-    assert not any(2 + 2.5 < start_s < 22 for start_s in start_times_s)
-    assert max(start_times_s) > 22
+    start_times = [each.started_at for each in run.history.engine_runs if each.node_id == gray_id]
+    for wall_times in (pull_times, start_times):
+        times_s = [wall_time - run.history.started_at for wall_time in wall_times]
+        assert min(times_s) < 4
+        assert not any(4 + 2.5 < time_s < 22 for time_s in times_s)
+        assert max(times_s) > 22
 
 
 @pytest.mark.parametrize("events", [(), (Event(0, "kill", role="router", share=1, for_s=0.1),)])
@@ -55,7 +63,9 @@ def test_burst_on_one_stale_snapshot_overfills_no_home(events):
 
 
 def test_requests_complete_when_every_link_is_slow():
-    _, run = run_steady_load(10, links=Links(rtt_ms=300))
+    cluster = create_cluster(gpu_classes=UNIFORM_GPUS, links=Links(rtt_ms=300))
+    run = run_requests(cluster, create_steady_requests(10))
+    assert_all_completed(run)
     assert len(run.history.engine_runs) == len(run.history.requests)
 
 

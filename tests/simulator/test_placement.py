@@ -1,7 +1,11 @@
 """Where production placement sends requests, in virtual time."""
 
+from collections import Counter
+
+import pytest
 from msgspec.structs import replace
 
+from hearthline.protocol.messages import Decline, Pull
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
 from hearthline.testbed.report.stages import summarize_slowest
 from hearthline.testbed.scenario import GpuClass, Metro
@@ -27,10 +31,10 @@ def create_metro(node_count, gpu_classes=(SLOW, FAST), **fields):
     return create_cluster(metros=metros, gpu_classes=gpu_classes, **fields)
 
 
-def create_turns(conversation_count, turn_count):
-    """Arrivals are apart, since another request's hold on a GPU may outweigh its cache."""
+def create_turns(conversation_count, turn_count, gap_ms=200):
+    """With a small `gap_ms`, another conversation's hold on a GPU may outweigh its cache."""
     rows = [
-        TraceRow(2000 * turn + 200 * index, METRO, "t", f"c{index}", 1000 + 100 * turn, 20, True)
+        TraceRow(2000 * turn + gap_ms * index, METRO, "t", f"c{index}", 1000 + 100 * turn, 20, True)
         for turn in range(turn_count)
         for index in range(conversation_count)
     ]
@@ -68,6 +72,30 @@ def test_follow_up_turns_reach_their_cache_through_any_router():
 
     assert count_cache_hits(prefix_affinity=True) == 10
     assert count_cache_hits(prefix_affinity=False) < 10
+
+
+@pytest.mark.parametrize("seed", [0, 1, 3])
+def test_simultaneous_turns_miss_their_cache_only_behind_another_hold(seed):
+    cluster = create_metro(40, (replace(SLOW, share=1.0),), seed=seed)
+    reservation_counts = Counter()
+
+    def observe_message(link, message):
+        if isinstance(message, Pull | Decline):
+            turn = int((cluster.runtime.get_wall_time() - started_at) // 2)
+            reservation_counts[turn, link.peer.name] += 1
+
+    async def start_observer():
+        nonlocal started_at
+        started_at = cluster.runtime.get_wall_time()
+        cluster.fabric.observers.append(observe_message)
+
+    started_at = 0.0
+    requests = create_turns(conversation_count=5, turn_count=3, gap_ms=0)
+    run = run_requests(cluster, requests, start_observer)
+    runs_by_label = {each.label: each for each in run.history.engine_runs}
+    runs = [runs_by_label[request.label] for request in requests]
+    for index, (previous, current) in enumerate(zip(runs, runs[5:], strict=False), start=5):
+        assert current.cached_tokens > 900 or reservation_counts[index // 5, previous.node_id] > 1
 
 
 def test_hot_prefix_spreads_instead_of_overloading_its_gpu():

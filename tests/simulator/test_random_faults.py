@@ -14,7 +14,7 @@ print(*(run_trial(seed).digest for seed in (0, 1)))
 """
 
 
-@pytest.mark.parametrize("seed", range(24))
+@pytest.mark.parametrize("seed", range(30))
 def test_seed_keeps_every_promise(seed):
     assert run_trial(seed).failures == [], f"hearthline simulate-faults --seeds {seed} --trace"
 
@@ -32,7 +32,7 @@ def test_seed_replays_exactly_with_any_hash_seed_and_after_other_seeds():
 
 
 def test_command_runs_a_range_of_seeds_in_worker_processes():
-    result = CliRunner().invoke(main, ["simulate-faults", "--seeds", "24:26", "--jobs", "2"])
+    result = CliRunner().invoke(main, ["simulate-faults", "--seeds", "30:32", "--jobs", "2"])
     assert (result.exit_code, result.output.splitlines()[-1]) == (0, "2 of 2 seeds passed.")
 
 
