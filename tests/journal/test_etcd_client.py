@@ -80,6 +80,19 @@ async def test_try_that_timed_out_can_still_answer(open_mock_store):
     assert (await store.transact(Transaction())).is_applied
 
 
+async def test_long_stall_draws_few_tries(open_mock_store):
+    store, tried_indexes = await open_mock_store(hang, hang, hang)
+    with pytest.raises(StoreUnavailableError):
+        await store.transact(Transaction())
+    tried_indexes.clear()
+    writes = []
+    for _ in range(10):
+        writes.append(asyncio.create_task(store.transact(Transaction())))
+        await asyncio.sleep(0.1)
+    await asyncio.gather(*writes, return_exceptions=True)
+    assert len(tried_indexes) <= 15
+
+
 async def test_outage_names_its_cause_and_gives_no_testimony(open_mock_store):
     store, tried_indexes = await open_mock_store(refuse, refuse, refuse)
     with pytest.raises(StoreUnavailableError, match="no leader"):

@@ -15,6 +15,9 @@ from hearthline.journal.store import StoreFullError, StoreUnavailableError
 MAX_IDLE_CONNECTIONS = 8
 MAX_RESPONSE_BYTES = 256 << 20
 
+_LATE_RESPONSE_TIMEOUT_S = 1.0
+"""How long a cancelled request keeps its connection. Dialling again would load a slow member."""
+
 
 class _Connection(asyncio.Protocol):
     """Carries one request at a time, and returns to `idle_connections` after each response."""
@@ -25,6 +28,7 @@ class _Connection(asyncio.Protocol):
         self._parser = httptools.HttpResponseParser(self)
         self._body = bytearray()
         self._response: asyncio.Future[bytearray] | None = None
+        """Of the request that the member has not answered yet."""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -47,10 +51,13 @@ class _Connection(asyncio.Protocol):
             self._abort_after_read()
 
     def on_message_complete(self) -> None:
-        response, body, self._body = self._response, self._body, bytearray()
-        if response is None or response.done():
+        response, body = self._response, self._body
+        self._response, self._body = None, bytearray()
+        if response is None:
             return
-        if (status := self._parser.get_status_code()) == 200:
+        if response.done():
+            pass
+        elif (status := self._parser.get_status_code()) == 200:
             response.set_result(body)
         else:
             error_type = StoreFullError if b"space exceeded" in body else StoreUnavailableError
@@ -73,6 +80,11 @@ class _Connection(asyncio.Protocol):
 
     def _abort_if_cancelled(self, response: asyncio.Future[bytearray]) -> None:
         if response.cancelled():
+            loop = asyncio.get_running_loop()
+            loop.call_later(_LATE_RESPONSE_TIMEOUT_S, self._abort_if_unanswered, response)
+
+    def _abort_if_unanswered(self, response: asyncio.Future[bytearray]) -> None:
+        if response is self._response:
             self.transport.abort()
 
 
@@ -87,14 +99,14 @@ class Endpoint:
             f"POST /v3/%b HTTP/1.1\r\nHost: {self._parts.netloc}\r\nContent-Length: %d\r\n\r\n%b"
         ).encode()
         self._idle_connections: list[_Connection] = []
+        self._dial_lock = asyncio.Lock()
+        """One handshake at a time, so that a slow member is not made slower."""
 
     def send(self, method: bytes, body: bytes) -> asyncio.Future[bytearray]:
-        """POST `body` to `/v3/<method>`. Cancelling the future closes its connection."""
+        """POST `body` to `/v3/<method>`. The member may act on it even after a cancellation."""
         request = self._header_format % (method, len(body), body)
-        while self._idle_connections:
-            connection = self._idle_connections.pop()
-            if not connection.transport.is_closing():
-                return connection.send_request(request)
+        if connection := self._take_idle_connection():
+            return connection.send_request(request)
         return asyncio.create_task(self._connect_and_send(request))
 
     async def call(self, method: bytes, body: bytes, timeout_s: float) -> bytearray:
@@ -108,7 +120,19 @@ class Endpoint:
         while self._idle_connections:
             self._idle_connections.pop().transport.abort()
 
+    def _take_idle_connection(self) -> _Connection | None:
+        while self._idle_connections:
+            connection = self._idle_connections.pop()
+            if not connection.transport.is_closing():
+                return connection
+        return None
+
     async def _connect_and_send(self, request: bytes) -> bytearray:
+        async with self._dial_lock:
+            connection = self._take_idle_connection() or await self._open_connection()
+        return await connection.send_request(request)
+
+    async def _open_connection(self) -> _Connection:
         try:
             _, connection = await asyncio.get_running_loop().create_connection(
                 lambda: _Connection(self.url, self._idle_connections),
@@ -120,4 +144,4 @@ class Endpoint:
             raise StoreUnavailableError(f"{self.url}: {error}") from error
         if connection.transport.is_closing():
             raise StoreUnavailableError(f"{self.url}: connection lost")
-        return await connection.send_request(request)
+        return connection

@@ -33,7 +33,8 @@ COMPACTION_INTERVAL_S = 120.0
 _RECLAIM_KEY = b"\0reclaim"
 _COMPACTION_TIME_KEY = b"\0compacted-at"
 _NEAR_QUOTA_SHARE = 0.7
-_TRY_TIMEOUT_GROWTH = 1.25
+_STALL_SHARE = 0.5
+"""Tries are this share of a stall's duration apart, so that a long stall draws few of them."""
 _MIN_THROUGHPUT_BYTES_PER_S = 4e6
 _REFUSAL_BACKOFF_S = 0.05
 _LATENCY_SMOOTHING = 0.1
@@ -63,6 +64,8 @@ class EtcdStore:
         self._testimony: Testimony | None = None
         self._testified_at = -math.inf
         self._latency_s = 0.0
+        self._stalled_at = math.inf
+        """When a try first timed out since the last answer."""
         self._used_bytes = 0
         self._compacted_at = self._loop.time()
         self._compaction_duration_s = 0.0
@@ -128,7 +131,9 @@ class EtcdStore:
             await self._queue.submit(Transaction(puts=[(_RECLAIM_KEY, b"")]))
 
     def _get_try_timeout_s(self) -> float:
-        return min(max(MIN_TRY_TIMEOUT_S, _LATENCY_MARGIN * self._latency_s), MAX_TRY_TIMEOUT_S)
+        stall_s = self._loop.time() - self._stalled_at
+        timeout_s = max(_LATENCY_MARGIN * self._latency_s, _STALL_SHARE * stall_s)
+        return min(max(MIN_TRY_TIMEOUT_S, timeout_s), MAX_TRY_TIMEOUT_S)
 
     async def _commit_batch(self, batch: list[Transaction]) -> Sequence[Result | Exception]:
         try:
@@ -165,7 +170,9 @@ class EtcdStore:
                         failure_count += 1
                 self._demote_endpoint(endpoint)
                 if not done:
-                    timeout_s *= _TRY_TIMEOUT_GROWTH * self._runtime.rng.uniform(0.9, 1.1)
+                    self._stalled_at = min(self._stalled_at, self._loop.time())
+                    jitter = self._runtime.rng.uniform(0.9, 1.1)
+                    timeout_s = jitter * self._get_try_timeout_s() + transfer_s
                 elif failure_count >= len(self._endpoints):
                     failure_count = 0
                     await asyncio.sleep(self._runtime.add_jitter(_REFUSAL_BACKOFF_S))
@@ -187,7 +194,11 @@ class EtcdStore:
         except msgspec.DecodeError as error:
             raise StoreUnavailableError(f"{endpoint.url}: not an etcd response: {error}") from error
         now, revision = self._loop.time(), results[0].revision
-        self._latency_s += _LATENCY_SMOOTHING * (now - started_at - self._latency_s)
+        # One late answer shows a slow cluster, not a dead member, and more tries would harm it.
+        latency_s = now - started_at
+        gain = 1 if latency_s > max(MIN_TRY_TIMEOUT_S, self._latency_s) else _LATENCY_SMOOTHING
+        self._latency_s += gain * (latency_s - self._latency_s)
+        self._stalled_at = math.inf
         # Real-time order comes first, because a forced recovery can lower the revision.
         if (
             not self._testimony
