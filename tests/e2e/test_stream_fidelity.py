@@ -10,7 +10,7 @@ import pytest
 
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
 from hearthline.router.api.inputs import MAX_BODY_BYTES
-from hearthline.testbed.cluster.settings import MODEL
+from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.api import MESSAGES, USAGE, build_chunk_fields, build_tool_call_deltas
 from tests.support.cluster import start_cluster, use_mock_engine
 from tests.support.scripted_engine import (

@@ -7,12 +7,14 @@ from urllib.parse import urlsplit
 
 import aiohttp
 
+from hearthline.testbed.fake_engine.config import MODEL
+
 CHAT_PATH = "/v1/chat/completions"
 
 
 def build_chat_body(prompt_tokens: int = 4, **fields: Any) -> dict[str, Any]:
     messages = [{"role": "user", "content": "word" * prompt_tokens}]
-    return {"model": "hearthline-8b", "messages": messages, **fields}
+    return {"model": MODEL, "messages": messages, **fields}
 
 
 async def call_json(method: str, url: str, body: Any = None) -> tuple[int, Any]:

@@ -27,7 +27,7 @@ from hearthline.protocol.messages import (
     Stopped,
     StopReason,
 )
-from hearthline.testbed.cluster.settings import MODEL
+from hearthline.testbed.fake_engine.config import MODEL
 
 IDLE_STATES = [GpuState(0, 256, 0, 1_000_000, 1_000_000)]
 """The most attractive state that the protocol can express."""

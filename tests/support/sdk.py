@@ -8,7 +8,7 @@ import openai
 import pytest
 from openai.types.chat import ChatCompletionChunk
 
-from hearthline.testbed.cluster.settings import MODEL
+from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.api import MESSAGES
 
 MOVING_TOKEN_COUNT = 400

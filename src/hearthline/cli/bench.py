@@ -13,6 +13,7 @@ from hearthline.config import ConfigError
 from hearthline.testbed.bench.runner import Benchmark, run_benchmark
 from hearthline.testbed.links import Backend
 from hearthline.testbed.peers.proxies import PROXY_POLICIES
+from hearthline.testbed.peers.sparrow import PLACERS
 from hearthline.testbed.report.output import publish_report
 from hearthline.testbed.scenario import load_scenario
 
@@ -21,7 +22,7 @@ from hearthline.testbed.scenario import load_scenario
 @scenario_options
 @click.option(
     "--policy",
-    type=click.Choice(["hearthline", "sparrow", *PROXY_POLICIES]),
+    type=click.Choice([*PLACERS, *PROXY_POLICIES]),
     default="hearthline",
     show_default=True,
 )

@@ -9,10 +9,7 @@ from hearthline.config import load_config
 from hearthline.process import run_process
 from hearthline.router.config import RouterConfig
 from hearthline.router.main import serve_router
-from hearthline.router.placement import Placer
-from hearthline.testbed.peers.sparrow import SparrowPlacer
-
-_PLACERS = {"hearthline": Placer, "sparrow": SparrowPlacer}
+from hearthline.testbed.peers.sparrow import PLACERS
 
 
 @click.command()
@@ -23,7 +20,7 @@ _PLACERS = {"hearthline": Placer, "sparrow": SparrowPlacer}
 @click.option("--link-address", metavar="HOST:PORT", help="Overrides link_address.")
 @click.option(
     "--policy",
-    type=click.Choice(list(_PLACERS)),
+    type=click.Choice(list(PLACERS)),
     default="hearthline",
     help="sparrow is the baseline for benchmarks, and has no deadlines.",
 )
@@ -33,4 +30,4 @@ def command(config_path: Path, policy: str, **overrides: str | None) -> None:
     SIGTERM drains it, SIGINT hands its requests over at once, and SIGHUP reloads the file.
     """
     read_config = functools.partial(load_config, config_path, RouterConfig, overrides)
-    run_process(serve_router(read_config, _PLACERS[policy]))
+    run_process(serve_router(read_config, PLACERS[policy]))

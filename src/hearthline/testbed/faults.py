@@ -18,7 +18,7 @@ from hearthline.testbed.history import (
     TargetRole,
 )
 from hearthline.testbed.plan import Fault, LinkState, Plan
-from hearthline.testbed.scenario import Event, RestartDisk
+from hearthline.testbed.scenario import LINK_EVENT_ACTIONS, Event, RestartDisk
 
 _ProcessState: TypeAlias = Literal["running", "paused", "draining", "killed"]
 
@@ -117,7 +117,7 @@ class FaultRunner:
             await self._reconcile_budget(target_id)
         elif event.action == "silence_panel":
             await self._reconcile_silence(target_id)
-        elif event.action in ("degrade_link", "partition"):
+        elif event.action in LINK_EVENT_ACTIONS:
             await self._reconcile_link(role, target_id)
         elif role in ("node", "agent"):
             await self._reconcile_process("node", target_id)

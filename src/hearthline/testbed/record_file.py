@@ -19,7 +19,7 @@ def open_record_writer(path: Path | None) -> Iterator[Callable[[Any], object]]:
     try:
         file = path.open("ab", buffering=0)
     except OSError as error:
-        raise ConfigError(f"cannot open log_path: {error}") from error
+        raise ConfigError(f"cannot open {path}: {error}") from error
     with file:
         yield lambda record: file.write(msgspec.json.encode(record) + b"\n")
 

@@ -20,6 +20,7 @@ MetroName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,4
 EventAction: TypeAlias = Literal[
     "reclaim", "silence_panel", "degrade_link", "kill", "pause", "drain", "partition"
 ]
+LINK_EVENT_ACTIONS = ("degrade_link", "partition")
 EventRole: TypeAlias = Literal["node", "agent", "router", "journal", "journal_leader"]
 RestartDisk: TypeAlias = Literal["intact", "empty", "old"]
 
@@ -195,7 +196,7 @@ class Scenario(Config, frozen=True, kw_only=True):
     def needs_link_emulation(self) -> bool:
         """Whether a run on plain loopback would ignore part of the scenario."""
         actions = {event.action for event in self.events}
-        return self.links != Links() or not actions.isdisjoint({"degrade_link", "partition"})
+        return self.links != Links() or not actions.isdisjoint(LINK_EVENT_ACTIONS)
 
     def select_metros(self, name: str | None) -> list[Metro]:
         """Return the metro called `name`, or every metro for None."""

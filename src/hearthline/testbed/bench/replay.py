@@ -12,7 +12,7 @@ from hearthline.testbed.bench.resources import ResourceUsage, measure_resources
 from hearthline.testbed.cluster.injector import ClusterInjector
 from hearthline.testbed.cluster.launcher import Cluster
 from hearthline.testbed.cluster.records import read_budget_changes, read_engine_runs
-from hearthline.testbed.cluster.settings import MODEL
+from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.faults import FaultRunner
 from hearthline.testbed.history import History
 from hearthline.testbed.links import Links, LinkStatistics

@@ -6,7 +6,6 @@ import itertools
 import os
 import statistics
 import time
-from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,6 +13,7 @@ from pathlib import Path
 import psutil
 
 from hearthline.testbed.cluster.processes import ProcessTable
+from hearthline.testbed.grouping import group_by
 from hearthline.testbed.load import worker
 
 _ROUTER_SAMPLE_INTERVAL_S = 0.25
@@ -127,9 +127,7 @@ class _Sampler:
         self._sample_processes(routers, is_baseline=False)
 
     def summarize_roles(self, duration_s: float) -> dict[str, RoleUsage]:
-        by_role: defaultdict[str, list[_ProcessUsage]] = defaultdict(list)
-        for usage in self._usages.values():
-            by_role[usage.role].append(usage)
+        by_role = group_by(self._usages.values(), lambda usage: usage.role)
         return {role: _summarize_usages(by_role[role], duration_s) for role in sorted(by_role)}
 
     def _sample_processes(self, processes: Iterable[psutil.Process], is_baseline: bool) -> None:

@@ -1,14 +1,13 @@
 """Checks a history against the promises P1 to P4, without trusting any router or agent."""
 
-from collections import defaultdict
-
 from hearthline.testbed.checker.admission import check_admission
 from hearthline.testbed.checker.outages import Outages
 from hearthline.testbed.checker.outcome import check_outcome
 from hearthline.testbed.checker.power import check_power
 from hearthline.testbed.checker.text import check_text
 from hearthline.testbed.checker.violation import Violation
-from hearthline.testbed.history import EngineRun, History
+from hearthline.testbed.grouping import group_by
+from hearthline.testbed.history import History
 from hearthline.testbed.plan import Plan
 
 __all__ = ["Violation", "check_history"]
@@ -17,9 +16,7 @@ __all__ = ["Violation", "check_history"]
 def check_history(plan: Plan, history: History) -> list[Violation]:
     """Return the violations in order of time, at most one of each kind for a request."""
     outages = Outages(plan, history.faults)
-    runs_by_label: defaultdict[str, list[EngineRun]] = defaultdict(list)
-    for run in history.engine_runs:
-        runs_by_label[run.request_label].append(run)
+    runs_by_label = group_by(history.engine_runs, lambda run: run.request_label)
     logged_tags = {run.run for run in history.engine_runs}
 
     violations = list(check_power(plan, history, outages))

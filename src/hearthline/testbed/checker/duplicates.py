@@ -1,10 +1,10 @@
 """Generations that computed the same request at the same time. No promise forbids them."""
 
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from hearthline.testbed.checker.outages import Outages
+from hearthline.testbed.grouping import group_by
 from hearthline.testbed.history import EngineRun
 from hearthline.testbed.plan import Plan
 
@@ -19,9 +19,7 @@ class Duplicate:
 
 def find_duplicates(plan: Plan, runs: Iterable[EngineRun], outages: Outages) -> Iterator[Duplicate]:
     """Yield one `Duplicate` for each run that overlaps an earlier run of its submission."""
-    runs_by_label: defaultdict[str, list[EngineRun]] = defaultdict(list)
-    for run in runs:
-        runs_by_label[run.label].append(run)
+    runs_by_label = group_by(runs, lambda run: run.label)
     for label, same_runs in runs_by_label.items():
         if len(same_runs) == 1 or not label:
             continue

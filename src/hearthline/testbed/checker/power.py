@@ -2,11 +2,11 @@
 
 import itertools
 import math
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from hearthline.testbed.checker.outages import Outages
 from hearthline.testbed.checker.violation import Violation
+from hearthline.testbed.grouping import group_by
 from hearthline.testbed.history import BudgetChange, EngineRun, History
 from hearthline.testbed.plan import Home, Plan
 
@@ -19,12 +19,11 @@ _WATTS_TOLERANCE = 1e-6
 def check_power(plan: Plan, history: History, outages: Outages) -> Iterator[Violation]:
     # A plain proxy leaves queueing to the engines. That draws no power, and P4 judges the wait.
     is_proxy = history.requests and not any(record.request_id for record in history.requests)
-    runs_by_node: defaultdict[str, list[EngineRun]] = defaultdict(list)
-    for run in history.engine_runs:
-        runs_by_node[run.node_id].append(run)
-    changes_by_node: defaultdict[str, list[BudgetChange]] = defaultdict(list)
-    for change in sorted(history.budget_changes, key=lambda change: change.changed_at):
-        changes_by_node[change.node_id].append(change)
+    runs_by_node = group_by(history.engine_runs, lambda run: run.node_id)
+    changes_by_node = group_by(
+        sorted(history.budget_changes, key=lambda change: change.changed_at),
+        lambda change: change.node_id,
+    )
 
     for node_id, runs in runs_by_node.items():
         home = plan.homes[node_id]

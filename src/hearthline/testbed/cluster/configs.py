@@ -1,16 +1,15 @@
 """The configuration of each member of a layout."""
 
-import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
-from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.node.config import NodeConfig
 from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.link import split_address
 from hearthline.router.config import EnrolmentConfig, MetroConfig, RouterConfig, TenantConfig
@@ -22,8 +21,9 @@ from hearthline.testbed.cluster.layout import (
     RouterLayout,
     SiteLayout,
 )
-from hearthline.testbed.cluster.settings import MODEL, ClusterSettings
+from hearthline.testbed.cluster.settings import ClusterSettings
 from hearthline.testbed.cluster.state import StateDirectory
+from hearthline.testbed.engine_configs import build_agent_engine_config, build_fake_engine_config
 from hearthline.testbed.fake_engine.config import FakeEngineConfig
 from hearthline.testbed.fake_panel import FakePanelConfig, get_panel_url
 from hearthline.testbed.peers.config import Backend, ProxyConfig
@@ -89,15 +89,10 @@ class ConfigBuilder:
     def build_node_config(self, layout: HomeLayout, *, is_packed: bool) -> NodeConfig:
         home, scenario = layout.home, self.layout.plan.scenario
         engines = tuple(
-            EngineConfig(
-                url=f"http://{layout.engine_addresses[index]}",
-                model=MODEL,
-                slots=gpu.slots,
-                context_tokens=scenario.engines.context_tokens,
-                idle_watts=gpu.idle_watts,
-                watts_per_slot=gpu.watts_per_slot,
-                prefill_tokens_per_s=gpu.prefill_tokens_per_s,
-                decode_tokens_per_s=gpu.decode_tokens_per_s,
+            replace(
+                build_agent_engine_config(
+                    scenario, gpu, f"http://{layout.engine_addresses[index]}"
+                ),
                 pid_path=None if is_packed else self._get_pid_path(home.node_id, index),
                 active_requests_metric="fake_engine_active_requests",
             )
@@ -122,22 +117,13 @@ class ConfigBuilder:
     ) -> list[FakeEngineConfig]:
         node_id, scenario = layout.home.node_id, self.layout.plan.scenario
         configs = (
-            FakeEngineConfig(
-                listen=layout.engine_addresses[index],
-                model=MODEL,
-                slots=gpu.slots,
-                prefill_tokens_per_s=gpu.prefill_tokens_per_s,
-                decode_tokens_per_s=gpu.decode_tokens_per_s,
-                decode_slowdown_per_stream=gpu.decode_slowdown_per_stream,
-                context_tokens=scenario.engines.context_tokens,
+            replace(
+                build_fake_engine_config(scenario, layout.home, index),
+                listen=address,
                 log_path=self.state.get_engine_log_path(node_id, index),
                 pid_path=None if is_packed else self._get_pid_path(node_id, index),
-                speed_factor=scenario.engines.speed_factor,
-                speed_variation=scenario.engines.speed_variation,
-                seed=zlib.crc32(f"{scenario.seed}/{node_id}/{index}".encode()),
-                ignore_cancels=layout.home.ignores_cancels,
             )
-            for index, gpu in enumerate(layout.home.gpus)
+            for index, address in enumerate(layout.engine_addresses)
         )
         return [self._adjust_config(node_id, config) for config in configs]
 

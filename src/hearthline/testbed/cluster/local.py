@@ -14,8 +14,9 @@ from hearthline.testbed.cluster.layout import HomeLayout, build_layout
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
 from hearthline.testbed.cluster.processes import ProcessRole
 from hearthline.testbed.cluster.readiness import wait_for_journal
-from hearthline.testbed.cluster.settings import MODEL, ClusterSettings
+from hearthline.testbed.cluster.settings import ClusterSettings
 from hearthline.testbed.cluster.state import open_state_directory
+from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.links import Endpoint
 from hearthline.testbed.plan import build_plan
 from hearthline.testbed.scenario import GpuClass, Links, Metro, Scenario

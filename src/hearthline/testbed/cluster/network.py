@@ -5,8 +5,7 @@ from contextlib import AbstractContextManager
 from hearthline.config import ConfigError
 from hearthline.testbed.links import Backend, LinkProfile, Links, MetroTopology, open_links
 from hearthline.testbed.plan import LinkState, MetroPlan, Plan
-
-_LINK_ACTIONS = ("degrade_link", "partition")
+from hearthline.testbed.scenario import LINK_EVENT_ACTIONS
 
 
 def open_plan_links(plan: Plan, backend: Backend | None) -> AbstractContextManager[Links]:
@@ -25,7 +24,7 @@ def open_plan_links(plan: Plan, backend: Backend | None) -> AbstractContextManag
 
 def check_link_events(plan: Plan, backend: Backend | None) -> None:
     for index, event in enumerate(plan.scenario.events):
-        if backend == "none" and event.action in _LINK_ACTIONS:
+        if backend == "none" and event.action in LINK_EVENT_ACTIONS:
             raise ConfigError(
                 f"events[{index}] ({event.action}) needs network namespaces, which "
                 "`--links none` does not create: pass `--links tun` or `--links netem`"

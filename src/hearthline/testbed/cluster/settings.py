@@ -6,8 +6,6 @@ from typing import Any, Literal, TypeAlias
 
 from hearthline.testbed.peers.proxies import PROXY_POLICIES
 
-MODEL = "hearthline-8b"
-
 JournalKind: TypeAlias = Literal["sqlite", "etcd"]
 
 

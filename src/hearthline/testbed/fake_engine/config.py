@@ -7,10 +7,12 @@ import msgspec
 
 from hearthline.config import Address, Config, PositiveFloat, PositiveInt
 
+MODEL = "hearthline-8b"
+
 
 class FakeEngineConfig(Config, frozen=True):
     listen: Address = "127.0.0.1:9000"
-    model: str = "hearthline-8b"
+    model: str = MODEL
     slots: PositiveInt = 8
     prefill_tokens_per_s: PositiveFloat = 3800.0
     decode_tokens_per_s: PositiveFloat = 110.0

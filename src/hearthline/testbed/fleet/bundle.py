@@ -2,7 +2,6 @@
 
 import secrets
 import shutil
-from collections import defaultdict
 from pathlib import Path
 
 import msgspec
@@ -12,6 +11,7 @@ from hearthline.journal.supervisor.credentials import ensure_journal_authority
 from hearthline.testbed.cluster.state import open_state_directory
 from hearthline.testbed.fleet.archive import read_archive, write_archive
 from hearthline.testbed.fleet.machines import Assignment, Machine, assign_machines
+from hearthline.testbed.grouping import group_by
 from hearthline.testbed.plan import build_plan
 from hearthline.testbed.scenario import Scenario
 from hearthline.testbed.workload.bodies import Request
@@ -64,9 +64,7 @@ def write_bundle(
         state.save_state()
         for metro in plan.metros:
             ensure_journal_authority(state.path, metro)
-    requests_by_metro: defaultdict[str, list[Request]] = defaultdict(list)
-    for request in requests:
-        requests_by_metro[request.row.metro].append(request)
+    requests_by_metro = group_by(requests, lambda request: request.row.metro)
     for metro in plan.metros:
         write_archive(_get_requests_path(path, metro), requests_by_metro[metro])
     scenario = msgspec.structs.replace(scenario, trace=None, workload=None)

@@ -9,6 +9,7 @@ import msgspec
 
 from hearthline.config import Config, ConfigError, Name
 from hearthline.testbed.plan import Fault, Home, Plan
+from hearthline.testbed.scenario import LINK_EVENT_ACTIONS
 
 MachineRole: TypeAlias = Literal["router", "journal", "homes", "load"]
 
@@ -96,9 +97,7 @@ def _check_machines(plan: Plan, machines: Sequence[Machine]) -> None:
 
 def _check_fault(plan: Plan, fault: Fault) -> None:
     event = fault.event
-    is_server_link = event.action in ("degrade_link", "partition") and (
-        fault.target_id not in plan.homes
-    )
+    is_server_link = event.action in LINK_EVENT_ACTIONS and (fault.target_id not in plan.homes)
     if is_server_link or event.role == "journal_leader":
         raise ConfigError(
             f"events[{plan.scenario.events.index(event)}] ({event.action} of the role "

@@ -6,6 +6,7 @@ Responses are parsed in the socket's callback, with no task switch for each chun
 import asyncio
 from collections import defaultdict
 from http import HTTPStatus
+from typing import cast
 from urllib.parse import quote, urlsplit
 
 import httptools
@@ -171,7 +172,7 @@ class _Connection(asyncio.Protocol):
             raise ConnectionError("the response was cut or is not HTTP")
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = transport  # type: ignore[assignment]  # uvloop's is not a subclass.
+        self.transport = cast(asyncio.Transport, transport)
 
     def data_received(self, data: bytes) -> None:
         if self._exchange is None:

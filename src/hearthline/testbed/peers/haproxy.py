@@ -8,12 +8,12 @@ for the size of the request's body. See journal/peers.md.
 
 import random
 import shutil
-from collections import defaultdict
 from collections.abc import Sequence
 from urllib.parse import urlsplit
 
 from hearthline.config import ConfigError
 from hearthline.testbed.fake_engine.prefix_cache import BYTES_PER_TOKEN
+from hearthline.testbed.grouping import group_by
 from hearthline.testbed.peers.config import Backend, ProxyConfig
 
 MAX_PREFILL_S = 0.4
@@ -87,9 +87,7 @@ def prepare_arguments(config: ProxyConfig) -> list[str]:
 
 
 def _render_config(config: ProxyConfig) -> str:
-    backends_by_rate: dict[float, list[Backend]] = defaultdict(list)
-    for backend in config.backends:
-        backends_by_rate[backend.prefill_tokens_per_s].append(backend)
+    backends_by_rate = group_by(config.backends, lambda backend: backend.prefill_tokens_per_s)
     frontend = _PREAMBLE.format(
         host=config.host, port=config.port, admin_port=config.admin_port, max_cost=_COST_SCALE**2
     )

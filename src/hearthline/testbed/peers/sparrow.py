@@ -29,3 +29,7 @@ class SparrowPlacer(Placer):
                         reservations.reserve(gpu, 0.0, _QUEUE_S)
                 await reservations.wait_until(reservations.is_settled, timeout_at)
             return reservations.take_offer()
+
+
+PLACERS: dict[str, type[Placer]] = {"hearthline": Placer, "sparrow": SparrowPlacer}
+"""The policies that a Hearthline router can run, by name."""

@@ -4,14 +4,14 @@ Times count from the moment at which the harness began to apply a fault, or to u
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any
 
 from hearthline.testbed.checker.power import list_excess_draws
-from hearthline.testbed.history import EngineRun, History, RequestRecord
+from hearthline.testbed.grouping import group_by
+from hearthline.testbed.history import History, RequestRecord
 from hearthline.testbed.plan import Fault, Plan
 from hearthline.testbed.report.samples import Sample, get_quantile, summarize_samples
 from hearthline.testbed.scenario import Event
@@ -52,8 +52,8 @@ class _Observer:
     def __init__(self, plan: Plan, history: History) -> None:
         self._plan = plan
         self._history = history
-        self._runs_by_node = _group_runs(history.engine_runs, lambda run: run.node_id)
-        self._runs_by_label = _group_runs(history.engine_runs, lambda run: run.request_label)
+        self._runs_by_node = group_by(history.engine_runs, lambda run: run.node_id)
+        self._runs_by_label = group_by(history.engine_runs, lambda run: run.request_label)
 
     def locate_fault(self, fault: Fault) -> _AppliedFault:
         def find_time(planned_s: float | None) -> float:
@@ -165,15 +165,6 @@ def _find_resume_time(record: RequestRecord) -> float:
         if call.kind == "resume" and (call.first_token_at or call.result == "completed"):
             return call.first_token_at or call.ended_at
     return math.inf
-
-
-def _group_runs(
-    runs: Iterable[EngineRun], get_key: Callable[[EngineRun], str]
-) -> Mapping[str, Sequence[EngineRun]]:
-    groups: defaultdict[str, list[EngineRun]] = defaultdict(list)
-    for run in runs:
-        groups[get_key(run)].append(run)
-    return groups
 
 
 def _get_maximum(values: Iterable[float]) -> float | None:

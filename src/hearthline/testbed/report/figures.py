@@ -5,13 +5,14 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, TypeAlias, TypeVar
+from typing import Any, TypeAlias
 
 import msgspec
 
 from hearthline.testbed.checker import Violation, check_history
 from hearthline.testbed.checker.duplicates import find_duplicates
 from hearthline.testbed.checker.outages import Outages
+from hearthline.testbed.grouping import group_by
 from hearthline.testbed.history import History
 from hearthline.testbed.plan import Plan
 from hearthline.testbed.report.events import measure_events
@@ -31,7 +32,6 @@ MAX_LISTED_VIOLATIONS = 25
 """For each kind. `violation_counts` has the totals."""
 
 _DISTRIBUTION_BOUNDS_MS = (*range(0, 2000, 20), *range(2000, 10_001, 200))
-_K = TypeVar("_K")
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,7 +66,7 @@ def build_report(
             f"the load generator's p99 lag is {lag_ms:g} ms, the limit is {MAX_LAG_P99_MS:g} ms"
         )
     cpu_s = history.router_cpu_s
-    by_second = _group_samples(samples, lambda sample: int(sample.arrival_s))
+    by_second = group_by(samples, lambda sample: int(sample.arrival_s))
     return {
         "scenario": scenario.name,
         "seed": scenario.seed,
@@ -137,17 +137,8 @@ def _summarize_window(samples: Iterable[Sample], window: Window) -> dict[str, An
 def _summarize_groups(
     samples: Iterable[Sample], get_name: Callable[[Sample], str], duration_s: float
 ) -> dict[str, Any]:
-    groups = sorted(_group_samples(samples, get_name).items())
+    groups = sorted(group_by(samples, get_name).items())
     return {name: summarize_samples(group, duration_s) for name, group in groups}
-
-
-def _group_samples(
-    samples: Iterable[Sample], get_key: Callable[[Sample], _K]
-) -> defaultdict[_K, list[Sample]]:
-    groups: defaultdict[_K, list[Sample]] = defaultdict(list)
-    for sample in samples:
-        groups[get_key(sample)].append(sample)
-    return groups
 
 
 def _list_violations(violations: Sequence[Violation], started_at: float) -> dict[str, Any]:

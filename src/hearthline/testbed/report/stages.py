@@ -4,6 +4,7 @@ import statistics
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
+from hearthline.testbed.grouping import group_by
 from hearthline.testbed.history import EngineRun, History, RequestRecord
 from hearthline.testbed.outcomes import get_ttft_ms
 from hearthline.testbed.plan import Plan
@@ -25,9 +26,7 @@ class _Stages(NamedTuple):
 
 def summarize_slowest(plan: Plan, history: History, warmup_s: float) -> dict[str, Any]:
     """Return the mean of each stage over the slowest 1% of the scored streams that got a token."""
-    runs_by_label: dict[str, list[EngineRun]] = {}
-    for run in history.engine_runs:
-        runs_by_label.setdefault(run.request_label, []).append(run)
+    runs_by_label = group_by(history.engine_runs, lambda run: run.request_label)
     streams = [
         (ttft_ms, record)
         for record in history.requests
@@ -39,7 +38,7 @@ def summarize_slowest(plan: Plan, history: History, warmup_s: float) -> dict[str
     rows = [
         stages
         for ttft_ms, record in slowest
-        if (stages := _split_time(plan, record, ttft_ms, runs_by_label.get(record.label, ())))
+        if (stages := _split_time(plan, record, ttft_ms, runs_by_label[record.label]))
     ]
     means = (round(statistics.fmean(column), 1) for column in zip(*rows, strict=True))
     return {"count": len(rows), **dict(zip(_Stages._fields, means, strict=False))}

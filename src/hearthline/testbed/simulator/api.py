@@ -15,8 +15,8 @@ from hearthline.router.api.errors import create_error_response
 from hearthline.router.api.prompts import build_prompt
 from hearthline.router.service import Cursor, RequestService, Submission
 from hearthline.runtime import Runtime
+from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.load.transport import CallRecorder
-from hearthline.testbed.simulator.configs import MODEL
 from hearthline.testbed.simulator.http import Exchange
 from hearthline.testbed.simulator.network import Fabric
 from hearthline.testbed.simulator.router import SimulatedRouter

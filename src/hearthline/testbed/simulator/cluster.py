@@ -6,10 +6,9 @@ import math
 from collections.abc import Iterable
 
 from hearthline.node.config import NodeConfig
-from hearthline.router.placement import Placer
 from hearthline.testbed.history import FaultRecord, History, RequestRecord, TargetRole
 from hearthline.testbed.load.client import CarefulClient
-from hearthline.testbed.peers.sparrow import SparrowPlacer
+from hearthline.testbed.peers.sparrow import PLACERS
 from hearthline.testbed.plan import LinkState, MetroPlan, Plan
 from hearthline.testbed.scenario import RestartDisk
 from hearthline.testbed.simulator.api import RouterTransport
@@ -34,8 +33,7 @@ from hearthline.testbed.simulator.watchdog import EngineProbe, SimulatedWatchdog
 STARTUP_S = 6.0
 """Enough for every home, a gray one too, to dial its routers and be measured by them."""
 
-_PLACERS: dict[str, type[Placer]] = {"hearthline": Placer, "sparrow": SparrowPlacer}
-POLICIES = (*_PLACERS, *PROXY_MODELS)
+POLICIES = (*PLACERS, *PROXY_MODELS)
 _logger = logging.getLogger(__name__)
 
 
@@ -189,7 +187,7 @@ class SimulatedCluster:
                     self.fabric,
                     host,
                     self.journals[metro.name],
-                    _PLACERS[settings.policy],
+                    PLACERS[settings.policy],
                     settings.max_clock_skew_s * self.runtime.rng.uniform(-1, 1),
                 )
             self._programs["router", router_id] = [program]

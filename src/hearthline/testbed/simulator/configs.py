@@ -1,18 +1,15 @@
 """The configuration of each simulated member. No path or URL in it is ever opened."""
 
-import zlib
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
 from hearthline.journal.config import JournalConfig
-from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.node.config import NodeConfig
 from hearthline.router.config import MetroConfig, RouterConfig
-from hearthline.testbed.fake_engine.config import FakeEngineConfig
+from hearthline.testbed.engine_configs import build_agent_engine_config
 from hearthline.testbed.plan import Home, MetroPlan, Plan
-
-MODEL = FakeEngineConfig().model
 
 _UNUSED_PATH = Path("/nonexistent")
 _UNUSED_URL = "http://simulated.invalid"
@@ -52,19 +49,7 @@ def build_router_config(
 
 def build_node_config(plan: Plan, home: Home, settings: SimulationSettings) -> NodeConfig:
     coalesce_ms = plan.scenario.coalesce_ms
-    engines = tuple(
-        EngineConfig(
-            _UNUSED_URL,
-            MODEL,
-            gpu.slots,
-            plan.scenario.engines.context_tokens,
-            gpu.idle_watts,
-            gpu.watts_per_slot,
-            gpu.prefill_tokens_per_s,
-            gpu.decode_tokens_per_s,
-        )
-        for gpu in home.gpus
-    )
+    engines = tuple(build_agent_engine_config(plan.scenario, gpu, _UNUSED_URL) for gpu in home.gpus)
     return NodeConfig(
         home.node_id,
         home.metro,
@@ -75,21 +60,6 @@ def build_node_config(plan: Plan, home: Home, settings: SimulationSettings) -> N
         engines,
         # Below this interval the agent would find one batch of the engine in each frame anyway.
         coalesce_ms=coalesce_ms if coalesce_ms > 1000 * settings.token_interval_s else 0.0,
-    )
-
-
-def build_engine_config(plan: Plan, home: Home, gpu_index: int) -> FakeEngineConfig:
-    gpu, scenario = home.gpus[gpu_index], plan.scenario
-    return FakeEngineConfig(
-        slots=gpu.slots,
-        prefill_tokens_per_s=gpu.prefill_tokens_per_s,
-        decode_tokens_per_s=gpu.decode_tokens_per_s,
-        decode_slowdown_per_stream=gpu.decode_slowdown_per_stream,
-        seed=zlib.crc32(f"{scenario.seed}/{home.node_id}/{gpu_index}".encode()),
-        speed_factor=scenario.engines.speed_factor,
-        speed_variation=scenario.engines.speed_variation,
-        context_tokens=scenario.engines.context_tokens,
-        ignore_cancels=home.ignores_cancels,
     )
 
 

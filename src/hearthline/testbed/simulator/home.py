@@ -8,10 +8,10 @@ from hearthline.node.interfaces import Engine
 from hearthline.node.panel import POLL_INTERVAL_S
 from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.protocol.link import Identity, Role
+from hearthline.testbed.engine_configs import build_fake_engine_config
 from hearthline.testbed.plan import Home, Plan
 from hearthline.testbed.simulator.configs import (
     SimulationSettings,
-    build_engine_config,
 )
 from hearthline.testbed.simulator.engine import EngineClient, SimulatedEngine
 from hearthline.testbed.simulator.network import Fabric, Host, SimulatedNetwork
@@ -36,7 +36,7 @@ class SimulatedHome:
                 scheduler,
                 home.node_id,
                 index,
-                build_engine_config(plan, home, index),
+                build_fake_engine_config(plan.scenario, home, index),
                 settings.token_interval_s,
             )
             for index in range(len(home.gpus))

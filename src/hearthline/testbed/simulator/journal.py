@@ -18,6 +18,7 @@ from hearthline.journal.store import (
     StoreUnavailableError,
     Transaction,
 )
+from hearthline.journal.supervisor.decisions import count_majority
 from hearthline.testbed.simulator.database import MemoryDatabase
 from hearthline.testbed.simulator.network import Host
 from hearthline.testbed.simulator.scheduler import Process, ProcessState, Scheduler
@@ -65,7 +66,7 @@ class SimulatedJournal:
         self.observers: list[Callable[[Process, Transaction, Result], None]] = []
         """Called with its sender when a transaction has run, before the sender can know."""
         self.process = Process(scheduler, f"{hosts[0].metro}-journal")
-        self._majority = len(hosts) // 2 + 1
+        self._majority = count_majority(len(hosts))
         self._elected_at: float | None = None
         self._held_proposals: list[Callable[[], None]] = []
         self.process.call_soon(self._run_heartbeat)

@@ -5,7 +5,6 @@ another engine if a call fails before its first token.
 """
 
 import asyncio
-from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -13,11 +12,12 @@ from typing import Any
 
 from hearthline.node.panel import POLL_INTERVAL_S
 from hearthline.protocol.messages import StopReason
+from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.fake_engine.prefix_cache import BYTES_PER_TOKEN
+from hearthline.testbed.grouping import group_by
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.peers.haproxy import MAX_PREFILL_S
 from hearthline.testbed.peers.power import GRACE_S, PeerEngine, compute_slot_limits
-from hearthline.testbed.simulator.configs import MODEL
 from hearthline.testbed.simulator.engine import EngineConnection, SimulatedEngine
 from hearthline.testbed.simulator.home import SimulatedHome
 from hearthline.testbed.simulator.http import Exchange
@@ -44,9 +44,7 @@ def _choose_least_connections(backends: Sequence[_Backend], body_bytes: int) -> 
 
 def _choose_weighted_least_connections(backends: Sequence[_Backend], body_bytes: int) -> _Backend:
     """HAProxy: of the classes fast enough, the lowest (connections per server + 1) / rate."""
-    classes: defaultdict[float, list[_Backend]] = defaultdict(list)
-    for backend in backends:
-        classes[backend.engine.config.prefill_tokens_per_s].append(backend)
+    classes = group_by(backends, lambda backend: backend.engine.config.prefill_tokens_per_s)
 
     def compute_cost(rate: float) -> float:
         return (

@@ -8,9 +8,8 @@ from collections.abc import Iterable
 
 import msgspec
 
+from hearthline.testbed.fake_engine.prefix_cache import BYTES_PER_TOKEN
 from hearthline.testbed.workload.trace import MAX_OUTPUT_TOKENS, TraceRow
-
-BYTES_PER_TOKEN = 4
 
 _POOL_BYTES = 1 << 20
 _VOCABULARY_SIZE = 5000

@@ -3,7 +3,7 @@
 import asyncio
 import hashlib
 import traceback
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
@@ -14,7 +14,8 @@ from hearthline.testbed.checker import Violation, check_history
 from hearthline.testbed.checker.text import check_text
 from hearthline.testbed.checker.violation import create_violation
 from hearthline.testbed.faults import FaultRunner
-from hearthline.testbed.history import EngineRun, History, RequestRecord
+from hearthline.testbed.grouping import group_by
+from hearthline.testbed.history import History, RequestRecord
 from hearthline.testbed.outcomes import get_last_call, get_status
 from hearthline.testbed.plan import build_plan
 from hearthline.testbed.simulator.audit import Audit
@@ -111,9 +112,7 @@ class _Trial:
         for record in history.requests:
             yield from self._audit.check_calls(record, may_be_deleted=False)
             yield from self._check_cancellation(record)
-        runs_by_label: defaultdict[str, list[EngineRun]] = defaultdict(list)
-        for run in history.engine_runs:
-            runs_by_label[run.label].append(run)
+        runs_by_label = group_by(history.engine_runs, lambda run: run.label)
         logged_tags = {run.run for run in history.engine_runs}
         for customer in self.customers:
             for record in customer.records:

@@ -1,0 +1,16 @@
+"""Grouping of records by a key."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from typing import TypeVar
+
+_T = TypeVar("_T")
+_Key = TypeVar("_Key")
+
+
+def group_by(items: Iterable[_T], get_key: Callable[[_T], _Key]) -> defaultdict[_Key, list[_T]]:
+    """Unlike `itertools.groupby`, this needs no sorted input. Each group keeps its order."""
+    groups: defaultdict[_Key, list[_T]] = defaultdict(list)
+    for item in items:
+        groups[get_key(item)].append(item)
+    return groups
