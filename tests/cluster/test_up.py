@@ -10,8 +10,9 @@ import openai
 import psutil
 import pytest
 
-from tests.support.cluster import fetch_json, wait_until
+from tests.support.cluster import fetch_json
 from tests.support.commands import UpProcess, run_hearthline, run_up
+from tests.support.waiting import wait_until
 
 MESSAGES = [{"role": "user", "content": "Hello"}]
 

@@ -13,7 +13,7 @@ import pytest
 
 from hearthline.client import Client, Reconnect, Restart
 from hearthline.router.config import RouterConfig
-from tests.support.cluster import override_config, wait_until
+from tests.support.cluster import override_config
 from tests.support.sdk import (
     MOVING_TOKEN_COUNT,
     assert_single_run,
@@ -25,6 +25,7 @@ from tests.support.sdk import (
     read_until_error,
     resume_chat,
 )
+from tests.support.waiting import wait_until
 
 EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "chat.py"
 

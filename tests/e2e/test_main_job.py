@@ -7,7 +7,6 @@ import openai
 import pytest
 
 from hearthline.router.api.inputs import MAX_BODY_BYTES
-from tests.support.cluster import wait_until
 from tests.support.sdk import (
     assert_single_run,
     build_chat_request,
@@ -19,6 +18,7 @@ from tests.support.sdk import (
     read_until_error,
     resume_chat,
 )
+from tests.support.waiting import wait_until
 
 ENDLESS_TOKEN_COUNT = 10_000
 

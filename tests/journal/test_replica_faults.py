@@ -11,7 +11,8 @@ import pytest
 
 from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.journal.supervisor.group import Phase
-from tests.support.journal import WAIT_TIMEOUT_S, ReplicaGroup, WriteLoad, wait_for_result
+from tests.support.journal import ReplicaGroup, WriteLoad
+from tests.support.waiting import wait_for_result
 
 
 @pytest.fixture
@@ -48,9 +49,9 @@ async def restart_until_learner(group, name):
     group.kill(name)
     group.start(name)
     directory = group.directory / name
-    async with asyncio.timeout(WAIT_TIMEOUT_S):
-        while not ((directory / "learner").exists() and (directory / "etcd").exists()):
-            await asyncio.sleep(0.001)
+    await wait_for_result(
+        lambda: (directory / "learner").exists() and (directory / "etcd").exists(), 0.001
+    )
 
 
 async def lose_majority_with_stale_disks(group, load, disk):

@@ -21,7 +21,8 @@ from hearthline.journal.supervisor.server import serve_replica
 from hearthline.protocol.authority import Authority
 from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
 from hearthline.protocol.link import Identity, Role
-from tests.support.journal import run_replica_group, wait_for_result
+from tests.support.journal import run_replica_group
+from tests.support.waiting import wait_for_result
 
 
 @pytest.fixture(scope="module")

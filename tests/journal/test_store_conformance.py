@@ -23,8 +23,9 @@ from hearthline.journal.store import (
 )
 from hearthline.journal.stores import open_store
 from hearthline.testbed.simulator.database import MemoryDatabase
-from tests.support.journal import run_replica_group, wait_for_result
+from tests.support.journal import run_replica_group
 from tests.support.simulator import MemoryStore
+from tests.support.waiting import wait_for_result
 
 
 @pytest.fixture(scope="module")

@@ -12,10 +12,10 @@ import pytest
 from hearthline.testbed.fleet.archive import read_archive
 from hearthline.testbed.fleet.records import LoadFinished, MachineRecords, read_machine_log
 from hearthline.testbed.links import Endpoint, MetroTopology, open_links
-from tests.support.cluster import wait_until
 from tests.support.commands import HEARTHLINE, run_hearthline
 from tests.support.fleet import prepare_bundle
 from tests.support.links import requires_links
+from tests.support.waiting import wait_until
 
 STARTUP_S = 15
 HOME_RTT_MS = 200

@@ -14,7 +14,7 @@ import tomli_w
 from hearthline.node.config import NodeConfig
 from hearthline.testbed.cluster.local import DEFAULT_SCENARIO
 from hearthline.testbed.scenario import Metro
-from tests.support.cluster import RunningCluster, start_cluster, wait_until
+from tests.support.cluster import RunningCluster, start_cluster
 from tests.support.sdk import (
     assert_single_run,
     build_chat_request,
@@ -22,6 +22,7 @@ from tests.support.sdk import (
     join_text,
     resume_chat,
 )
+from tests.support.waiting import wait_until
 
 METROS = (Metro("denver", nodes=1, routers=2), Metro("austin", nodes=1, routers=1))
 DENVER_0, DENVER_1, AUSTIN = range(3)

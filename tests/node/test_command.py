@@ -11,8 +11,9 @@ import tomli_w
 
 from hearthline.node.config import NodeConfig
 from hearthline.node.state_files import WATCHDOG_PID_FILE, find_process
-from tests.support.cluster import override_config, wait_until
+from tests.support.cluster import override_config
 from tests.support.commands import HEARTHLINE, run_hearthline
+from tests.support.waiting import wait_until
 
 NODE_ID = "local-node-0"
 

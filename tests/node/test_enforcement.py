@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from hearthline.node.config import NodeConfig
 from hearthline.testbed.fake_engine.config import FakeEngineConfig
 from hearthline.testbed.fake_engine.run_log import read_runs
-from tests.support.cluster import start_cluster, wait_until
+from tests.support.cluster import start_cluster
+from tests.support.waiting import wait_until
 
 SLOTS = 2
 ONE_SLOT_WATTS = 65 + 42

@@ -21,6 +21,7 @@ from hearthline.testbed.fake_engine.server import serve_engine
 from tests.support.api import USAGE, build_chunk_fields, build_tool_call_deltas
 from tests.support.fake_engine import build_chat_body, get_stats, wait_for_stat
 from tests.support.node import ScriptedEngine, build_engine_config
+from tests.support.waiting import wait_for_result
 
 STREAM_HEAD = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n"
 FINISH = build_chunk_fields({}, "stop")
@@ -254,8 +255,7 @@ async def test_cancelled_call_stays_charged_while_the_gauge_counts_it():
         cancelled.call.cancel()
         for _ in range(2):
             samples.put_nowait(b"2.0")
-        while not samples.empty():
-            await asyncio.sleep(0.01)
+        await wait_for_result(samples.empty, 0.01)
         assert (record.charged_count, record.uncancelled_count) == (2, 1)
         assert not cancelled.closed.is_set()
         samples.put_nowait(b"1.0")

@@ -13,8 +13,9 @@ from msgspec.structs import replace
 
 from hearthline.node.config import NodeConfig
 from hearthline.testbed.cluster.ports import PortReservations
-from tests.support.cluster import fetch_json, start_cluster, wait_until
+from tests.support.cluster import fetch_json, start_cluster
 from tests.support.sdk import cancel_chat, fetch_text, join_text, read_until_error, resume_chat
+from tests.support.waiting import wait_until
 
 NODE_ID = "local-node-0"
 MODEL = "smollm"

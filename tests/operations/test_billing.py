@@ -9,9 +9,10 @@ from hearthline.cli import _usage_file
 from hearthline.config import ConfigError
 from hearthline.journal.records import UsageRecord
 from hearthline.router.admin.schema import UsagePage
-from tests.support.cluster import start_cluster, wait_until
+from tests.support.cluster import start_cluster
 from tests.support.operations import administer_cluster, call_url, fetch_overview, read_metrics
 from tests.support.sdk import build_chat_request, cancel_chat
+from tests.support.waiting import wait_until
 
 TOKEN_COUNT = 300
 

@@ -21,7 +21,7 @@ from hearthline.protocol.link import Identity, Role
 from hearthline.router.config import RouterConfig
 from hearthline.runtime import Runtime
 from hearthline.testbed.cluster.ports import PortReservations
-from tests.support.cluster import start_cluster, wait_until
+from tests.support.cluster import start_cluster
 from tests.support.operations import (
     TWO_METROS,
     administer_cluster,
@@ -38,6 +38,7 @@ from tests.support.sdk import (
     join_text,
     read_until_error,
 )
+from tests.support.waiting import wait_for_result, wait_until
 
 NEXT_VERSION = (sys.executable, Path(__file__).parents[1] / "support" / "next_version.py")
 LIFETIME_S = 9
@@ -101,8 +102,7 @@ async def attempt_renewal(config_path, caplog):
     runtime = Runtime(get_wall_time=lambda: 1e12)
     config = load_config(config_path, NodeConfig)
     renewal = runtime.spawn_task(renew_credentials(config, runtime, lambda: pytest.fail("renewed")))
-    while not caplog.records and not renewal.done():
-        await asyncio.sleep(0.02)
+    await wait_for_result(lambda: caplog.records or renewal.done())
     await runtime.cancel_tasks()
     return caplog.records[0].error
 

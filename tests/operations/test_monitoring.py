@@ -7,9 +7,10 @@ from pathlib import Path
 import pytest
 
 from tests.support.browser import CHROMIUM, open_page
-from tests.support.cluster import start_cluster, wait_until
+from tests.support.cluster import start_cluster
 from tests.support.operations import administer_cluster, call_url, read_metrics
 from tests.support.sdk import build_chat_request, expect_error, join_text
+from tests.support.waiting import wait_until
 
 ALERTS_PATH = Path(__file__).parents[2] / "deploy" / "alerts.yml"
 CHANGE = {"type": "CreateTenant", "name": "intruder"}

@@ -8,9 +8,10 @@ import openai
 import pytest
 
 from hearthline.protocol.credentials import hash_secret
-from tests.support.cluster import start_cluster, wait_until
+from tests.support.cluster import start_cluster
 from tests.support.operations import TWO_METROS, administer_cluster, call_url
 from tests.support.sdk import build_chat_request, fetch_text
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture(scope="module")

@@ -23,14 +23,29 @@ GPU_CLASS = {
 }
 """Slow decoding keeps streams open across a fault at little CPU cost."""
 
+FAST_GPU_CLASS = GPU_CLASS | {
+    "name": "fast",
+    "decode_tokens_per_s": 100,
+    "decode_slowdown_per_stream": 0.05,
+}
 LOOPBACK = ("--links", "none")
 
 
+def write_lengths(directory: Path, short_output_tokens: int) -> None:
+    (directory / "lengths.csv").write_text(
+        f"ContextTokens,GeneratedTokens\n200,{short_output_tokens}\n900,80\n"
+    )
+
+
 def write_scenario(
-    directory: Path, requests_per_s: float, bursts: tuple[dict, ...] = (), **keys: Any
+    directory: Path,
+    requests_per_s: float,
+    bursts: tuple[dict, ...] = (),
+    short_output_tokens: int = 20,
+    **keys: Any,
 ) -> Path:
-    """Write a scenario whose answers take 1 s or 4 s."""
-    (directory / "lengths.csv").write_text("ContextTokens,GeneratedTokens\n200,20\n900,80\n")
+    """Write a scenario. On `GPU_CLASS` its answers take 1 s or 4 s by default."""
+    write_lengths(directory, short_output_tokens)
     workload = {
         "requests_per_s": requests_per_s,
         "tenants": 3,

@@ -10,8 +10,9 @@ from typing import Any
 
 import aiohttp
 
-from tests.support.cluster import fetch_json, wait_until
+from tests.support.cluster import fetch_json
 from tests.support.operations import run_program
+from tests.support.waiting import wait_until
 
 CHROMIUM = shutil.which("chromium")
 

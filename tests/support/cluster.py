@@ -4,11 +4,10 @@ import asyncio
 import contextlib
 import json
 import threading
-import time
 import urllib.request
 from collections.abc import Callable, Coroutine, Iterator
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import openai
 from msgspec.structs import replace
@@ -28,7 +27,6 @@ from hearthline.testbed.history import TargetRole
 from hearthline.testbed.links import open_links
 from hearthline.testbed.scenario import RestartDisk, Scenario
 
-_T = TypeVar("_T")
 ConfigAdjuster = Callable[[str, Any], Any]
 
 
@@ -147,15 +145,6 @@ def use_mock_engine(url: str, node_id: str = "local-node-0", **changes: Any) -> 
 def fetch_json(url: str) -> Any:
     with urllib.request.urlopen(url, timeout=10) as response:
         return json.load(response)
-
-
-def wait_until(get_result: Callable[[], _T], timeout_s: float = 60.0) -> _T:
-    """Return the first true result of `get_result`."""
-    deadline = time.monotonic() + timeout_s
-    while not (result := get_result()):
-        assert time.monotonic() < deadline, f"{get_result} is still {result!r} after {timeout_s} s"
-        time.sleep(0.02)
-    return result
 
 
 @contextlib.contextmanager

@@ -14,7 +14,7 @@ from hearthline.testbed.cluster.description import (
     ClusterDescription,
     read_description,
 )
-from tests.support.cluster import wait_until
+from tests.support.waiting import wait_until
 
 HEARTHLINE = (sys.executable, "-m", "hearthline")
 

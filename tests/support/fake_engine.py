@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 import aiohttp
 
 from hearthline.testbed.fake_engine.config import MODEL
+from tests.support.waiting import wait_for_result
 
 CHAT_PATH = "/v1/chat/completions"
 
@@ -27,9 +28,10 @@ async def get_stats(url: str) -> dict[str, int]:
 
 
 async def wait_for_stat(url: str, name: str, minimum: int) -> None:
-    async with asyncio.timeout(30):
-        while (await get_stats(url))[name] < minimum:
-            await asyncio.sleep(0.01)
+    async def has_minimum() -> bool:
+        return (await get_stats(url))[name] >= minimum
+
+    await wait_for_result(has_minimum, 0.01)
 
 
 async def open_chat(url: str, **fields: Any) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:

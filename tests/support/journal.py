@@ -9,9 +9,8 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
-from typing import TypeVar
 
 import tomli_w
 from aiohttp import web
@@ -31,19 +30,7 @@ from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.credentials import issue_journal_credentials
 from hearthline.journal.supervisor.group import Group, Phase, SupervisorStatus
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
-
-_T = TypeVar("_T")
-WAIT_TIMEOUT_S = 60.0
-
-
-async def wait_for_result(fetch_result: Callable[[], Awaitable[_T | None]]) -> _T:
-    """Call `fetch_result` until it returns a true value, also through store outages."""
-    async with asyncio.timeout(WAIT_TIMEOUT_S):
-        while True:
-            with contextlib.suppress(StoreUnavailableError):
-                if result := await fetch_result():
-                    return result
-            await asyncio.sleep(0.05)
+from tests.support.waiting import wait_for_result
 
 
 class ReplicaGroup:
@@ -195,11 +182,7 @@ class WriteLoad:
 
     async def wait_for_writes(self, write_count: int = 50) -> None:
         target_count = len(self.acknowledged) + write_count
-
-        async def check_count() -> bool:
-            return len(self.acknowledged) >= target_count
-
-        await wait_for_result(check_count)
+        await wait_for_result(lambda: len(self.acknowledged) >= target_count)
 
     async def find_lost_keys(self) -> list[bytes]:
         """Wait until writes succeed, and return the acknowledged keys that are missing or wrong."""

@@ -28,6 +28,7 @@ from hearthline.protocol.messages import (
     StopReason,
 )
 from hearthline.testbed.fake_engine.config import MODEL
+from tests.support.waiting import wait_for_result
 
 IDLE_STATES = [GpuState(0, 256, 0, 1_000_000, 1_000_000)]
 """The most attractive state that the protocol can express."""
@@ -106,9 +107,7 @@ async def run_mock_node(
     node = MockNode(node_id, directory, router.link_address, handle_grant, is_pulling)
     task = asyncio.create_task(node.run())
     try:
-        async with asyncio.timeout(30):
-            while len(node.list_received(Ping)) < 2:
-                await asyncio.sleep(0.01)
+        await wait_for_result(lambda: len(node.list_received(Ping)) >= 2, 0.01)
         yield node
     finally:
         task.cancel()

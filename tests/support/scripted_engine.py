@@ -44,7 +44,7 @@ class Script:
     requests: list[dict[str, Any]] = field(default_factory=list)
 
 
-class ScriptedEngine(ThreadingHTTPServer):
+class ScriptedEngineServer(ThreadingHTTPServer):
     request_queue_size = 128
 
     def __init__(self) -> None:
@@ -59,7 +59,7 @@ class ScriptedEngine(ThreadingHTTPServer):
 
 
 class _Handler(BaseHTTPRequestHandler):
-    server: ScriptedEngine
+    server: ScriptedEngineServer
 
     def do_GET(self) -> None:
         self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\nConnection: close\r\n\r\n{}")
@@ -83,8 +83,8 @@ class _Handler(BaseHTTPRequestHandler):
 
 
 @contextlib.contextmanager
-def serve_scripted_engine() -> Iterator[ScriptedEngine]:
-    with ScriptedEngine() as engine:
+def serve_scripted_engine() -> Iterator[ScriptedEngineServer]:
+    with ScriptedEngineServer() as engine:
         threading.Thread(target=engine.serve_forever, args=(0.05,), daemon=True).start()
         try:
             yield engine
