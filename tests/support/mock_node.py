@@ -6,10 +6,11 @@ from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from hearthline.protocol.addresses import split_address
 from hearthline.protocol.authority import Authority
 from hearthline.protocol.credentials import ROUTER_HOSTNAME, create_client_context
 from hearthline.protocol.framing import FrameDecoder, encode_frame
-from hearthline.protocol.link import Identity, Role, split_address
+from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.messages import (
     PROTOCOL_VERSION,
     Cancel,

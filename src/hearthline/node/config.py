@@ -6,6 +6,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from hearthline.config import Address, Config, Name, PositiveFloat
+from hearthline.protocol.addresses import check_addresses
 from hearthline.protocol.messages import MAX_COUNT, MAX_GPU_COUNT
 
 _Rate = Annotated[float, msgspec.Meta(ge=1, le=1_000_000)]
@@ -60,3 +61,6 @@ class NodeConfig(Config, frozen=True, omit_defaults=True):
     "off" saves a process, but then a hung agent or engine can overrun a reclaim. It is for fake
     engines that share a process and so cannot be signalled (journal/power-lease.md).
     """
+
+    def __post_init__(self) -> None:
+        check_addresses(*self.routers, *self.enrolment_addresses)

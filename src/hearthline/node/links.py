@@ -153,7 +153,7 @@ class LinkManager:
         try:
             async with self._dial_slots:
                 await self._network.dial(address, create_handler)
-        except (OSError, ValueError, OverflowError) as error:
+        except (OSError, ValueError) as error:
             self._record_error(address, f"dial failed: {error!r}")
             return 0.0
         self.errors.pop(address, None)

@@ -56,9 +56,3 @@ class Network(Protocol):
 
         `create_handler` is called before this returns, and may already send.
         """
-
-
-def split_address(address: str) -> tuple[str, int]:
-    """Split HOST:PORT, where an IPv6 host is in brackets."""
-    host, _, port = address.rpartition(":")
-    return host.strip("[]"), int(port)

@@ -14,7 +14,7 @@ from collections.abc import Callable
 
 import aiofastnet
 
-from hearthline.protocol.link import split_address
+from hearthline.protocol.addresses import split_address
 
 _BACKLOG = 4096
 _ERROR_PAUSE_S = 0.1

@@ -5,6 +5,7 @@ import logging
 from pathlib import Path
 from typing import cast
 
+from hearthline.protocol.addresses import split_address
 from hearthline.protocol.credentials import (
     ROUTER_HOSTNAME,
     create_client_context,
@@ -13,7 +14,7 @@ from hearthline.protocol.credentials import (
 )
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.framing import MAX_FRAME_BYTES, FrameDecoder, encode_frame
-from hearthline.protocol.link import HandlerFactory, Identity, LinkHandler, split_address
+from hearthline.protocol.link import HandlerFactory, Identity, LinkHandler
 from hearthline.protocol.listener import Listener
 from hearthline.protocol.messages import Goodbye, Message
 

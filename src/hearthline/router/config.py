@@ -7,7 +7,7 @@ import msgspec
 
 from hearthline.config import Address, Config, Name, PositiveFloat, SecretHash
 from hearthline.journal.config import JournalConfig
-from hearthline.protocol.link import split_address
+from hearthline.protocol.addresses import check_addresses, split_address
 
 
 class TenantConfig(Config, frozen=True):
@@ -29,6 +29,9 @@ class MetroConfig(Config, frozen=True):
     link_addresses: Annotated[tuple[Address, ...], msgspec.Meta(min_length=1)]
     is_neighbour: bool = False
     """Whether this metro's homes also dial one of that metro's routers."""
+
+    def __post_init__(self) -> None:
+        check_addresses(*self.link_addresses)
 
 
 class EnrolmentConfig(Config, frozen=True):
@@ -65,6 +68,7 @@ class RouterConfig(Config, frozen=True):
     def __post_init__(self) -> None:
         if bool(self.api_certificate_path) != bool(self.api_key_path):
             raise ValueError("set both `api_certificate_path` and `api_key_path`, or neither")
+        check_addresses(self.api_address, self.admin_address, self.link_address)
         address = self.advertised_link_address or self.link_address
         if split_address(address)[0] in ("0.0.0.0", "::"):
             raise ValueError(f"homes cannot dial {address}; set `advertised_link_address`")

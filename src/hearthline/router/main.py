@@ -53,7 +53,7 @@ async def serve_router(
                 enrolment, ssl_context = create_enrolment_server(router, config.enrolment)
                 await _serve_http(stack, enrolment, config.enrolment.address, ssl_context)
             link_listener = network.listen(config.link_address, router.accept_link)
-        except (OSError, OverflowError, ValueError) as error:
+        except (OSError, ValueError) as error:
             raise ConfigError(f"router {config.router_id} cannot start: {error}") from error
         router.start()
         stack.push_async_callback(router.stop)

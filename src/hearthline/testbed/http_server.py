@@ -16,7 +16,7 @@ import httptools
 import msgspec
 
 from hearthline.config import ConfigError
-from hearthline.protocol.link import split_address
+from hearthline.protocol.addresses import split_address
 
 MAX_REQUEST_BYTES = 8 << 20
 _LISTEN_BACKLOG = 4096
@@ -158,7 +158,7 @@ async def serve_http(address: str, handle_request: RequestHandler) -> AsyncItera
             *split_address(address),
             backlog=_LISTEN_BACKLOG,
         )
-    except (OSError, OverflowError) as error:
+    except (OSError, ValueError) as error:
         raise ConfigError(f"cannot listen on {address}: {error}") from error
     try:
         yield f"http://{address.rpartition(':')[0]}:{server.sockets[0].getsockname()[1]}"

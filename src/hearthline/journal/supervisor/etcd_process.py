@@ -15,8 +15,8 @@ from pathlib import Path
 from hearthline.config import ConfigError
 from hearthline.journal.store import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.protocol.addresses import split_address
 from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
-from hearthline.protocol.link import split_address
 
 _PR_SET_PDEATHSIG = 1
 _STOP_TIMEOUT_S = 1.0

@@ -14,8 +14,8 @@ from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.etcd_process import find_etcd
 from hearthline.journal.supervisor.group import Group
 from hearthline.journal.supervisor.supervisor import CommandRefusedError, Supervisor
+from hearthline.protocol.addresses import split_address
 from hearthline.protocol.credentials import create_server_context
-from hearthline.protocol.link import split_address
 
 _MAX_BODY_BYTES = 1024
 _SHUTDOWN_TIMEOUT_S = 0.1

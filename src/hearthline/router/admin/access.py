@@ -5,15 +5,14 @@ lets another site set only after a CORS preflight that this port does not grant.
 CSRF. The check of `Host` prevents DNS rebinding from reading even the routes that need no token.
 """
 
-import ipaddress
 from collections.abc import Callable, Collection
 
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler, Middleware
 from yarl import URL
 
+from hearthline.protocol.addresses import is_loopback, split_address
 from hearthline.protocol.credentials import hash_secret
-from hearthline.protocol.link import split_address
 from hearthline.router.config import RouterConfig
 
 
@@ -21,11 +20,11 @@ def create_access_middleware(
     get_config: Callable[[], RouterConfig], public_paths: Collection[str]
 ) -> Middleware:
     """Require an admin token for every path that is not in `public_paths`."""
-    is_loopback = _is_loopback(split_address(get_config().admin_address)[0])
+    listens_on_loopback = is_loopback(split_address(get_config().admin_address)[0])
 
     @web.middleware
     async def check_access(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if is_loopback and not _is_loopback(_parse_host(f"//{request.host}")):
+        if listens_on_loopback and not is_loopback(_parse_host(f"//{request.host}")):
             raise web.HTTPForbidden(text="Host must be localhost or a loopback address")
         origin = request.headers.get(hdrs.ORIGIN)
         if origin is not None and origin.partition("://")[2] != request.host:
@@ -57,10 +56,3 @@ def _parse_host(url: str) -> str:
         return URL(url).host or ""
     except ValueError:
         return ""
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"

@@ -10,7 +10,7 @@ import aiohttp
 from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
 from hearthline.journal.supervisor.group import Group, Phase, SupervisorStatus
 from hearthline.journal.supervisor.operations import bootstrap_group
-from hearthline.protocol.link import split_address
+from hearthline.protocol.addresses import split_address
 from hearthline.testbed.cluster.layout import MetroLayout, RouterLayout
 
 _T = TypeVar("_T")

@@ -1,0 +1,27 @@
+"""Network addresses in the form HOST:PORT."""
+
+import ipaddress
+
+_MAX_PORT = 65_535
+
+
+def split_address(address: str) -> tuple[str, int]:
+    """Split HOST:PORT, where an IPv6 host is in brackets, or raise `ValueError`."""
+    host, _, port = address.rpartition(":")
+    # `getaddrinfo` would silently take a larger port modulo 65,536.
+    if int(port) > _MAX_PORT:
+        raise ValueError(f"{address} has the port {port}, expected at most {_MAX_PORT}")
+    return host.strip("[]"), int(port)
+
+
+def check_addresses(*addresses: str) -> None:
+    """Raise `ValueError` unless `split_address` accepts each of `addresses`."""
+    for address in addresses:
+        split_address(address)
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
