@@ -11,8 +11,8 @@ from hearthline.journal.supervisor.decisions import (
     LogPosition,
     Member,
     count_majority,
-    find_rejoin_obstacle,
-    find_start_obstacle,
+    find_rejoin_blocker,
+    find_start_blocker,
 )
 
 WRITE_POSITION = LogPosition(3, 10)
@@ -43,7 +43,7 @@ def generate_group(rng, replica_count, bad_disk_count, has_learner):
 
 def run_supervisor(reports, name, visible_names, has_testimony):
     others = [reports[other] for other in visible_names if other != name]
-    if not find_start_obstacle(reports[name], others, len(reports), has_testimony):
+    if not find_start_blocker(reports[name], others, len(reports), has_testimony):
         reports[name] = msgspec.structs.replace(reports[name], is_started=True)
 
 
@@ -101,8 +101,8 @@ def test_enough_replicas_always_start_a_majority(
 
 def test_replica_does_not_start_from_disk_beside_a_running_majority():
     others = [DiskReport(name, LogPosition(1, 1), False, True, True) for name in "bc"]
-    obstacle = find_start_obstacle(DiskReport("a", LogPosition(2, 9)), others, 3, False)
-    assert "should elect a leader" in obstacle
+    blocker = find_start_blocker(DiskReport("a", LogPosition(2, 9)), others, 3, False)
+    assert "should elect a leader" in blocker
 
 
 def test_interrupted_rejoins_keep_all_voters_but_one():
@@ -114,7 +114,7 @@ def test_interrupted_rejoins_keep_all_voters_but_one():
             own = members.get(name)
             if own and own.is_learner and rng.random() < 0.5:
                 members[name] = msgspec.structs.replace(own, is_learner=False)
-            elif not find_rejoin_obstacle(own, list(members.values()), 5):
+            elif not find_rejoin_blocker(own, list(members.values()), 5):
                 members.pop(name, None)
                 if rng.random() < 0.7:
                     members[name] = Member(next(member_ids), [name], is_learner=True)

@@ -22,12 +22,12 @@ def test_trickled_output_costs_rank_and_restarts_nothing(node, interval_s, is_pe
     detector = StallDetector(node, 0, 0.1)
     detector.record_first_event(0.1)
     for now in range(1, 60):
-        assert detector.judge_attempt(1 + now // interval_s, now) is Verdict.HEALTHY
+        assert detector.check_progress(1 + now // interval_s, now) is Verdict.HEALTHY
     assert (node.reputation.get_penalty_s(60) > 0.8) == is_penalized
 
 
 def test_pull_that_is_never_served_costs_rank_without_a_hedge(node):
-    assert StallDetector(node, 0, 0.1).judge_attempt(0, 2) is Verdict.SUSPECT
+    assert StallDetector(node, 0, 0.1).check_progress(0, 2) is Verdict.SUSPECT
     assert node.reputation.get_penalty_s(2) > 0.8
 
 

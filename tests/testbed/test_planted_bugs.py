@@ -7,7 +7,7 @@ import pytest
 
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
-from hearthline.router.front import RouterService
+from hearthline.router.router_service import RouterService
 from hearthline.router.service import Cursor
 from hearthline.testbed.simulator.configs import SimulationSettings
 from hearthline.testbed.simulator.panel import PanelClient

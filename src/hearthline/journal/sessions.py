@@ -34,8 +34,8 @@ _MAX_HEARTBEAT_GAP_S = 1.2
 # Only this many routers read the sessions with every heartbeat, so that the journal's work does
 # not grow with the square of the router count.
 _WATCHER_COUNT = 5
-_BYSTANDER_READ_INTERVAL_S = 3.0
-_BYSTANDER_HEARTBEAT_INTERVAL_S = 0.5
+_NON_WATCHER_READ_INTERVAL_S = 3.0
+_NON_WATCHER_HEARTBEAT_INTERVAL_S = 0.5
 _FULL_RATE_MEMBER_COUNT = 20
 
 _logger = logging.getLogger(__name__)
@@ -78,15 +78,19 @@ class Membership:
         """Whether it is too soon after a heartbeat for another router to have ended the session."""
         return self._runtime.get_time() - self._renewed_at < SESSION_TIMEOUT_S
 
+    @property
+    def is_first_member(self) -> bool:
+        """Whether this session sorts first, which assigns it the journal's maintenance."""
+        return self.session_id == next(iter(self.members), "")
+
     def list_watchers(self) -> list[str]:
         """Return the sessions that notice a dead router first, and share its requests."""
         return list(self.members)[:_WATCHER_COUNT]
 
     def get_poll_delay_s(self, interval_s: float) -> float:
         """Return a jittered delay that keeps the load of all routers' polls on the journal flat."""
-        is_first = self.session_id == next(iter(self.members), None)
-        factor = 1.0 if is_first else max(1.0, len(self.members) / _FULL_RATE_MEMBER_COUNT)
-        return self._runtime.add_jitter(factor * interval_s)
+        factor = max(1.0, len(self.members) / _FULL_RATE_MEMBER_COUNT)
+        return self._runtime.add_jitter(interval_s if self.is_first_member else factor * interval_s)
 
     async def run(self) -> None:
         while True:
@@ -98,7 +102,7 @@ class Membership:
             is_healthy = self.is_journal_available and self.session_id
             retry_delay_s = self.get_poll_delay_s(_RETRY_INTERVAL_S)
             is_watcher = self.session_id in self.list_watchers()
-            interval_s = _HEARTBEAT_INTERVAL_S if is_watcher else _BYSTANDER_HEARTBEAT_INTERVAL_S
+            interval_s = _HEARTBEAT_INTERVAL_S if is_watcher else _NON_WATCHER_HEARTBEAT_INTERVAL_S
             await asyncio.sleep(interval_s if is_healthy else retry_delay_s)
 
     async def resign(self) -> None:
@@ -116,7 +120,7 @@ class Membership:
         should_read = (
             not known_id
             or known_id in self.list_watchers()
-            or started_at - self._read_at > _BYSTANDER_READ_INTERVAL_S
+            or started_at - self._read_at > _NON_WATCHER_READ_INTERVAL_S
         )
         result = await self._store.transact(
             Transaction(
@@ -139,9 +143,9 @@ class Membership:
             self.session_started_at, self._next_session_id = started_at, self._create_session_id()
         if should_read:
             self._read_at = started_at
-            self._review_sessions(result.entries, started_at)
+            self._update_members(result.entries, started_at)
 
-    def _review_sessions(self, entries: Sequence[Entry], read_started_at: float) -> None:
+    def _update_members(self, entries: Sequence[Entry], read_started_at: float) -> None:
         now = self._runtime.get_time()
         versions = [(entry.key, entry.revision) for entry in entries]
         self._unchanged_since = {v: self._unchanged_since.get(v, now) for v in versions}

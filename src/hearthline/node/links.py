@@ -21,7 +21,7 @@ from hearthline.runtime import Runtime
 _MIN_REDIAL_DELAY_S = 0.2
 _MAX_REDIAL_DELAY_S = 1.0
 _MAX_CONCURRENT_DIALS = 8
-"""Unbounded handshakes with a large metro's routers all time out together, and retry for ever."""
+"""Unbounded handshakes with a large metro's routers all time out together, and never succeed."""
 _STABLE_LINK_S = 3.0
 """A link that closes sooner counts as a failed dial, as with a router that is draining."""
 

@@ -19,7 +19,7 @@ _PREFILL_MEMORY_TOKENS = 8000
 _DECODE_MEMORY_TOKENS = 400
 _MAX_SAMPLE_RATIO = 3.0
 """Limits what one sample, taken across a pause for example, can do to a rate."""
-_CACHE_TRUST_GAIN = 0.2
+_CACHE_HIT_GAIN = 0.2
 _MIN_PREFIX_COST_TOKENS = 64
 
 
@@ -94,11 +94,11 @@ class Predictor:
         self._prefill_started_at = 0.0
         self._backlog: list[Prefill] = []
         self._prefixes = PrefixTable(config.slots * config.context_tokens)
-        self._cache_trust = 1.0
+        self._cache_hit_share = 1.0
 
     def estimate_prefill(self, prompt_tokens: int, prefixes: Sequence[Prefix]) -> Prefill:
         matched_tokens = max(0, min(self._prefixes.count_matched_tokens(prefixes), prompt_tokens))
-        cached_tokens = int(matched_tokens * self._cache_trust)
+        cached_tokens = int(matched_tokens * self._cache_hit_share)
         predicted_s = (prompt_tokens - cached_tokens) * self.prefill_rate.token_s
         return Prefill(prompt_tokens, prefixes, matched_tokens, cached_tokens, predicted_s)
 
@@ -153,7 +153,7 @@ class Predictor:
             cached_tokens = cached_share * prefill.prompt_tokens
             if prefill.matched_tokens >= _MIN_PREFILL_SAMPLE_TOKENS:
                 hit_share = min(1.0, cached_tokens / prefill.matched_tokens)
-                self._cache_trust += _CACHE_TRUST_GAIN * (hit_share - self._cache_trust)
+                self._cache_hit_share += _CACHE_HIT_GAIN * (hit_share - self._cache_hit_share)
         computed_tokens = prefill.prompt_tokens - cached_tokens
         if prefill.measured_s and computed_tokens >= _MIN_PREFILL_SAMPLE_TOKENS:
             duration_s = prefill.measured_s - self.decode_rate.token_s

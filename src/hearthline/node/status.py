@@ -28,7 +28,7 @@ class GpuStatus(msgspec.Struct):
     started_count: int
     prefill_tokens_per_s: int
     decode_tokens_per_s: int
-    obstacle: str | None
+    unavailable_reason: str | None
 
 
 class NodeStatus(msgspec.Struct):
@@ -84,8 +84,8 @@ def format_status(status: NodeStatus) -> str:
         load = f"{gpu.used_slots} of {gpu.slots} slots in use, {gpu.allowed_slots} allowed"
         rates = f"prefill {gpu.prefill_tokens_per_s}, decode {gpu.decode_tokens_per_s} tokens/s"
         rows.append((f"GPU {index}", f"{gpu.model}: {load}; {gpu.started_count} started; {rates}"))
-        if gpu.obstacle:
-            rows.append(("", f"unavailable: {gpu.obstacle}"))
+        if gpu.unavailable_reason:
+            rows.append(("", f"unavailable: {gpu.unavailable_reason}"))
     rows.append(("Links", ", ".join(status.linked_routers) or "none"))
     rows += [("", f"{address}: {error}") for address, error in status.link_errors.items()]
     return "\n".join(f"{label:<10}{text}" for label, text in rows)
@@ -103,7 +103,8 @@ def _build_status(agent: Agent, engines: Sequence[TrackedEngine], runtime: Runti
             gpu.started_count,
             state.prefill_tokens_per_s,
             state.decode_tokens_per_s,
-            engine.get_obstacle() or (None if gpu.is_available(now) else "its calls fail or hang"),
+            engine.get_unavailable_reason()
+            or (None if gpu.is_available(now) else "its calls fail or hang"),
         )
         for gpu, state, engine in zip(agent.ledger.gpus, states, engines, strict=True)
     ]

@@ -100,13 +100,13 @@ class TrackedEngine:
     async def watch_health(self, handle_health: HealthHandler) -> None:
         def handle_engine_health(is_healthy: bool, _: int = 0) -> None:
             self._is_engine_healthy = is_healthy
-            handle_health(self.get_obstacle() is None, self._orphan_count)
+            handle_health(self.get_unavailable_reason() is None, self._orphan_count)
 
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._engine.watch_health(handle_engine_health))
             tasks.create_task(self._wait_for_orphans())
             while True:
-                handle_health(self.get_obstacle() is None, self._orphan_count)
+                handle_health(self.get_unavailable_reason() is None, self._orphan_count)
                 if self._is_suspended():
                     for call in [call for call in self._open_calls if not call.is_cancelled]:
                         call.handle_failure(StopReason.RECLAIMED, "stopped by the watchdog")
@@ -114,7 +114,7 @@ class TrackedEngine:
                         call.cancel()
                 await asyncio.sleep(_RECORD_POLL_INTERVAL_S)
 
-    def get_obstacle(self) -> str | None:
+    def get_unavailable_reason(self) -> str | None:
         """Return why the engine must not be given work, or None."""
         if self._is_suspended():
             return "suspended by the watchdog"

@@ -27,7 +27,7 @@ _OVERSUBSCRIPTION_GAIN = 0.15
 """The admitted rate exceeds the placed rate by this much of the share that is not placed.
 
 More raises goodput, and fails tenants within their share. A router that refuses more than the
-others pushes harder, which keeps their shares of the fleet together.
+others oversubscribes more, which keeps their shares of the fleet together.
 """
 _GROWTH_PER_S = 1.3
 _RELEASE_AFTER_S = 0.6

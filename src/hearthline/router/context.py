@@ -25,7 +25,7 @@ class RouterContext:
     metrics: Metrics = field(default_factory=Metrics)
     loop_lag: LoopLag = field(default_factory=LoopLag)
     hedge_budget: HedgeBudget = field(default_factory=HedgeBudget)
-    has_journal_room: bool = True
+    has_journal_space: bool = True
     is_draining: bool = False
     """The router takes no new work."""
     is_stopping: bool = False

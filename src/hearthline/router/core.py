@@ -1,4 +1,4 @@
-"""A router without its sockets: the parts, wired together. The simulator runs this class."""
+"""A router's components, without its sockets. The simulator runs this class."""
 
 import asyncio
 import logging
@@ -12,9 +12,8 @@ from hearthline.protocol.link import Link, LinkHandler, Network, Role
 from hearthline.router.config import RouterConfig
 from hearthline.router.context import RouterContext
 from hearthline.router.fleet import Fleet
-from hearthline.router.front import RouterService
 from hearthline.router.homes import Homes
-from hearthline.router.intake import Intake
+from hearthline.router.journal_maintenance import JournalMaintenance
 from hearthline.router.node_link import TICK_INTERVAL_S
 from hearthline.router.ownership import OwnedRequests
 from hearthline.router.peers import Peers
@@ -22,8 +21,9 @@ from hearthline.router.placement import Placer
 from hearthline.router.recovery import Recovery
 from hearthline.router.registry_follower import RegistryFollower
 from hearthline.router.resolver import Resolver
+from hearthline.router.router_service import RouterService
+from hearthline.router.submissions import SubmissionHandler
 from hearthline.router.tenants import Tenants
-from hearthline.router.upkeep import Upkeep
 from hearthline.runtime import Runtime
 
 _logger = logging.getLogger(__name__)
@@ -56,8 +56,8 @@ class Router:
         self._peers = Peers(network, runtime)
         self._recovery = Recovery(context, self.requests)
         self._resolver = Resolver(context, self.requests, self._peers, config.journal.retention_s)
-        intake = Intake(context, self.requests, self.tenants)
-        self.service = RouterService(context, self.tenants, intake, self._resolver)
+        submissions = SubmissionHandler(context, self.requests, self.tenants)
+        self.service = RouterService(context, self.tenants, submissions, self._resolver)
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
 
@@ -79,7 +79,7 @@ class Router:
             self.registry.run(),
             context.membership.run(),
             self._recovery.run(),
-            Upkeep(context, self.store, self.config.journal.retention_s).run(),
+            JournalMaintenance(context, self.store, self.config.journal.retention_s).run(),
             self._run_ticks(),
             context.loop_lag.run(context.runtime),
         )

@@ -25,7 +25,7 @@ class Demand:
     deadline_at: float
     priority: Priority
     is_interactive: bool
-    is_expendable: bool = False
+    is_above_share: bool = False
     """Its tenant is above its share of an overloaded fleet, so the search is kept short."""
     min_context_tokens: int = 0
     """The least context that is worth trying, if an engine has already found its own too small."""

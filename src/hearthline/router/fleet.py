@@ -25,7 +25,7 @@ _MIN_SUSPECT_LINK_COUNT = 3
 class Fleet:
     def __init__(self, metro: str, runtime: Runtime, *, prefix_affinity: bool) -> None:
         self.nodes: dict[str, NodeLink] = {}
-        """The newest link of each node that has said hello."""
+        """The newest link of each node that has sent `Hello`."""
         self.drained_ids: set[str] = set()
         """Nodes that keep their attempts and get no new ones."""
         self.is_mostly_silent = False

@@ -170,7 +170,7 @@ class OwnedRequest:
         elif now - self._client_left_at > READER_TIMEOUT_S and self._lacks_required_reader():
             self.fail(failures.CLIENT_GONE)
         elif self._attempt and self._stall_detector:
-            verdict = self._stall_detector.judge_attempt(len(self._attempt.events), now)
+            verdict = self._stall_detector.check_progress(len(self._attempt.events), now)
             if verdict is Verdict.STALLED:
                 self._attempt.end(Loss("stalled", "the node sent no event in time"))
             elif verdict is Verdict.SUSPECT and self._take_hedge():

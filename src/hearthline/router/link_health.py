@@ -25,8 +25,8 @@ class LinkHealth:
     """Round-trip times of one link. A probe is a ping or a reservation; one is timed at a time."""
 
     __slots__ = (
-        "_contrary_count",
         "_last_sample_s",
+        "_opposing_sample_count",
         "_probe_sent_at",
         "is_gray",
         "is_unresponsive",
@@ -44,7 +44,7 @@ class LinkHealth:
         self.next_probe_at = -math.inf
         self._probe_sent_at = 0.0
         self._last_sample_s = math.inf
-        self._contrary_count = 0
+        self._opposing_sample_count = 0
 
     def start_probe(self, handle: int, now: float) -> None:
         if self.probe_handle is None:
@@ -61,15 +61,17 @@ class LinkHealth:
         filtered_s = min(sample_s, self._last_sample_s)
         self._last_sample_s = sample_s
         self.probe_handle, self.is_unresponsive = None, False
-        is_contrary = (sample_s > GRAY_RTT_S) != self.is_gray
-        self._contrary_count = self._contrary_count + 1 if is_contrary else 0
-        if self._contrary_count >= (_HEALED_SAMPLE_COUNT if self.is_gray else _GRAY_SAMPLE_COUNT):
-            self.is_gray, self._contrary_count, self.rtt_s = not self.is_gray, 0, filtered_s
+        is_opposing = (sample_s > GRAY_RTT_S) != self.is_gray
+        self._opposing_sample_count = self._opposing_sample_count + 1 if is_opposing else 0
+        if self._opposing_sample_count >= (
+            _HEALED_SAMPLE_COUNT if self.is_gray else _GRAY_SAMPLE_COUNT
+        ):
+            self.is_gray, self._opposing_sample_count, self.rtt_s = not self.is_gray, 0, filtered_s
         elif is_first or filtered_s < self.rtt_s / 2:
             self.rtt_s = filtered_s
         else:
             self.rtt_s += _RTT_SMOOTHING * (filtered_s - self.rtt_s)
-        needs_confirmation = is_first or self._contrary_count
+        needs_confirmation = is_first or self._opposing_sample_count
         self.next_probe_at = now if needs_confirmation else now + _PROBE_INTERVAL_S
 
 

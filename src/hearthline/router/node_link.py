@@ -170,11 +170,11 @@ class NodeLink:
         elif isinstance(message, Cached) and message.gpu_index < len(self.gpus):
             self._fleet.record_prefixes(self.gpus[message.gpu_index], message.fingerprints)
         elif isinstance(message, Hello) and not self.gpus:
-            self._greet_node(message)
+            self._handle_hello(message)
         else:
             raise ProtocolError(f"unexpected {type(message).__name__} from a node")
 
-    def _greet_node(self, hello: Hello) -> None:
+    def _handle_hello(self, hello: Hello) -> None:
         if self.reputation.is_banned(self._get_time()):
             self.link.close("this home is temporarily banned for a flood of messages")
             return

@@ -68,7 +68,7 @@ def build_outcome(
         outcome = Outcome(*common, failure=failure, abandoned_attempts=history)
         return outcome, UsageRecord(*billed, failure.code)
     counts = ending.counts
-    # A token stands for at least one byte, so a home that claims more is inflating its pay.
+    # A token stands for at least one byte, so a home that claims more is inflating its usage.
     is_plausible = (
         counts.prompt_tokens <= len(work.prompt.body) + _TEMPLATE_TOKENS
         and counts.completion_tokens <= ending.output_bytes + _SPECIAL_TOKENS

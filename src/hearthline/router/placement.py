@@ -24,7 +24,7 @@ _HOLDER_WAIT_S = 0.2
 """How long a reservation may wait for a slot on the GPU that has its prefix."""
 _GRANT_MARGIN_S = 0.05
 _BUSY_AFTER_S = 0.13
-_EXPENDABLE_BUSY_AFTER_S = 0.04
+_ABOVE_SHARE_BUSY_AFTER_S = 0.04
 _ACCEPTED_QUEUE_S = 0.5
 
 
@@ -81,8 +81,8 @@ class _Search:
         self._round_s = _ROUND_RTT_COUNT * pool.typical_rtt_s + _ROUND_SLACK_S
         self._queue_s = _ACCEPTED_QUEUE_S if demand.priority is Priority.ACCEPTED else 0.0
         # Each limit stretches only when the links themselves are slower.
-        if demand.is_expendable:
-            limit_s = max(_EXPENDABLE_BUSY_AFTER_S, 1.25 * pool.typical_rtt_s)
+        if demand.is_above_share:
+            limit_s = max(_ABOVE_SHARE_BUSY_AFTER_S, 1.25 * pool.typical_rtt_s)
         else:
             limit_s = max(_BUSY_AFTER_S, 2 * self._round_s) + self._queue_s
         self._started_at = self._get_time()
@@ -90,20 +90,20 @@ class _Search:
         if demand.priority is not Priority.ACCEPTED:
             # Slow links or GPUs stretch a deadline, but never delay a refusal.
             self._refuse_at = min(self._refuse_at, demand.started_at + TARGET_FIRST_TOKEN_S)
-        self._give_up_at = min(self._started_at + limit_s, self._refuse_at)
+        self._search_timeout_at = min(self._started_at + limit_s, self._refuse_at)
 
     async def run(self) -> None:
         reservations = self._reservations
         for round_number in range(1, _ROUND_COUNT + 1):
             await self._run_round(round_number)
-            has_time = self._get_time() + self._pool.typical_rtt_s < self._give_up_at
+            has_time = self._get_time() + self._pool.typical_rtt_s < self._search_timeout_at
             if self._is_satisfied() or not has_time:
                 break
         await reservations.wait_until(
             lambda: self._is_satisfied() or not (reservations.unanswered or reservations.queued),
-            min(self._give_up_at, self._get_last_grant_time()),
+            min(self._search_timeout_at, self._get_last_grant_time()),
         )
-        if not self._demand.is_expendable:
+        if not self._demand.is_above_share:
             # Silence from most of the nodes means slow links or a slow router, not a busy fleet.
             asked_count = len(reservations.by_gpu)
             await reservations.wait_until(
@@ -127,7 +127,7 @@ class _Search:
             reservations.reserve(gpu, cost, max(self._queue_s, holder_wait_s))
         await reservations.wait_until(
             lambda: reservations.offer or not reservations.unanswered,
-            min(now + self._round_s, self._give_up_at),
+            min(now + self._round_s, self._search_timeout_at),
         )
         await self._wait_for_saving(reservations.unanswered.keys, self._get_time() + _COLLECT_S)
 

@@ -1,4 +1,4 @@
-"""A client's question about an accepted request, in the form in which routers forward it."""
+"""A client's query about an accepted request, in the form in which routers forward it."""
 
 import enum
 

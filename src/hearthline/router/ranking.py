@@ -65,10 +65,10 @@ def choose_gpus(
         ):
             continue
         first_token_at = max(start_at, gpu.state_at + state.backlog_ms / 1000) + prefill_s
-        trust = math.exp((gpu.state_at - now) / _REPORT_LIFETIME_S)
-        used_slots = trust * state.used_slots + (1 - trust) * gpu.class_used_slots
+        report_weight = math.exp((gpu.state_at - now) / _REPORT_LIFETIME_S)
+        used_slots = report_weight * state.used_slots + (1 - report_weight) * gpu.class_used_slots
         is_full = state.used_slots >= state.allowed_slots
-        full_chance = trust * is_full + (1 - trust) * gpu.class_full_share
+        full_chance = report_weight * is_full + (1 - report_weight) * gpu.class_full_share
         costs[gpu] = compute_cost(pool, demand, gpu, first_token_at, used_slots, prefill_s, now)
         noise = costs[gpu] * _RANK_NOISE * rng.random()
         ranks[gpu] = 0 if gpu in cached_tokens else costs[gpu] + noise + _FULL_PRICE * full_chance
@@ -87,8 +87,8 @@ def compute_cost(
 ) -> float:
     """Price this request's wait, and what it takes from other requests.
 
-    The wait is cheap until it nears the target. Prefill time gets dearer as a GPU fills, because it
-    pauses the other streams, and dearest on a fast GPU, because long prompts can go nowhere else.
+    The wait is cheap until it nears the target. Prefill time costs more as a GPU fills, because it
+    pauses the other streams, and most on a fast GPU, because long prompts can go nowhere else.
     """
     wait_s = first_token_at - demand.started_at + gpu.node.reputation.get_penalty_s(now)
     urgency = 1.0 if demand.is_interactive else _NON_INTERACTIVE_URGENCY

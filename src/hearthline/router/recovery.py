@@ -13,7 +13,7 @@ from hearthline.router.ownership import OwnedRequests
 
 _SWEEP_INTERVAL_S_PER_ROUTER = 5.0
 _RESWEEP_DELAY_S = 0.5
-_UNFIT_PASS_COUNT = 12
+_NO_FLEET_PASS_COUNT = 12
 """Passes that a router without usable homes leaves to others before it claims orphans itself."""
 _CLAIM_CONCURRENCY = 64
 
@@ -69,7 +69,7 @@ class Recovery:
     def _should_claim(self, orphan: VersionedRecord, pass_index: int) -> bool:
         context = self._context
         if not context.fleet.nodes or context.fleet.is_mostly_silent:
-            return pass_index >= _UNFIT_PASS_COUNT
+            return pass_index >= _NO_FLEET_PASS_COUNT
         # The first pass divides the orphans among the watchers. Later ones take what is left.
         watchers = context.membership.list_watchers()
         if pass_index or not watchers:

@@ -49,8 +49,8 @@ class Resolver:
         self.active_count += 1
         try:
             if origin.metro != self._context.metro:
-                return await self._ask_metro(origin.metro, query, sink)
-            answer = await self._ask_own_metro(query, sink, origin.created_at)
+                return await self._query_other_metro(origin.metro, query, sink)
+            answer = await self._query_own_metro(query, sink, origin.created_at)
             if answer.info.tenant != query.tenant:
                 raise RequestError(failures.NOT_FOUND)
             if answer.outcome and answer.outcome.is_deleted:
@@ -69,7 +69,7 @@ class Resolver:
             self.active_count -= 1
 
     async def answer_peer(self, query: Query, sink: Sink, peer_metro: str) -> Answer:
-        """A router of this metro has read the journal already, and wants only the owner."""
+        """A router of this metro has read the journal already, and needs only the owner."""
         if peer_metro != self._context.metro:
             try:
                 return await self.resolve_query(query, sink)
@@ -78,21 +78,23 @@ class Resolver:
                     raise
         elif request := self._requests.get_request(query.request_id):
             try:
-                return await _ask_request(request, query, sink)
+                return await _query_owned_request(request, query, sink)
             except TimeoutError:
                 raise RequestError(failures.PENDING) from None
         raise OwnershipLostError
 
-    async def _ask_own_metro(self, query: Query, sink: Sink | None, created_at: float) -> Answer:
+    async def _query_own_metro(self, query: Query, sink: Sink | None, created_at: float) -> Answer:
         context, runtime = self._context, self._context.runtime
         timeout_at = self._get_timeout_at(query)
         while not context.is_stopping:
-            if outcome := await self._find_unnoticed_outcome(query.request_id):
+            if outcome := await self._read_outcome_if_stale(query.request_id):
                 return Answer(outcome.info, outcome)
             if request := self._requests.get_request(query.request_id):
                 # After a timeout, only the journal can confirm that the request is pending.
                 with contextlib.suppress(OwnershipLostError, TimeoutError):
-                    return await _ask_request(request, self._shorten_wait(query, timeout_at), sink)
+                    return await _query_owned_request(
+                        request, self._shorten_wait(query, timeout_at), sink
+                    )
             found = await context.journal.read_request(query.request_id)
             if isinstance(found, Outcome):
                 return Answer(found.info, found)
@@ -109,7 +111,7 @@ class Resolver:
             await asyncio.sleep(runtime.add_jitter(_RETRY_DELAY_S))
         raise RequestError(failures.DRAINING)
 
-    async def _find_unnoticed_outcome(self, request_id: str) -> Outcome | None:
+    async def _read_outcome_if_stale(self, request_id: str) -> Outcome | None:
         """Return the outcome of a request that this router still holds, as after a pause.
 
         Another router may have served or deleted it, so a new query must not rely on memory.
@@ -120,7 +122,7 @@ class Resolver:
             return found if isinstance(found, Outcome) else None
         return None
 
-    async def _ask_metro(self, metro: str, query: Query, sink: Sink | None) -> Answer:
+    async def _query_other_metro(self, metro: str, query: Query, sink: Sink | None) -> Answer:
         addresses = self.metro_addresses.get(metro)
         if not addresses:
             raise RequestError(failures.NOT_FOUND)
@@ -148,7 +150,7 @@ class Resolver:
         return replace(query, wait_s=max(0.0, timeout_at - self._context.runtime.get_time()))
 
 
-async def _ask_request(request: OwnedRequest, query: Query, sink: Sink | None) -> Answer:
+async def _query_owned_request(request: OwnedRequest, query: Query, sink: Sink | None) -> Answer:
     """Raises `TimeoutError` after `query.wait_s`."""
     if request.info.tenant != query.tenant:
         raise RequestError(failures.NOT_FOUND)

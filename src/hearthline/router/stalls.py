@@ -1,4 +1,4 @@
-"""Judges whether an attempt is too slow to wait for, and what it does to its node's rank."""
+"""Detection of slow and stalled attempts, and the updates of their nodes' reputations."""
 
 import enum
 import math
@@ -7,7 +7,7 @@ from hearthline.router.node_link import NodeLink
 from hearthline.router.outcomes import Completion, Ending, Loss, find_final_failure
 
 STALL_TIMEOUT_S = 120.0
-"""The longest wait for an event, beyond the predicted one. A sound node gives up sooner itself."""
+"""The longest wait for an event, beyond the predicted one. A healthy node times out sooner."""
 
 _PROBE_LATENESS_S = 0.1
 _SUSPECT_LATENESS_S = 1.5
@@ -69,7 +69,7 @@ class StallDetector:
         else:
             reputation.record_loss(self._granted_at, now)
 
-    def judge_attempt(self, event_count: int, now: float) -> Verdict:
+    def check_progress(self, event_count: int, now: float) -> Verdict:
         if now > self._window_end_at:
             # A link that does not answer is avoided anyway, and must be free to return.
             is_slow = event_count - self._window_start_count < _MIN_WINDOW_EVENT_COUNT

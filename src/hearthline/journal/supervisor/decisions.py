@@ -49,7 +49,7 @@ def count_majority(replica_count: int) -> int:
     return replica_count // 2 + 1
 
 
-def find_start_obstacle(
+def find_start_blocker(
     own: DiskReport, others: Sequence[DiskReport], replica_count: int, has_testimony: bool
 ) -> str | None:
     """Return why `own` must not start from its disk, or None if it may.
@@ -107,7 +107,7 @@ def _check_ranking(
     return "this replica is the least advanced of the stopped ones, and will rejoin as a learner"
 
 
-def find_rejoin_obstacle(
+def find_rejoin_blocker(
     own: Member | None, members: Sequence[Member], replica_count: int
 ) -> str | None:
     """Return why a stopped replica, whose entry is `own`, must not become a learner yet."""

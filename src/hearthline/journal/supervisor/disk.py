@@ -54,7 +54,7 @@ class ReplicaDisk:
         return tail.position, tail.has_marker
 
     def prepare_learner(self) -> None:
-        """Make room for a learner's data. The old member must have been removed by now."""
+        """Free the directory for a learner's data. The old member must have been removed by now."""
         if self.etcd_directory.exists():
             if self._learner_path.exists():
                 shutil.rmtree(self.etcd_directory)

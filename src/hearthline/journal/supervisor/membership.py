@@ -9,7 +9,7 @@ from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.etcd.maintenance import call_method
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.decisions import Member, find_rejoin_obstacle
+from hearthline.journal.supervisor.decisions import Member, find_rejoin_blocker
 
 _LOCK_KEY = b"\0membership-lock"
 _LOCK_TTL_S = 5
@@ -40,8 +40,8 @@ async def remove_own_member(leader: Endpoint, config: SupervisorConfig) -> None:
             (item for item in members if item.name == config.name or peer_url in item.peer_urls),
             None,
         )
-        if obstacle := find_rejoin_obstacle(own, members, len(config.replicas)):
-            raise RejoinBlockedError(obstacle)
+        if blocker := find_rejoin_blocker(own, members, len(config.replicas)):
+            raise RejoinBlockedError(blocker)
         if own:
             await call_method(leader, b"cluster/member/remove", {"ID": own.member_id}, object)
 

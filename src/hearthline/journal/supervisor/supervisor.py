@@ -14,7 +14,7 @@ from hearthline.journal.etcd.maintenance import MemberStatus, fetch_status
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.supervisor import membership
 from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.decisions import DiskReport, find_start_obstacle
+from hearthline.journal.supervisor.decisions import DiskReport, find_start_blocker
 from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.etcd_process import format_membership_flags, run_etcd
 from hearthline.journal.supervisor.group import Group, Phase, SupervisorStatus
@@ -120,18 +120,18 @@ class Supervisor:
     async def _plan_start_from_disk(self) -> list[str] | None:
         testimony = await self._group.fetch_testimony()
         marker = testimony.marker if testimony else b""
-        if not (obstacle := await self._find_start_obstacle(marker)):
+        if not (blocker := await self._find_start_blocker(marker)):
             # Of two replicas that decide at once, at least one sees the other as started.
             evidence = "the routers' testimony" if testimony else "the ranking of the logs"
             self._set_phase(Phase.STARTING, f"starting from disk, based on {evidence}")
-            obstacle = await self._find_start_obstacle(marker)
-        if obstacle:
-            self._set_phase(Phase.WAITING, f"no leader: {obstacle}")
+            blocker = await self._find_start_blocker(marker)
+        if blocker:
+            self._set_phase(Phase.WAITING, f"no leader: {blocker}")
             return None
         # With the state `existing`, etcd cannot create a group if it finds no log after all.
         return ["--initial-cluster-state=existing"]
 
-    async def _find_start_obstacle(self, marker: bytes) -> str | None:
+    async def _find_start_blocker(self, marker: bytes) -> str | None:
         own_report = self.report_disk(marker)
         other_reports = asyncio.gather(
             *(
@@ -142,7 +142,7 @@ class Supervisor:
         )
         own, others = await asyncio.gather(own_report, other_reports)
         replica_count = len(self._config.replicas)
-        return find_start_obstacle(own, list(filter(None, others)), replica_count, bool(marker))
+        return find_start_blocker(own, list(filter(None, others)), replica_count, bool(marker))
 
     async def _run_member(self, flags: list[str]) -> int | None:
         """Run etcd and return its exit code, or None if a forced recovery interrupts it."""

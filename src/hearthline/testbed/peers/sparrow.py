@@ -20,8 +20,10 @@ class SparrowPlacer(Placer):
         pool = self._fleet.get_pool(demand.model)
         gpus = [*pool.primary.gpus, *pool.gray.gpus] if pool else []
         timeout_at = self._runtime.get_time() + _QUEUE_S
-        unhurried = dataclasses.replace(demand, deadline_at=timeout_at + _QUEUE_S)
-        with ReservationSet(unhurried, self._runtime, price_pull=lambda pull: 0.0) as reservations:
+        relaxed_demand = dataclasses.replace(demand, deadline_at=timeout_at + _QUEUE_S)
+        with ReservationSet(
+            relaxed_demand, self._runtime, price_pull=lambda pull: 0.0
+        ) as reservations:
             while gpus and not reservations.offer and self._runtime.get_time() < timeout_at:
                 for _ in range(min(_PROBE_COUNT, len(gpus))):
                     gpu = gpus.pop(self._runtime.rng.randrange(len(gpus)))

@@ -27,7 +27,7 @@ _CERTAIN_OVERFLOW_RATIO = 2
 """A prompt estimated at this many contexts is refused at once. Below it, an engine decides."""
 
 
-class Intake:
+class SubmissionHandler:
     def __init__(self, context: RouterContext, requests: OwnedRequests, tenants: Tenants) -> None:
         self._context = context
         self._requests = requests
@@ -47,7 +47,7 @@ class Intake:
         except RequestError as error:
             failure = error.failure
         if failure is failures.FLEET_BUSY:
-            failure = self._explain_missing_offer()
+            failure = self._classify_missing_offer()
         if idempotency_hash and failure is not failures.JOURNAL_UNAVAILABLE:
             try:
                 claim = await self._context.journal.read_claim(idempotency_hash)
@@ -64,20 +64,20 @@ class Intake:
         if request and not request.info.idempotency_hash:
             request.fail(failures.CLIENT_GONE)
 
-    def _explain_missing_offer(self) -> Failure:
+    def _classify_missing_offer(self) -> Failure:
         """Busy means load. If the cause may be this router, its client should try another."""
         if self._context.is_draining:
             return failures.DRAINING
         return failures.FLEET_BUSY if self._context.knows_fleet else failures.NOT_READY
 
-    def _get_session_id(self) -> str:
+    def _require_session(self) -> str:
         """Return the session that would own a new request, or raise why there can be none."""
         context = self._context
         if context.is_draining:
             raise RequestError(failures.DRAINING)
         if not context.membership.session_id or not context.membership.is_journal_available:
             raise RequestError(failures.JOURNAL_UNAVAILABLE)
-        if not context.has_journal_room:
+        if not context.has_journal_space:
             raise RequestError(failures.JOURNAL_FULL)
         return context.membership.session_id
 
@@ -119,7 +119,7 @@ class Intake:
         return overload, admission
 
     async def _place_request(self, submission: Submission) -> tuple[Reservation, float]:
-        self._get_session_id()
+        self._require_session()
         pool = self._find_pool(submission)
         overload, admission = self._admit_request(submission)
         default_s = compute_deadline_s(pool, submission.prompt.token_count, submission.mode)
@@ -131,7 +131,7 @@ class Intake:
             submission.received_at + deadline_s,
             Priority.NEW,
             is_interactive=submission.mode is Mode.STREAMING,
-            is_expendable=admission is Admission.ABOVE_SHARE,
+            is_above_share=admission is Admission.ABOVE_SHARE,
         )
         self._placing_count += 1
         try:
@@ -150,7 +150,7 @@ class Intake:
     ) -> RequestInfo:
         context, runtime = self._context, self._context.runtime
         try:
-            record = Record(self._get_session_id(), 1, offer.gpu.node.node_id)
+            record = Record(self._require_session(), 1, offer.gpu.node.node_id)
         except RequestError:
             offer.release()
             raise

@@ -5,21 +5,25 @@ from msgspec.structs import replace
 from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import RequestError
 from hearthline.router.context import RouterContext
-from hearthline.router.intake import Intake
 from hearthline.router.queries import Operation, Query
 from hearthline.router.readers import find_cursor_conflict, write_new_events
 from hearthline.router.resolver import Resolver
 from hearthline.router.service import Cursor, Sink, Submission
+from hearthline.router.submissions import SubmissionHandler
 from hearthline.router.tenants import Tenants
 
 
 class RouterService:
     def __init__(
-        self, context: RouterContext, tenants: Tenants, intake: Intake, resolver: Resolver
+        self,
+        context: RouterContext,
+        tenants: Tenants,
+        submissions: SubmissionHandler,
+        resolver: Resolver,
     ) -> None:
         self._context = context
         self._tenants = tenants
-        self._intake = intake
+        self._submissions = submissions
         self._resolver = resolver
 
     @property
@@ -40,13 +44,13 @@ class RouterService:
         return self._context.fleet.list_models()
 
     async def submit(self, submission: Submission) -> RequestInfo:
-        accepted = await self._intake.submit(submission)
+        accepted = await self._submissions.submit(submission)
         if isinstance(accepted, RequestInfo):
             return accepted
         return await self.describe(submission.tenant, accepted)
 
     def abandon(self, request_id: str) -> None:
-        self._intake.abandon(request_id)
+        self._submissions.abandon(request_id)
 
     async def describe(
         self, tenant: str, request_id: str, cursor: Cursor | None = None
