@@ -32,7 +32,7 @@ property could not have shown this, so the model tests also check liveness.
 | Do that on a copy | Safe only if the copy is also isolated, and it copies gigabytes during an outage. |
 | Parse the last two log segments and verify their checksums | Chosen. It only reads, starts no term, and works on a running member too. It depends on etcd's file format, so a test compares its result with etcd's own index. |
 
-## Testimony
+## Commit watermarks
 
 The first plan was to compare each disk's revision with the highest that a router acknowledged. That
 fails in the case that matters: a replica learns of a commit only with the next message, so after a
@@ -45,8 +45,9 @@ substring search in the verified part of the log. It is unique for each try, bec
 of a retried request proves less.
 
 No clocks are compared. A router process that has seen any commit started before the majority was
-lost, and that commit follows all that its predecessor saw. One that has seen none cannot testify.
-Complete testimony also vetoes the ranking rule, which protects against a second bad disk.
+lost, and that commit follows all that its predecessor saw. One that has seen none has no watermark.
+A watermark from every router also overrides the ranking rule, which protects against a second bad
+disk.
 
 ## Rejoining
 
@@ -82,8 +83,8 @@ was freed.
   another replica is a learner. One voter's log is left, so no majority can form. Forcing recovery
   automatically would acknowledge writes from a single disk, so the supervisor waits instead.
 - A replica that dies while rejoining holds the only vacancy until it, or a replacement, returns.
-- A voter that is running but unreachable is invisible to the testimony rule; docs/journal.md states
+- A voter that is running but unreachable is invisible to the watermark rule; docs/journal.md states
   the condition. The rule also assumes that the last acknowledged entry was committed in its own term.
 - A majority lost between deleting the `learner` file and the promotion can leave a learner counted
-  as a voter. That is safe, but without testimony it may need the operator.
+  as a voter. That is safe, but without watermarks it may need the operator.
 - These tests kill processes. They do not drop unsynced writes.

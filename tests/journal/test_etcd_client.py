@@ -93,16 +93,16 @@ async def test_long_stall_draws_few_tries(open_mock_store):
     assert len(tried_indexes) <= 15
 
 
-async def test_outage_names_its_cause_and_gives_no_testimony(open_mock_store):
+async def test_outage_names_its_cause_and_gives_no_watermark(open_mock_store):
     store, tried_indexes = await open_mock_store(refuse, refuse, refuse)
     with pytest.raises(StoreUnavailableError, match="no leader"):
         await store.transact(Transaction())
     assert len(tried_indexes) < 150
-    assert await store.get_testimony() is None
+    assert await store.get_watermark() is None
 
 
-async def test_testimony_waits_for_a_response_in_flight(open_mock_store):
+async def test_watermark_waits_for_a_response_in_flight(open_mock_store):
     store, _ = await open_mock_store(succeed)
     write = asyncio.create_task(store.transact(Transaction()))
     await asyncio.sleep(0)
-    assert (await store.get_testimony()).revision == (await write).revision
+    assert (await store.get_watermark()).revision == (await write).revision

@@ -20,14 +20,14 @@ async def start_group(tmp_path):
     """Return an async function that starts a group and a write load on it."""
     async with contextlib.AsyncExitStack() as stack:
 
-        async def start(replica_count=3, has_testimony=False, has_tls=False):
+        async def start(replica_count=3, has_watermark=False, has_tls=False):
             group = ReplicaGroup(tmp_path, replica_count, has_tls)
             stack.callback(group.close)
             await group.bootstrap()
             load = WriteLoad(await group.open_store())
             stack.push_async_callback(load.close)
-            if has_testimony:
-                await stack.enter_async_context(group.serve_testimony(load.store))
+            if has_watermark:
+                await stack.enter_async_context(group.serve_watermark(load.store))
             await load.wait_for_writes()
             return group, load
 
@@ -108,8 +108,8 @@ async def test_stale_majority_waits_for_the_replica_with_the_last_writes(start_g
     await assert_recovered(group, load)
 
 
-async def test_testimony_exposes_a_stale_majority(start_group):
-    group, load = await start_group(has_testimony=True)
+async def test_watermark_exposes_a_stale_majority(start_group):
+    group, load = await start_group(has_watermark=True)
     await lose_majority_with_stale_disks(group, load, "old")
     group.start("b", "c")
     for name in "bc":
@@ -119,8 +119,8 @@ async def test_testimony_exposes_a_stale_majority(start_group):
     await assert_recovered(group, load)
 
 
-async def test_one_of_two_killed_replicas_returns_with_testimony(start_group):
-    group, load = await start_group(has_testimony=True)
+async def test_one_of_two_killed_replicas_returns_with_watermark(start_group):
+    group, load = await start_group(has_watermark=True)
     survivor_pid = (await group.fetch_status("a")).etcd_pid
     group.kill("b")
     await load.wait_for_writes()
@@ -175,7 +175,7 @@ async def test_operator_forces_recovery_from_one_disk(start_group):
 
 
 async def test_last_voter_is_recovered_after_a_disk_is_lost_during_a_rejoin(start_group):
-    group, load = await start_group(has_testimony=True)
+    group, load = await start_group(has_watermark=True)
     await restart_until_learner(group, "c")
     group.kill("b", "c")
     group.erase_disk("b")

@@ -80,7 +80,7 @@ async def test_commands_are_refused_on_a_working_group(group):
 
 async def test_log_reader_agrees_with_etcd(group, store):
     await write_value(store, b"value")
-    marker = (await store.get_testimony()).marker
+    marker = (await store.get_watermark()).marker
     async with Group(group.config) as client:
         _, status = await client.find_leader()
     tail = read_log_tail(group.directory / "a" / "etcd", marker)
@@ -90,7 +90,7 @@ async def test_log_reader_agrees_with_etcd(group, store):
 
 async def test_log_reader_stops_at_any_damaged_record(group, store, tmp_path):
     await write_value(store, b"value")
-    marker = (await store.get_testimony()).marker
+    marker = (await store.get_watermark()).marker
     intact = read_log_tail(group.directory / "a" / "etcd")
     with intact.segment_path.open("rb") as file:
         data = file.read(intact.end_offset)

@@ -41,9 +41,9 @@ def generate_group(rng, replica_count, bad_disk_count, has_learner):
     return reports
 
 
-def run_supervisor(reports, name, visible_names, has_testimony):
+def run_supervisor(reports, name, visible_names, has_watermark):
     others = [reports[other] for other in visible_names if other != name]
-    if not find_start_blocker(reports[name], others, len(reports), has_testimony):
+    if not find_start_blocker(reports[name], others, len(reports), has_watermark):
         reports[name] = msgspec.structs.replace(reports[name], is_started=True)
 
 
@@ -58,12 +58,12 @@ def test_one_bad_disk_never_starts_a_stale_majority_under_any_views(replica_coun
         reports = generate_group(rng, replica_count, 1, has_learner=rng.random() < 0.2)
         for name in rng.choices(list(reports), k=3 * replica_count):
             visible_names = [other for other in reports if rng.random() < 0.85]
-            run_supervisor(reports, name, visible_names, has_testimony=False)
+            run_supervisor(reports, name, visible_names, has_watermark=False)
         assert count_stale_voters(reports) < count_majority(replica_count), f"seed {seed}"
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])
-def test_testimony_never_starts_a_stale_majority_however_many_disks_are_bad(replica_count):
+def test_watermark_never_starts_a_stale_majority_however_many_disks_are_bad(replica_count):
     """Replicas return one by one, and every running replica is reachable."""
     for seed in range(3000):
         rng = random.Random(seed)
@@ -71,19 +71,19 @@ def test_testimony_never_starts_a_stale_majority_however_many_disks_are_bad(repl
         present_names = [name for name in reports if reports[name].is_started]
         for name in rng.choices(list(reports), k=3 * replica_count):
             present_names = list(dict.fromkeys([*present_names, name]))
-            run_supervisor(reports, name, present_names, has_testimony=True)
+            run_supervisor(reports, name, present_names, has_watermark=True)
         assert count_stale_voters(reports) < count_majority(replica_count), f"seed {seed}"
 
 
 @pytest.mark.parametrize(
-    ("replica_count", "present_count", "bad_disk_count", "has_testimony"),
+    ("replica_count", "present_count", "bad_disk_count", "has_watermark"),
     [
         *((1, 1, 0, False), (3, 3, 1, False), (5, 4, 1, False), (5, 5, 1, False)),
         *((3, 2, 0, True), (5, 3, 0, True), (3, 3, 1, True), (5, 4, 1, True)),
     ],
 )
 def test_enough_replicas_always_start_a_majority(
-    replica_count, present_count, bad_disk_count, has_testimony
+    replica_count, present_count, bad_disk_count, has_watermark
 ):
     for seed in range(1000):
         rng = random.Random(seed)
@@ -93,7 +93,7 @@ def test_enough_replicas_always_start_a_majority(
         )
         present_names = rng.sample(list(reports), present_count)
         for name in 2 * present_names:
-            run_supervisor(reports, name, present_names, has_testimony)
+            run_supervisor(reports, name, present_names, has_watermark)
         started = [reports[name] for name in present_names if reports[name].is_started]
         assert len(started) >= count_majority(replica_count), f"seed {seed}"
         assert any(report.has_marker for report in started), f"seed {seed}"

@@ -24,7 +24,7 @@ from hearthline.journal.store import (
     Transaction,
     select_prefix,
 )
-from hearthline.journal.stores import add_testimony_route, open_store
+from hearthline.journal.stores import add_watermark_route, open_store
 from hearthline.journal.supervisor import operations
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.credentials import issue_journal_credentials
@@ -130,10 +130,10 @@ class ReplicaGroup:
         return await open_store(JournalConfig(None, urls, credentials, quota_bytes=quota_bytes))
 
     @contextlib.asynccontextmanager
-    async def serve_testimony(self, store: Store) -> AsyncIterator[None]:
+    async def serve_watermark(self, store: Store) -> AsyncIterator[None]:
         """Serve the admin port of the group's only router."""
         application = web.Application()
-        add_testimony_route(application, store)
+        add_watermark_route(application, store)
         runner = web.AppRunner(application, shutdown_timeout=0.1)
         await runner.setup()
         await web.TCPSite(runner, LOOPBACK_HOST, self._admin_port).start()

@@ -13,7 +13,7 @@ from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S, CommitQueue
 from hearthline.journal.etcd import maintenance
 from hearthline.journal.etcd.codec import decode_batch, encode_batch
 from hearthline.journal.etcd.endpoint import Endpoint
-from hearthline.journal.etcd.testimony import Testimony
+from hearthline.journal.etcd.watermark import CommitWatermark
 from hearthline.journal.store import (
     ABSENT,
     Result,
@@ -61,8 +61,8 @@ class EtcdStore:
         self._queue = CommitQueue(self._commit_batch, self._get_try_timeout_s)
         self._marker_prefix = b"\0" + secrets.token_bytes(12)
         self._try_count = 0
-        self._testimony: Testimony | None = None
-        self._testified_at = -math.inf
+        self._watermark: CommitWatermark | None = None
+        self._watermark_updated_at = -math.inf
         self._latency_s = 0.0
         self._stalled_at = math.inf
         """When a try first timed out since the last answer."""
@@ -98,10 +98,10 @@ class EtcdStore:
             if voters := [endpoint for endpoint in statuses if not statuses[endpoint].is_learner]:
                 await maintenance.clear_space_alarms(voters)
 
-    async def get_testimony(self) -> Testimony | None:
+    async def get_watermark(self) -> CommitWatermark | None:
         """Return the latest commit seen, including any whose response is still on its way."""
         await self._queue.wait_for_started_batches()
-        return self._testimony
+        return self._watermark
 
     async def close(self) -> None:
         await self._runtime.cancel_tasks()
@@ -201,11 +201,11 @@ class EtcdStore:
         self._stalled_at = math.inf
         # Real-time order comes first, because a forced recovery can lower the revision.
         if (
-            not self._testimony
-            or started_at > self._testified_at
-            or revision > self._testimony.revision
+            not self._watermark
+            or started_at > self._watermark_updated_at
+            or revision > self._watermark.revision
         ):
-            self._testimony, self._testified_at = Testimony(revision, marker), now
+            self._watermark, self._watermark_updated_at = CommitWatermark(revision, marker), now
         self._prefer_endpoint(endpoint)
         return results
 

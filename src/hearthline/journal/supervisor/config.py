@@ -24,7 +24,7 @@ class SupervisorConfig(Config, frozen=True):
     data_directory: Path
     replicas: tuple[ReplicaConfig, ...]
     router_admin_urls: tuple[Url, ...] = ()
-    """Every router of the metro, or none. An omitted router makes recovery by testimony unsafe."""
+    """Every router of the metro, or none. An omitted router makes recovery by watermark unsafe."""
     credentials_directory: Path | None = None
     """A journal credential. Without one, every address must be on loopback."""
     etcd_command: str = "etcd"

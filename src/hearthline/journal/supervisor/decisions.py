@@ -28,7 +28,7 @@ class DiskReport(msgspec.Struct, frozen=True):
     position: LogPosition | None
     """None for an empty disk, and for a learner, whose acknowledgements never counted."""
     has_marker: bool = False
-    """Whether the log contains the marker of the routers' testimony."""
+    """Whether the log contains the marker of the routers' watermark."""
     is_started: bool = False
     """Whether etcd runs, or is about to."""
     is_serving: bool = False
@@ -50,23 +50,23 @@ def count_majority(replica_count: int) -> int:
 
 
 def find_start_blocker(
-    own: DiskReport, others: Sequence[DiskReport], replica_count: int, has_testimony: bool
+    own: DiskReport, others: Sequence[DiskReport], replica_count: int, has_watermark: bool
 ) -> str | None:
     """Return why `own` must not start from its disk, or None if it may.
 
-    `others` are the reports of the supervisors that responded. `has_testimony` means that every
-    router testified.
+    `others` are the reports of the supervisors that responded. `has_watermark` means that every
+    router reported its watermark.
     """
     if own.position is None:
         return "this replica has no voter's log, so it needs a leader (or a first bootstrap)"
     if sum(other.is_serving for other in others) >= count_majority(replica_count):
         return "a majority of the replicas is running and should elect a leader"
-    if has_testimony:
-        return _check_testimony(own, own.position, others, count_majority(replica_count))
+    if has_watermark:
+        return _check_watermark(own, own.position, others, count_majority(replica_count))
     return _check_ranking(own, own.position, others, replica_count)
 
 
-def _check_testimony(
+def _check_watermark(
     own: DiskReport, position: LogPosition, others: Sequence[DiskReport], majority: int
 ) -> str | None:
     logs = [report for report in (own, *others) if report.position]
@@ -87,12 +87,12 @@ def _check_testimony(
 def _check_ranking(
     own: DiskReport, position: LogPosition, others: Sequence[DiskReport], replica_count: int
 ) -> str | None:
-    """Apply the rule without testimony, which assumes at most one bad disk."""
+    """Apply the rule without a watermark, which assumes at most one bad disk."""
     required_count = min(replica_count, replica_count - count_majority(replica_count) + 2)
     if len(others) + 1 < required_count:
         return (
             f"{len(others) + 1} of {replica_count} replicas are reachable; recovery needs "
-            f"{required_count}, or a majority and the testimony of every router"
+            f"{required_count}, or a majority and the commit watermark of every router"
         )
     is_most_advanced = all(not other.position or other.position <= position for other in others)
     # If this log lacks a write, so does a lower one, and that replica stays out of the election.

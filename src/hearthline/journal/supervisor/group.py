@@ -10,7 +10,7 @@ import msgspec
 from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.etcd.maintenance import MemberStatus, fetch_status
 from hearthline.journal.etcd.security import create_client_context
-from hearthline.journal.etcd.testimony import TESTIMONY_PATH, Testimony
+from hearthline.journal.etcd.watermark import WATERMARK_PATH, CommitWatermark
 from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
 from hearthline.journal.supervisor.decisions import DiskReport
 
@@ -89,11 +89,11 @@ class Group:
         url = self._format_supervisor_url(replica, f"disk?marker={marker.hex()}")
         return await self._fetch_json(url, DiskReport, _REQUEST_TIMEOUT)
 
-    async def fetch_testimony(self) -> Testimony | None:
-        """Return the latest commit that any router saw, if every router testifies."""
+    async def fetch_watermark(self) -> CommitWatermark | None:
+        """Return the latest commit that any router saw, if every router reports one."""
         responses = await asyncio.gather(
             *(
-                self._fetch_json(url + TESTIMONY_PATH, Testimony, _STATUS_TIMEOUT)
+                self._fetch_json(url + WATERMARK_PATH, CommitWatermark, _STATUS_TIMEOUT)
                 for url in self._config.router_admin_urls
             )
         )

@@ -58,8 +58,8 @@ async def describe_replicas(
     """Return what each supervisor reports, in the order of `config.replicas`."""
     async with Group(config) as group:
         # With a leader, the marker would be out of date at once.
-        testimony = None if await group.find_leader() else await group.fetch_testimony()
-        marker = testimony.marker if testimony else b""
+        watermark = None if await group.find_leader() else await group.fetch_watermark()
+        marker = watermark.marker if watermark else b""
         statuses, reports = await asyncio.gather(
             asyncio.gather(*map(group.fetch_supervisor_status, config.replicas)),
             asyncio.gather(*(group.fetch_disk_report(item, marker) for item in config.replicas)),

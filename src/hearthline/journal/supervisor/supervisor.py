@@ -118,11 +118,11 @@ class Supervisor:
         return format_membership_flags("existing", peer_urls)
 
     async def _plan_start_from_disk(self) -> list[str] | None:
-        testimony = await self._group.fetch_testimony()
-        marker = testimony.marker if testimony else b""
+        watermark = await self._group.fetch_watermark()
+        marker = watermark.marker if watermark else b""
         if not (blocker := await self._find_start_blocker(marker)):
             # Of two replicas that decide at once, at least one sees the other as started.
-            evidence = "the routers' testimony" if testimony else "the ranking of the logs"
+            evidence = "the routers' watermark" if watermark else "the ranking of the logs"
             self._set_phase(Phase.STARTING, f"starting from disk, based on {evidence}")
             blocker = await self._find_start_blocker(marker)
         if blocker:

@@ -10,10 +10,10 @@ from prometheus_client import ProcessCollector
 from prometheus_client.aiohttp import make_aiohttp_handler
 
 from hearthline.journal import retention
-from hearthline.journal.etcd.testimony import TESTIMONY_PATH
+from hearthline.journal.etcd.watermark import WATERMARK_PATH
 from hearthline.journal.registry import Change, RegistryError, read_registry, update_registry
 from hearthline.journal.store import StoreUnavailableError
-from hearthline.journal.stores import add_testimony_route
+from hearthline.journal.stores import add_watermark_route
 from hearthline.protocol.credentials import AUTHORITY_FILE
 from hearthline.router.admin.access import create_access_middleware
 from hearthline.router.admin.history import read_history
@@ -29,7 +29,7 @@ _DASHBOARD_FILES = {
     "/dashboard.css": ("dashboard.css", "text/css"),
     "/dashboard.js": ("dashboard.js", "text/javascript"),
 }
-_PUBLIC_PATHS = frozenset({"/status", "/metrics", TESTIMONY_PATH, *_DASHBOARD_FILES})
+_PUBLIC_PATHS = frozenset({"/status", "/metrics", WATERMARK_PATH, *_DASHBOARD_FILES})
 _RESPONSE_HEADERS = {
     "Cache-Control": "no-store",
     "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'",
@@ -46,7 +46,7 @@ def create_admin_application(router: Router) -> web.Application:
     )
     application.on_response_prepare.append(_add_response_headers)
     application.add_routes(_Endpoints(router).list_routes())
-    add_testimony_route(application, router.store)
+    add_watermark_route(application, router.store)
     return application
 
 
