@@ -32,7 +32,7 @@ TOKEN_COUNT = 2
 SECRET = "the-customer's-secret"
 LAST_CHUNK = Chunk(b'{"choices":[{"index":0,"delta":{},"finish_reason":"stop"}]}')
 MAX_HARMED_COUNT = 6
-"""Of the grants that a node spoils, one after another, before honest nodes outrank it."""
+"""Of the grants that a node fails, one after another, before honest nodes outrank it."""
 
 
 @pytest.fixture(scope="module")
@@ -92,7 +92,7 @@ def send_stop(reason):
     return send_frames(lambda handle: [Stopped(handle, reason)])
 
 
-SPOILED_GRANTS = {
+FAULTY_GRANT_HANDLERS = {
     "oversized frame": send_frames(lambda _: [struct.pack(">I", MAX_FRAME_BYTES + 1)]),
     "garbled frame": send_frames(lambda _: [struct.pack(">I", 4) + b"\xc1\xff\x00\x93"]),
     "state out of range": send_frames(lambda _: [Report(0, [GpuState(0, 1, 0, 0, 0)])]),
@@ -118,9 +118,9 @@ SPOILED_GRANTS = {
 }
 
 
-@pytest.mark.parametrize("behaviour", SPOILED_GRANTS)
-async def test_spoiled_attempts_move_and_their_node_loses_rank(cluster, start_node, behaviour):
-    async with start_node(SPOILED_GRANTS[behaviour]) as node:
+@pytest.mark.parametrize("behaviour", FAULTY_GRANT_HANDLERS)
+async def test_faulty_attempts_move_and_their_node_loses_rank(cluster, start_node, behaviour):
+    async with start_node(FAULTY_GRANT_HANDLERS[behaviour]) as node:
         assert_single_run(await complete_on_node(cluster, node), TOKEN_COUNT)
         for _ in range(2 * MAX_HARMED_COUNT):
             assert_single_run(await asyncio.to_thread(complete_request, cluster), TOKEN_COUNT)

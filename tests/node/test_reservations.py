@@ -61,13 +61,14 @@ async def test_grant_is_rejected_when_other_grants_took_its_time(home):
 
 
 @pytest.mark.parametrize(
-    ("delay_s", "rival_count", "is_started"), [(0.5, 3, True), (0.5, 4, False), (2.0, 0, False)]
+    ("delay_s", "other_pull_count", "is_started"),
+    [(0.5, 3, True), (0.5, 4, False), (2.0, 0, False)],
 )
 @with_home()
-async def test_grant_after_its_hold_is_checked_afresh(home, delay_s, rival_count, is_started):
+async def test_grant_after_its_hold_is_checked_afresh(home, delay_s, other_pull_count, is_started):
     pull = home.router.reserve()
     await sleep(delay_s)
-    assert all(isinstance(home.other_router.reserve(), Pull) for _ in range(rival_count))
+    assert all(isinstance(home.other_router.reserve(), Pull) for _ in range(other_pull_count))
     home.router.grant(pull.handle)
     assert bool(home.engine.calls) == is_started
 

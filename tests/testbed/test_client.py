@@ -1,4 +1,4 @@
-"""The careful client's decisions, against scripted routers in virtual time."""
+"""The retrying client's decisions, against scripted routers in virtual time."""
 
 import asyncio
 from collections import Counter
@@ -7,7 +7,7 @@ import pytest
 
 from hearthline.testbed.checker import check_history
 from hearthline.testbed.history import Call, History, TextSpan
-from hearthline.testbed.load.client import CarefulClient
+from hearthline.testbed.load.client import RetryingClient
 from hearthline.testbed.load.transport import CallRecorder, UnreachableError
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
 from hearthline.testbed.simulator.scheduler import Scheduler
@@ -70,7 +70,7 @@ async def stay_silent(router_id, recorder):
 def run_client(*responses, request_count=1, is_streaming=True, has_request_ids=True):
     scheduler = Scheduler(1)
     runtime = scheduler.main_process.runtime
-    client = CarefulClient(
+    client = RetryingClient(
         ScriptedTransport(responses), {"m": ROUTER_IDS}, runtime, has_request_ids
     )
     rows = [TraceRow(10 * i, "m", "t", "", 100, 10, is_streaming) for i in range(request_count)]

@@ -26,7 +26,7 @@ def find_violation_kinds():
     return set(report["violation_counts"])
 
 
-def plant_forgetful_journal(monkeypatch):
+def plant_lossy_journal(monkeypatch):
     async def fetch(service, tenant, request_id, wait_s):
         raise RequestError(failures.NOT_FOUND)
 
@@ -77,7 +77,7 @@ def test_system_without_a_planted_bug_has_no_violation():
 @pytest.mark.parametrize(
     ("plant_bug", "expected"),
     [
-        (plant_forgetful_journal, "P1 lost_request"),
+        (plant_lossy_journal, "P1 lost_request"),
         (plant_transparent_restart, "P2 spliced_text"),
         (plant_stale_budget, "P3 over_budget"),
         (plant_admission_queue, "P4 late_start"),

@@ -1,1 +1,1 @@
-"""The open-loop load generator: a careful client, and its HTTP and multi-process drivers."""
+"""The open-loop load generator: a retrying client, and its HTTP and multi-process drivers."""

@@ -1,4 +1,4 @@
-"""A careful client: it fails over between routers and follows each request to its outcome.
+"""A retrying client: it fails over between routers and follows each request to its outcome.
 
 It sends no idempotency key, like a stock SDK. It runs on any `Transport`, in real or virtual time.
 """
@@ -61,7 +61,7 @@ class _RouterChooser:
             self._probe_times.pop(call.router_id, None)
 
 
-class CarefulClient:
+class RetryingClient:
     """With `has_request_ids` false, as for a plain proxy, a broken response is a failure."""
 
     def __init__(

@@ -1,4 +1,4 @@
-"""The careful client's transport over HTTP/1.1.
+"""The retrying client's transport over HTTP/1.1.
 
 Responses are parsed in the socket's callback, with no task switch for each chunk.
 """

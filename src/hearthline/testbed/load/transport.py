@@ -1,4 +1,4 @@
-"""The seam between the careful client and a real or simulated router."""
+"""The interface between the retrying client and a real or simulated router."""
 
 from collections.abc import Callable
 from typing import Protocol

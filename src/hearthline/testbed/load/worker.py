@@ -15,7 +15,7 @@ import msgspec
 from hearthline.process import run_process
 from hearthline.runtime import Runtime
 from hearthline.testbed.history import RequestRecord
-from hearthline.testbed.load.client import CarefulClient
+from hearthline.testbed.load.client import RetryingClient
 from hearthline.testbed.load.http import HttpTransport, Target
 from hearthline.testbed.outcomes import TTFT_TARGET_MS, get_status, get_ttft_ms
 from hearthline.testbed.record_file import open_record_writer
@@ -73,7 +73,7 @@ async def _run_job(lines: asyncio.Queue[bytes]) -> None:
     job = msgspec.json.decode(await lines.get(), type=Job)
     target = job.target
     router_ids = {metro: list(routers) for metro, routers in target.routers.items()}
-    client = CarefulClient(HttpTransport(target), router_ids, Runtime(), target.has_request_ids)
+    client = RetryingClient(HttpTransport(target), router_ids, Runtime(), target.has_request_ids)
     counts = Counts()
     build_body(job.requests[0], target.model, "")  # Builds the text pool before time counts.
     gc.freeze()

@@ -138,7 +138,7 @@ def _record_failure(recorder: CallRecorder, failure: Failure, is_retry_forbidden
 
 
 class RouterTransport:
-    """It implements `load.transport.Transport`, and the calls that the careful client lacks."""
+    """It implements `load.transport.Transport`, and the calls that the retrying client lacks."""
 
     def __init__(self, fabric: Fabric, routers: Mapping[str, SimulatedRouter]) -> None:
         self._fabric = fabric

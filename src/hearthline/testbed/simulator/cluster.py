@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 from hearthline.node.config import NodeConfig
 from hearthline.testbed.history import FaultRecord, History, RequestRecord, TargetRole
-from hearthline.testbed.load.client import CarefulClient
+from hearthline.testbed.load.client import RetryingClient
 from hearthline.testbed.peers.sparrow import PLACERS
 from hearthline.testbed.plan import LinkState, MetroPlan, Plan
 from hearthline.testbed.scenario import RestartDisk
@@ -61,12 +61,12 @@ class SimulatedCluster:
             self._add_journal(metro)
             self._add_routers(metro)
 
-    def create_client(self) -> CarefulClient:
+    def create_client(self) -> RetryingClient:
         router_ids = {name: metro.router_ids for name, metro in self.plan.metros.items()}
         if self._proxies:
             transport = ProxyTransport(self.fabric, self._proxies)
-            return CarefulClient(transport, router_ids, self.runtime, has_request_ids=False)
-        return CarefulClient(self.transport, router_ids, self.runtime)
+            return RetryingClient(transport, router_ids, self.runtime, has_request_ids=False)
+        return RetryingClient(self.transport, router_ids, self.runtime)
 
     async def wait_until_ready(self) -> float:
         """Return the wall time at which load may start."""

@@ -1,1 +1,1 @@
-"""Small clusters under random faults and erratic clients, one for each seed."""
+"""Small clusters under random faults and random client calls, one for each seed."""

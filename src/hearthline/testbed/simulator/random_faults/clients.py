@@ -15,7 +15,7 @@ from hearthline.testbed.workload.bodies import Request
 
 
 @dataclass(slots=True)
-class Customer:
+class RequestActivity:
     """Everything that was done with one request."""
 
     request: Request
@@ -29,17 +29,17 @@ class Customer:
     """When a delete was confirmed."""
 
 
-class ErraticClient:
+class RandomClient:
     """Makes a few random calls about a request, through routers of any metro, and leaves."""
 
-    def __init__(self, cluster: SimulatedCluster, customer: Customer) -> None:
+    def __init__(self, cluster: SimulatedCluster, activity: RequestActivity) -> None:
         self._cluster = cluster
-        self._customer = customer
+        self._activity = activity
         self._rng = cluster.runtime.rng
         self._get_wall_time = cluster.runtime.get_wall_time
         self._attempt: int | None = None
         self._next_sequence = 0
-        request, now = customer.request, self._get_wall_time()
+        request, now = activity.request, self._get_wall_time()
         row = request.row
         self._record = RequestRecord(
             request.label,
@@ -51,7 +51,7 @@ class ErraticClient:
             now,
             now,
         )
-        customer.records.append(self._record)
+        activity.records.append(self._record)
 
     async def run(self) -> None:
         actions = (self._resume, self._fetch, self._cancel, self._delete)
@@ -60,19 +60,19 @@ class ErraticClient:
             await asyncio.sleep(self._draw_delay_s())
             if self._record.request_id:
                 await self._rng.choices(actions, (8, 4, 1, 1))[0](self._record.request_id)
-            elif self._customer.idempotency_key:
+            elif self._activity.idempotency_key:
                 await self._submit()
 
     async def _submit(self) -> None:
-        customer = self._customer
+        activity = self._activity
         router_id = self._rng.choice(self._cluster.plan.metros[self._record.metro].router_ids)
         submit = partial(
             self._cluster.transport.submit,
             router_id,
-            customer.request,
-            customer.request.label,
-            idempotency_key=customer.idempotency_key,
-            is_background=customer.is_background,
+            activity.request,
+            activity.request.label,
+            idempotency_key=activity.idempotency_key,
+            is_background=activity.is_background,
         )
         await self._make_call(self._create_call("submit", router_id), submit)
 
@@ -93,19 +93,19 @@ class ErraticClient:
         await self._make_call(call, partial(self._cluster.transport.fetch, *arguments))
 
     async def _cancel(self, request_id: str) -> None:
-        self._customer.has_cancelled = True
+        self._activity.has_cancelled = True
         call = self._create_call("fetch")
         arguments = call.router_id, self._record.tenant, request_id
         await self._make_call(call, partial(self._cluster.transport.cancel, *arguments))
 
     async def _delete(self, request_id: str) -> None:
-        customer = self._customer
-        customer.has_cancelled = customer.has_sent_delete = True
+        activity = self._activity
+        activity.has_cancelled = activity.has_sent_delete = True
         call = self._create_call("fetch")
         arguments = call.router_id, self._record.tenant, request_id
         await self._make_call(call, partial(self._cluster.transport.delete, *arguments))
         if call.http_status == 200:
-            customer.deleted_at = min(customer.deleted_at, call.ended_at)
+            activity.deleted_at = min(activity.deleted_at, call.ended_at)
 
     def _create_call(self, kind: CallKind, router_id: str | None = None) -> Call:
         router_id = router_id or self._rng.choice(list(self._cluster.routers))
@@ -131,17 +131,17 @@ class ErraticClient:
         return self._rng.uniform(0, self._rng.choice((0.15, 2, 10)))
 
 
-async def run_customer(cluster: SimulatedCluster, request: Request) -> Customer:
+async def run_random_clients(cluster: SimulatedCluster, request: Request) -> RequestActivity:
     """Start at the request's arrival time, counted from now."""
     rng = cluster.runtime.rng
     idempotency_key = request.label if rng.random() < 0.5 else None
-    customer = Customer(request, idempotency_key, is_background=rng.random() < 0.25)
+    activity = RequestActivity(request, idempotency_key, is_background=rng.random() < 0.25)
 
     async def run_client(delay_s: float) -> None:
         await asyncio.sleep(request.row.arrival_ms / 1000 + delay_s)
-        await ErraticClient(cluster, customer).run()
+        await RandomClient(cluster, activity).run()
 
     repeat_count = rng.randint(0, 2) if idempotency_key else 0
     delays_s = [rng.choice((0, 0.1, 5)) * rng.random() for _ in range(repeat_count)]
     await asyncio.gather(*map(run_client, [0.0, *delays_s]))
-    return customer
+    return activity

@@ -1,6 +1,6 @@
 """The cluster, faults and requests of a seed.
 
-Each seed enables only some kinds of fault, so that rare combinations are not drowned by the rest.
+Each seed enables only some kinds of fault, so that rare combinations still occur often.
 """
 
 import random
@@ -107,7 +107,7 @@ def _generate_events(metros: tuple[Metro, ...], rng: random.Random) -> Iterator[
     kinds = [*rng.choice(_RELATED_KINDS), *rng.sample(_FAULT_KINDS, rng.randint(0, 6))]
     at_s = rng.uniform(0, DURATION_S)
     for _ in range(rng.randint(2, 14)):
-        # Half of the faults strike while the system still handles the previous one.
+        # Half of the faults start while the system still handles the previous one.
         at_s = (at_s + rng.uniform(0, rng.choice((2.5, DURATION_S)))) % DURATION_S
         metro, (action, role) = rng.choice(metros), rng.choice(kinds)
         is_degradation = action == "degrade_link"

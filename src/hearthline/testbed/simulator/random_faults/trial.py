@@ -21,13 +21,13 @@ from hearthline.testbed.plan import build_plan
 from hearthline.testbed.simulator.audit import Audit
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.leaks import wait_until_idle
-from hearthline.testbed.simulator.random_faults.clients import Customer, run_customer
-from hearthline.testbed.simulator.random_faults.disturbances import Disturbances
+from hearthline.testbed.simulator.random_faults.clients import RequestActivity, run_random_clients
 from hearthline.testbed.simulator.random_faults.generator import (
     generate_requests,
     generate_scenario,
     generate_settings,
 )
+from hearthline.testbed.simulator.random_faults.internal_faults import InternalFaults
 from hearthline.testbed.simulator.scheduler import START_TIME_S, WALL_TIME_OFFSET_S
 from hearthline.testbed.workload.bodies import Request
 from hearthline.testbed.workload.trace import TraceRow
@@ -66,17 +66,17 @@ def run_trial(
         f"{each.promise} {each.kind} at {each.observed_at - _EPOCH:.3f} s: {each.evidence}"
         for each in violations
     ]
-    observations = history, [customer.records for customer in trial.customers]
+    observations = history, [activity.records for activity in trial.activities]
     digest = hashlib.sha256(msgspec.msgpack.encode(observations)).hexdigest()
     return TrialResult(seed, failures, trial.count_coverage(history), digest)
 
 
 class _Trial:
     def __init__(self, cluster: SimulatedCluster) -> None:
-        self.customers: list[Customer] = []
+        self.activities: list[RequestActivity] = []
         self._cluster = cluster
         self._audit = Audit(cluster)
-        self._disturbances = Disturbances(cluster)
+        self._internal_faults = InternalFaults(cluster)
 
     async def run_phases(self) -> History:
         cluster, client = self._cluster, self._cluster.create_client()
@@ -84,9 +84,11 @@ class _Trial:
         started_at = await cluster.wait_until_ready()
         faults = FaultRunner(cluster.plan, cluster, cluster.runtime.get_wall_time)
         start_task = cluster.scheduler.main_process.start_task
-        careful = start_task(client.replay(requests[::2], started_at))
-        erratic = [start_task(run_customer(cluster, request)) for request in requests[1::2]]
-        await asyncio.gather(faults.run(started_at), self._disturbances.run())
+        retrying = start_task(client.replay(requests[::2], started_at))
+        random_clients = [
+            start_task(run_random_clients(cluster, request)) for request in requests[1::2]
+        ]
+        await asyncio.gather(faults.run(started_at), self._internal_faults.run())
 
         await self._recover()
         probes = await client.replay(self._create_probes(), cluster.runtime.get_wall_time())
@@ -97,13 +99,13 @@ class _Trial:
                 self._audit.violations.append(
                     create_violation("P1", "no_recovery", record, call, finding)
                 )
-        records = await careful + probes
-        self.customers = [await task for task in erratic]
+        records = await retrying + probes
+        self.activities = [await task for task in random_clients]
         if counts := await wait_until_idle(cluster, _IDLE_TIMEOUT_S):
             self._audit.add_violation("P1", "leak", f"left after {_IDLE_TIMEOUT_S:g} s: {counts}")
         await client.fetch_again(records)
         self._audit.check_usage()
-        fault_records = faults.records + self._disturbances.records
+        fault_records = faults.records + self._internal_faults.records
         return cluster.collect_history(started_at, records, fault_records)
 
     def find_violations(self, history: History) -> Iterator[Violation]:
@@ -114,14 +116,14 @@ class _Trial:
             yield from self._check_cancellation(record)
         runs_by_label = group_by(history.engine_runs, lambda run: run.label)
         logged_tags = {run.run for run in history.engine_runs}
-        for customer in self.customers:
-            for record in customer.records:
+        for activity in self.activities:
+            for record in activity.records:
                 yield from check_text(record, runs_by_label[record.label], logged_tags)
-                yield from self._audit.check_calls(record, may_be_deleted=customer.has_sent_delete)
-                yield from self._check_customer(customer, record)
+                yield from self._audit.check_calls(record, may_be_deleted=activity.has_sent_delete)
+                yield from self._check_activity(activity, record)
 
     def count_coverage(self, history: History) -> Counter[str]:
-        counts = self._disturbances.counts + Counter(
+        counts = self._internal_faults.counts + Counter(
             f"{fault.event.action}_{fault.event.role}" for fault in self._cluster.plan.faults
         )
         counts = Counter({f"fault {name}": count for name, count in counts.items()})
@@ -130,7 +132,7 @@ class _Trial:
             counts[f"outcome {failure.code if failure else 'completed'}"] += 1
             counts["requests moved"] += trace.records[-1][1].attempt > 1
             counts["requests adopted"] += len({record.owner for _, record in trace.records}) > 1
-        for record in (*history.requests, *(r for each in self.customers for r in each.records)):
+        for record in (*history.requests, *(r for each in self.activities for r in each.records)):
             counts.update(f"reply {call.error_code}" for call in record.calls if call.error_code)
         return counts
 
@@ -152,12 +154,14 @@ class _Trial:
             for i, metro in enumerate(metros)
         ]
 
-    def _check_customer(self, customer: Customer, record: RequestRecord) -> Iterator[Violation]:
+    def _check_activity(
+        self, activity: RequestActivity, record: RequestRecord
+    ) -> Iterator[Violation]:
         for call in record.calls:
-            if call.started_at > customer.deleted_at and call.text:
+            if call.started_at > activity.deleted_at and call.text:
                 finding = "got text after the request was deleted"
                 yield create_violation("P2", "deleted_text", record, call, finding)
-        if (customer.idempotency_key or customer.is_background) and not customer.has_cancelled:
+        if (activity.idempotency_key or activity.is_background) and not activity.has_cancelled:
             yield from self._check_cancellation(record)
 
     def _check_cancellation(self, record: RequestRecord) -> Iterator[Violation]:

@@ -20,7 +20,7 @@ _WRITE_TIMEOUT_S = 3.0
 _logger = logging.getLogger(__name__)
 
 
-class Disturbances:
+class InternalFaults:
     """Each fault ends by itself. `records` holds those that the history checker knows."""
 
     def __init__(self, cluster: SimulatedCluster) -> None:
@@ -37,7 +37,7 @@ class Disturbances:
             self._drain_router,
             self._interrupt_router,
             self._reset_link,
-            self._disturb_store,
+            self._degrade_store,
             self._fill_store,
             self._silence_panel,
             self._crash_engine,
@@ -110,7 +110,7 @@ class Disturbances:
             if self._rng.random() < 0.5:
                 link.reset()
 
-    async def _disturb_store(self, duration_s: float) -> None:
+    async def _degrade_store(self, duration_s: float) -> None:
         journal = self._rng.choice(list(self._quotas))
         journal.fault_probability = self._rng.choice((0.05, 0.3, 0.8))
         await asyncio.sleep(duration_s)
