@@ -1,7 +1,7 @@
 """A terminal chat that survives power cuts and router failures.
 
-    hearthline up --state-dir /tmp/hearthline --routers 2
-    python examples/chat.py --state-dir /tmp/hearthline
+    hearthline up --routers 2
+    python examples/chat.py
 
 With `--faults`, the example injects both into that cluster while the first answer streams: it
 cuts the power of the busy homes, and later kills the router that it is connected to.
@@ -86,7 +86,8 @@ def stream_answer(client: Client, request: dict[str, Any], faults: Iterator[None
 @click.option(
     "--state-dir",
     "state_directory",
-    required=True,
+    default=".hearthline",
+    show_default=True,
     type=click.Path(exists=True, file_okay=False, path_type=Path),
     help="The state directory of a running `hearthline up`.",
 )

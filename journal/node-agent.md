@@ -3,7 +3,7 @@
 ## Problem
 
 At twice the reference load, 400 agents on one test machine relay 127,000 tokens/s. Each may use 60 MB.
-CPU figures below are from `python -m scripts.time_node` on a 32-core AMD EPYC VM that other jobs kept
+CPU figures below are from `scripts/node-benchmark` on a 32-core AMD EPYC VM that other jobs kept
 busy, so compare them only with each other.
 
 ## The HTTP client

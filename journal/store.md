@@ -26,7 +26,7 @@ model-based test, runs on both and on the simulator's store.
 
 The prototypes found etcd's JSON gateway 20-38% cheaper for a Python client than gRPC, so we started
 there. The table gives client CPU per request (two transactions) over TLS, as the range of three
-runs of `scripts/journal-bench cost` on a busy machine, less the generator's own cost. For the first
+runs of `scripts/journal-benchmark cost` on a busy machine, less the generator's own cost. For the first
 two rows a temporary adapter replaced the store.
 
 | Client | 60 requests/s | 300 requests/s |
