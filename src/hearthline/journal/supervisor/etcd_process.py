@@ -23,7 +23,7 @@ _STOP_TIMEOUT_S = 1.0
 _INHERITED_VARIABLES = ("GOMAXPROCS", "GOGC", "GOMEMLIMIT", "ETCD_UNSUPPORTED_ARCH")
 """Any other `ETCD_` variable could override the supervisor's decisions."""
 _TUNING_VARIABLES = {
-    "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "5000",
+    "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "2000",
     "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE": "map",
 }
 """For millions of keys; see journal/retention.md. Unlike a flag, a variable that a later version
