@@ -1,11 +1,12 @@
 """Where production placement sends requests, in virtual time."""
 
+import asyncio
 from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
-from hearthline.protocol.messages import Decline, Pull
+from hearthline.protocol.messages import Decline, Pull, Reserve
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
 from hearthline.testbed.report.stages import summarize_slowest
 from hearthline.testbed.scenario import GpuClass, Metro
@@ -62,6 +63,27 @@ def test_burst_that_fits_is_not_refused_because_of_its_own_holds():
     cluster = create_metro(4, (replace(FAST, share=1.0),))
     run = run_requests(cluster, [create_request(i, prompt_tokens=50) for i in range(8)])
     assert [get_status(record) for record in run.history.requests] == ["completed"] * 8
+
+
+def test_request_keeps_its_slot_while_its_router_lags_before_the_grant():
+    metros = (Metro(METRO, nodes=1, routers=2),)
+    cluster = create_cluster(metros=metros, gpu_classes=(replace(FAST, share=1.0, slots=1),))
+    lagging_routers = []
+
+    def pause_first_sender(link, message):
+        if isinstance(message, Reserve) and not lagging_routers:
+            lagging_routers.append(cluster.routers[link.peer.name])
+            lagging_routers[0].pause()
+
+    async def resume_router():
+        await asyncio.sleep(0.6)
+        lagging_routers[0].resume()
+
+    cluster.fabric.observers.append(pause_first_sender)
+    requests = [create_request(i, 450 * i, output_tokens=500, prompt_tokens=50) for i in range(2)]
+    run = run_requests(cluster, requests, resume_router)
+    assert [get_status(record) for record in run.history.requests] == ["completed", "busy"]
+    assert get_ttft_ms(run.history.requests[0]) < 800
 
 
 def test_follow_up_turns_reach_their_cache_through_any_router():

@@ -12,8 +12,11 @@ from hearthline.router.demand import Demand
 from hearthline.router.node_link import Gpu, NodeReply
 from hearthline.runtime import Runtime
 
-_HOLD_S = 0.3
-"""Beyond two round trips: covers the wait for other pulls, and a commit before the grant."""
+_HOLD_S = 1.0
+"""Beyond two round trips: covers a whole search on a lagging router, or a commit before the grant.
+
+A grant that outlasts its hold may lose the slot, and its acknowledged request must then queue.
+"""
 _DEADLINE_MARGIN_S = 0.03
 
 
