@@ -24,7 +24,7 @@ def run_process(main: Coroutine[Any, Any, _T]) -> _T:
     # The default threshold causes collections of about 50 ms while streams ramp up.
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)
-    return uvloop.run(main)
+    return uvloop.run(main, loop_factory=_create_loop)
 
 
 def run_until_signal(main: Coroutine[Any, Any, _T]) -> _T | None:
@@ -52,3 +52,16 @@ def watch_stop_signals() -> asyncio.Queue[signal.Signals]:
     for stop_signal in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(stop_signal, received.put_nowait, stop_signal)
     return received
+
+
+def _create_loop() -> uvloop.Loop:
+    loop = uvloop.new_event_loop()
+    loop.set_exception_handler(_handle_loop_error)
+    return loop
+
+
+def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    # For a peer that closes during the TLS handshake, such as a TCP health check, aiofastnet 1.2.0
+    # reports the class instead of an instance, and formatting that prints a traceback of its own.
+    if context.get("exception") is not ConnectionResetError:
+        loop.default_exception_handler(context)
