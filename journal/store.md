@@ -86,3 +86,9 @@ Two wrong assumptions, both found by tests on real etcd:
 
 The quota that routers see applies to the size in use, and is enforced by the client. etcd's quota
 applies to the file, which only a blocking defragmentation shrinks, so it is set higher as a backstop.
+
+The quota first refused every put, and routers refused new requests at 80% of it. That share is
+polled once a second, so a burst of prompts could fill the rest. The store then refused heartbeats
+and outcomes too, and since only an outcome deletes a prompt, it stayed full: in the overload test,
+56 accepted requests never ended. A larger margin would only make that rarer. Now the writes that
+accepted requests depend on are exempt from the quota, which they exceed by at most their outcomes.

@@ -17,7 +17,7 @@ from hearthline.journal.records import (
     encode_value,
 )
 from hearthline.journal.requests import DuplicateKeyError, OwnershipLostError, RequestJournal
-from hearthline.journal.store import Transaction, select_prefix
+from hearthline.journal.store import StoreFullError, Transaction, select_prefix
 from hearthline.journal.stores import open_store
 
 RECORD = Record("a", 1, "home-1")
@@ -161,3 +161,18 @@ def test_format_version_1_still_decodes():
 def test_unknown_format_version_is_named():
     with pytest.raises(ValueError, match="format version 2"):
         decode_value(b"\x02" + encode_value(RECORD)[1:], Record)
+
+
+async def test_accepted_request_finishes_in_a_store_that_is_above_its_quota(journal, tmp_path):
+    work = build_work()
+    current = await journal.create(work, RECORD, b"")
+    full_store = await open_store(JournalConfig(tmp_path / "journal.db", quota_bytes=1))
+    full_journal = RequestJournal(full_store)
+    with pytest.raises(StoreFullError):
+        await full_journal.create(build_work("r2"), RECORD, b"")
+    current = await full_journal.update(current, replace(RECORD, attempt=2))
+    await full_journal.finalize(current, *build_ending(work))
+    await retention.seal_receipts(full_store, RECEIPTS)
+    await retention.expire_batches(full_store, finished_before=201.0)
+    assert await list_keys(full_store, keys.WORK) == await list_keys(full_store, keys.OUTCOME) == []
+    await full_store.close()

@@ -188,6 +188,8 @@ async def test_full_store_refuses_puts_until_space_is_reclaimed(open_client, pre
         return await store.transact(Transaction(puts=[(prefix, b"x")]))
 
     await wait_for_result(fill_store)
+    exempt_put = Transaction(puts=[(prefix, b"x")], is_quota_exempt=True)
+    assert (await store.transact(exempt_put)).is_applied
     assert (await run_transaction(store, Transaction(deletes=keys))).is_applied
     assert (await wait_for_result(put_after_reclaim)).is_applied
 

@@ -230,7 +230,9 @@ async def update_registry(store: Store, modify: Callable[[Registry], None]) -> R
         value = encode_value(registry)
         if len(value) > MAX_REGISTRY_BYTES and _count_grants(registry) > _count_grants(before):
             raise RegistryError(f"the registry would exceed {MAX_REGISTRY_BYTES} bytes")
-        write = Transaction([(keys.REGISTRY, current.revision)], [(keys.REGISTRY, value)])
+        write = Transaction(
+            [(keys.REGISTRY, current.revision)], [(keys.REGISTRY, value)], is_quota_exempt=True
+        )
         if (await store.transact(write)).is_applied:
             return registry
     raise StoreUnavailableError(f"{_MAX_CONFLICT_COUNT} other changes of the registry came first")

@@ -89,7 +89,9 @@ class RequestJournal:
         if record.owner != current.record.owner:
             conditions.append((keys.SESSION + current.record.owner.encode(), ABSENT))
         result = await self._store.transact(
-            Transaction(conditions, [(record_key, value)], conflict_reads=[record_key])
+            Transaction(
+                conditions, [(record_key, value)], conflict_reads=[record_key], is_quota_exempt=True
+            )
         )
         return VersionedRecord(current.request_id, record, _get_own_revision(result, value))
 
@@ -114,6 +116,7 @@ class RequestJournal:
                 deletes=[keys.RECORD + name, keys.WORK + name],
                 conflict_reads=[keys.OUTCOME + name],
                 max_delay_s=BATCH_DELAY_S,
+                is_quota_exempt=True,
             )
         )
         return _get_own_revision(result, value)
@@ -130,7 +133,9 @@ class RequestJournal:
             is_deleted=True,
             abandoned_attempts=outcome.abandoned_attempts,
         )
-        await self._store.transact(Transaction([(key, PRESENT)], [(key, encode_value(tombstone))]))
+        await self._store.transact(
+            Transaction([(key, PRESENT)], [(key, encode_value(tombstone))], is_quota_exempt=True)
+        )
 
     async def read_request(self, request_id: str) -> Record | Outcome | None:
         name = request_id.encode()

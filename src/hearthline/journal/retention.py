@@ -49,6 +49,7 @@ async def seal_receipts(store: Store, key_range: KeyRange) -> None:
                 conditions=[(keys.NEXT_BATCH, counter.revision if counter else ABSENT)],
                 puts=[(keys.NEXT_BATCH, encode_value(number + 1)), *encode_batch(number, receipts)],
                 deletes=[entry.key for entry in entries],
+                is_quota_exempt=True,
             )
         )
         page = select_next_page(page, entries) if result.is_applied else None

@@ -128,6 +128,7 @@ class Membership:
                 puts=[(key, encode_value(self._member))],
                 reads=[select_prefix(keys.SESSION, MAX_SESSION_COUNT)] if should_read else [],
                 max_delay_s=BATCH_DELAY_S,
+                is_quota_exempt=True,
             )
         )
         if self.session_id != known_id:

@@ -96,7 +96,7 @@ class SqliteStore:
             is_full = has_writes and self._read_used_bytes() >= self._quota_bytes
             return [
                 StoreFullError(f"the quota of {self._quota_bytes} bytes is used up")
-                if is_full and transaction.puts
+                if is_full and transaction.needs_quota
                 else self._apply_transaction(transaction, revision)
                 for transaction in batch
             ]

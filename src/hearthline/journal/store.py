@@ -60,6 +60,16 @@ class Transaction(msgspec.Struct, frozen=True):
     """Read instead, if a condition fails."""
     max_delay_s: float = 0.0
     """How long a store may hold the transaction back, to commit it together with others."""
+    is_quota_exempt: bool = False
+    """Whether the puts apply above the quota too. Only a full disk or etcd file refuses them.
+
+    Every write that an accepted request depends on is exempt, because only its outcome deletes its
+    prompt: a store that prompts have filled would otherwise stay full.
+    """
+
+    @property
+    def needs_quota(self) -> bool:
+        return bool(self.puts) and not self.is_quota_exempt
 
 
 class Result(msgspec.Struct, frozen=True):

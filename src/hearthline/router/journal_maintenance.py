@@ -34,7 +34,7 @@ class JournalMaintenance:
 
     @property
     def _should_free_space(self) -> bool:
-        """A full store fails every heartbeat, so then any router may have to free the space."""
+        """A full disk fails every heartbeat, so then any router may have to free the space."""
         return self._membership.is_first_member or not self._membership.is_journal_available
 
     async def _repeat_step(self, step: Callable[[], Awaitable[None]]) -> None:

@@ -73,7 +73,7 @@ class EtcdStore:
 
     async def transact(self, transaction: Transaction) -> Result:
         # etcd's own quota is only a backstop: it limits the file, which needs a rewrite to shrink.
-        if transaction.puts and self._used_bytes >= self._quota_bytes:
+        if transaction.needs_quota and self._used_bytes >= self._quota_bytes:
             raise StoreFullError(f"the quota of {self._quota_bytes} bytes is used up")
         return await self._queue.submit(transaction)
 
@@ -128,7 +128,7 @@ class EtcdStore:
         self._compaction_duration_s = self._compacted_at - started_at
         # etcd counts compacted pages as free only after later writes, which a full store lacks.
         with contextlib.suppress(StoreFullError):
-            await self._queue.submit(Transaction(puts=[(_RECLAIM_KEY, b"")]))
+            await self.transact(Transaction(puts=[(_RECLAIM_KEY, b"")], is_quota_exempt=True))
 
     def _get_try_timeout_s(self) -> float:
         stall_s = self._loop.time() - self._stalled_at

@@ -21,6 +21,8 @@ class MemoryDatabase:
 
     def __init__(self, quota_bytes: int) -> None:
         self.quota_bytes = quota_bytes
+        self.is_quota_hard = False
+        """Whether the quota models a full disk, which refuses exempt puts too."""
         self.entries: dict[bytes, Entry] = {}
         self._sorted_keys: list[bytes] = []
         self._revision = 1
@@ -31,7 +33,8 @@ class MemoryDatabase:
 
     def apply_transaction(self, transaction: Transaction) -> Result:
         validate_transaction(transaction)
-        if transaction.puts and self._used_bytes >= self.quota_bytes:
+        needs_space = transaction.puts if self.is_quota_hard else transaction.needs_quota
+        if needs_space and self._used_bytes >= self.quota_bytes:
             raise StoreFullError(f"the quota of {self.quota_bytes} bytes is exhausted")
         if not all(self._check_condition(*condition) for condition in transaction.conditions):
             return Result(False, self._revision, self.read_entries(transaction.conflict_reads))

@@ -120,8 +120,10 @@ class InternalFaults:
         journal = self._rng.choice(list(self._quotas))
         used_bytes = journal.database.get_status().used_bytes
         journal.database.quota_bytes = int(used_bytes * self._rng.uniform(0.5, 1.5))
+        journal.database.is_quota_hard = True
         await asyncio.sleep(duration_s)
         journal.database.quota_bytes = self._quotas[journal]
+        journal.database.is_quota_hard = False
 
     async def _silence_panel(self, duration_s: float) -> None:
         panel = self._rng.choice(list(self._cluster.homes.values())).panel
