@@ -1,0 +1,95 @@
+# The testbed on several machines
+
+## Problem
+
+One metro at twice its load fills a 32-core machine, and the fleet has 30. Only separate machines can
+also lose power for real. The harness must not need a remote shell or a command server, home links
+must stay shaped at packet level, and a machine that is killed must not take its evidence along.
+
+## Coordination
+
+| Option | Result |
+|---|---|
+| A coordinator that starts machines and streams their records | Rejected: it is a command server, and a partition would cut the evidence off |
+| Each machine generates the load from the seed | Rejected: generating and writing the fleet's 1.9 million requests takes 53 s |
+| **One copied directory and a start time** | Chosen. Every machine derives all addresses from the machines file. The fleet's bundle is 26 MB |
+
+The start time is the weak point. Deriving it from each machine's clock, by rounding, gave two values
+20 s apart in one trial. `report` refuses such records, and marks a run whose metro was not ready in
+time. A metro needs about 13 s from the launch.
+
+Repeating the command after a power loss is the restart. It must never bootstrap: a journal that had
+lost all three disks would otherwise come back empty and healthy. So only a launch before second 0 may.
+
+## Home links
+
+The emulated addresses exist on one machine only, and the network between machines drops them.
+
+| Option | Result |
+|---|---|
+| A TCP proxy on each machine | Rejected: the router's TCP would see neither the loss nor the delay |
+| A tunnel between the machines' emulated networks | Rejected: one more copy of each packet, and a route for each machine |
+| **NAT behind the shapers** | Chosen. TCP runs end to end, and real homes are behind NAT too |
+
+Homes use 240.0.0.0/8, because the single-machine range 10.0.0.0/8 is where real machines usually are.
+A neighbour's routers are reached through one more shaper, chosen by the machine's address.
+
+## Records
+
+Summaries for each metro would be small, but a spilled request has its engine's record in another
+metro, and quantiles do not merge. The full records compress to about 130 bytes for each request, so
+they are merged exactly, in one process.
+
+Events on a journal's leader are refused instead of supported. Each machine would look the leader up
+by itself, and a slow one could kill the successor too.
+
+## What the first runs found: a saturated router
+
+Three metros ran at the first try, but the hot one had 605 violations of P4: replies 1 to 5 s late.
+Its routers were at 0.97 to 1.0 of a core. The simulator cannot show this, because code takes no time
+there, and no single-machine run had given a router that much load. There were two causes.
+
+1. **uvloop accepts one connection in each iteration of its loop.** 200 waiting connections took 201
+   iterations, against 4 on asyncio's loop. With iterations of 50 ms, a client that needed a new
+   connection waited in the kernel's backlog, before the router started its deadline.
+2. **Admission saw only failed placements.** The fleet had room, so the router kept accepting.
+
+Each row is one run of a metro with only 3 routers, offered 200 and then 300 requests/s each. The rows
+ran on different machines, whose speed differs by about 15%.
+
+| Router | Goodput at 600/s | At 900/s | Accepted and on time at 900/s | P4 violations |
+|---|---|---|---|---|
+| Before | 575 | 362 | 48.5% | 8,046 |
+| Accepts its whole backlog | 583 | 316 | 60.7% | 25 |
+| And a placement counts as failed while the loop lags 25 ms | 529 | 477 | 95.4% | 0 |
+| Instead, with a probability that rises with the lag | 526 | 477 | 94.8% | 0 |
+| Instead, refuses a share that rises with the lag | 593 | 648 | 98.1% | 0 |
+| **The same, and each refusal counts as a failed placement** | 581 | 573 | 97.3% | 0 |
+
+Accepting faster alone lowered goodput: the slow accept had been an accidental throttle. Going through
+the fair-share control alone oscillated with a period near 10 s, because it averages over a second and
+a stream costs CPU for seconds after its admission. Refusing directly reacts within 200 ms. The last
+row is in `router/loop_lag.py`. It gives up some goodput against the row before it, so that lasting
+saturation falls on the tenants above their share and not on everyone.
+
+The first power-loss run had 194 late replies, which began when the first router returned after every
+router of a metro had lost power: it got the whole metro's new connections at once. The same faults
+gave none after this change.
+
+## The full fleet
+
+It ran once, on 1,920 cores for 7 minutes, so the three loads are steps of one run.
+[docs/fleet.md](../docs/fleet.md#measured-results) has the figures. Nothing broke between 3 metros and 30.
+The scenario was fixed before the run, and its hot metro is what misses the 18,000/s goal most: that step
+offers it three times the peak load, and no metro served more than about 2.3 times while its neighbours
+were at twice theirs. Without the hot metro the step has 98.90%.
+
+A wrong guess: a metro's links to its neighbours' homes, 560 for each router instead of 400, were expected
+to raise the CPU per request by more than a tenth. The difference is within that between machines.
+
+Open: a router accepts requests from its first moment, while it still shakes hands with every home, and
+one such request started late. Answering 503 until it knows the fleet would close that, and delay the
+recovery of a metro whose routers all restart.
+
+The simulator needs 31 minutes for 30 s of the fleet at 9,000/s. Runs at twice and three times that load
+were stopped after 33 minutes, about half done, because the real run had overtaken them.
