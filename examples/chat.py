@@ -10,7 +10,6 @@ cuts the power of the busy homes, and later kills the router that it is connecte
 import json
 import os
 import signal
-import subprocess
 import sys
 import urllib.request
 from collections.abc import Iterator
@@ -31,25 +30,25 @@ def print_notice(text: str) -> None:
     click.secho(f"\n[{text}]", fg="yellow", bold=True)
 
 
-def set_power(state_directory: Path, node_id: str, watts: float) -> None:
-    arguments = ["--state-dir", str(state_directory), "--node", node_id, "--watts", str(watts)]
-    command = [sys.executable, "-m", "hearthline", "power", "set", *arguments]
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-
-
-def fetch_json(url: str) -> Any:
+def fetch_json(url: str, method: str = "GET", body: bytes | None = None) -> Any:
+    request = urllib.request.Request(url, body, method=method)
     try:
-        with urllib.request.urlopen(url, timeout=5) as response:
+        with urllib.request.urlopen(request, timeout=5) as response:
             return json.load(response)
     except OSError as error:
         raise click.ClickException(f"{url}: {error}. Restart `hearthline up`.") from error
+
+
+def set_power(node: dict[str, Any], watts: float) -> None:
+    """Call the home's fake panel: the answer could end before `hearthline power set` starts."""
+    fetch_json(node["panel_url"], "PUT", json.dumps({"budget_watts": watts}).encode())
 
 
 def is_engine_active(engine: dict[str, Any]) -> bool:
     return bool(fetch_json(f"{engine['url']}/stats")["active"])
 
 
-def inject_faults(state_directory: Path, cluster: dict[str, Any]) -> Iterator[None]:
+def inject_faults(cluster: dict[str, Any]) -> Iterator[None]:
     """Run one step for each attempt: the first cuts power, the second kills a router."""
     router = cluster["routers"][0]
     # If an earlier run killed the router, its process ID may belong to another process by now.
@@ -57,12 +56,12 @@ def inject_faults(state_directory: Path, cluster: dict[str, Any]) -> Iterator[No
     nodes = [node for node in cluster["nodes"] if any(map(is_engine_active, node["engines"]))]
     for node in nodes:
         print_notice(f"fault: cutting the power of {node['id']}")
-        set_power(state_directory, node["id"], 0)
+        set_power(node, 0)
     yield
     print_notice(f"fault: killing {router['id']}")
     os.kill(router["pid"], signal.SIGKILL)
     for node in nodes:
-        set_power(state_directory, node["id"], node["full_draw_watts"])
+        set_power(node, node["full_draw_watts"])
 
 
 def stream_answer(client: Client, request: dict[str, Any], faults: Iterator[None]) -> str:
@@ -99,7 +98,7 @@ def main(state_directory: Path, has_faults: bool) -> None:
         raise click.ClickException(f"no running cluster: {error}") from error
     if has_faults and min(len(cluster["routers"]), len(cluster["nodes"])) < 2:
         raise click.UsageError("--faults needs a cluster with at least 2 routers and 2 nodes")
-    faults = inject_faults(state_directory, cluster) if has_faults else iter(())
+    faults = inject_faults(cluster) if has_faults else iter(())
     messages: list[dict[str, str]] = []
     request = {
         "model": cluster["model"],
