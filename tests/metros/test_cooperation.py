@@ -61,8 +61,8 @@ def simulate(scenario: Scenario, *windows: Window) -> tuple[Report, collections.
     ids=["hot", "power_starved"],
 )
 def test_metro_spills_onto_neighbours_without_delaying_their_customers(changes):
-    alone, _ = simulate(create_scenario(METROS[:1], **changes))
-    report, start_counts = simulate(create_scenario(**changes))
+    alone, _ = simulate(create_scenario(METROS[:1], duration_s=8, **changes))
+    report, start_counts = simulate(create_scenario(duration_s=8, **changes))
     assert report["per_metro"]["denver"]["on_time_share"] > alone["on_time_share"] + 0.05
     for neighbour in ("austin", "boise"):
         assert start_counts["denver", neighbour] > 0
