@@ -11,10 +11,8 @@ from hearthline.journal.records import UsageRecord
 from hearthline.router.admin.schema import UsagePage
 from tests.support.cluster import start_cluster
 from tests.support.operations import administer_cluster, call_url, fetch_overview, read_metrics
-from tests.support.sdk import build_chat_request, cancel_chat
+from tests.support.sdk import MOVING_TOKEN_COUNT, build_chat_request, cancel_chat
 from tests.support.waiting import wait_until
-
-TOKEN_COUNT = 300
 
 
 @pytest.fixture(scope="module")
@@ -37,7 +35,7 @@ def export_until(cluster, path, row_count, *options):
 
 
 def start_stream(client):
-    stream = client.chat.completions.create(**build_chat_request(TOKEN_COUNT), stream=True)
+    stream = client.chat.completions.create(**build_chat_request(MOVING_TOKEN_COUNT), stream=True)
     return next(stream).id, stream
 
 
@@ -47,7 +45,7 @@ def test_each_outcome_is_billed_once_across_a_reclaim_and_a_router_kill(cluster,
         short_id = client.chat.completions.create(**build_chat_request(5)).id
         export_until(cluster, path, 1)
         streams = dict(start_stream(client) for _ in range(5))
-        cancelled_id, moved_id, *_ = streams
+        cancelled_id, *_, moved_id = streams
         cancel_chat(client, cancelled_id)
 
         def inspect_request(request_id):
@@ -77,7 +75,7 @@ def test_each_outcome_is_billed_once_across_a_reclaim_and_a_router_kill(cluster,
     for request_id, completion in completions.items():
         row = rows[request_id]
         assert (row["tenant"], row["status"]) == ("tenant-1", "completed")
-        assert row["completion_tokens"] == (5 if request_id == short_id else TOKEN_COUNT)
+        assert row["completion_tokens"] == (5 if request_id == short_id else MOVING_TOKEN_COUNT)
         assert row["prompt_tokens"] == completion.usage.prompt_tokens
     assert rows[cancelled_id]["completion_tokens"] == rows[cancelled_id]["prompt_tokens"] == 0
     history = inspect_request(moved_id)
