@@ -2,6 +2,8 @@
 
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 export PATH="$PWD/.venv/bin:$PATH"
+# A cluster starts dozens of Python processes, each of which would compile every module again.
+unset PYTHONDONTWRITEBYTECODE
 
 fail() {
   echo "error: $*" >&2

@@ -1,8 +1,19 @@
-"""Clusters of real processes. `tests.support.cluster` is imported only by tests that use them."""
+"""The order of the tests, and clusters of real processes.
+
+`tests.support.cluster` is imported only by tests that use a cluster.
+"""
 
 import contextlib
 
 import pytest
+
+SLOW_DIRECTORIES = ("faults", "e2e", "cluster", "operations", "journal", "metros", "simulator")
+
+
+def pytest_collection_modifyitems(items):
+    """Run `SLOW_DIRECTORIES` first, so that the xdist workers finish together."""
+    ranks = {name: rank for rank, name in enumerate(SLOW_DIRECTORIES)}
+    items.sort(key=lambda item: ranks.get(item.path.parent.name, len(ranks)))
 
 
 @pytest.fixture
