@@ -1,3 +1,4 @@
+import logging
 import os
 import subprocess
 import sys
@@ -45,6 +46,13 @@ def test_failure_prints_its_seed_its_trace_and_the_command_that_replays_it(monke
     assert result.exit_code == 1
     for expected in ("Grant(", "Seed 7 failed", "planted", "simulate-faults --seeds 7 --trace"):
         assert expected in result.output
+
+
+def test_trace_restores_the_logging_configuration():
+    root_logger = logging.getLogger()
+    expected = root_logger.level, list(root_logger.handlers)
+    assert CliRunner().invoke(main, ["simulate-faults", "--seeds", "0", "--trace"]).exit_code == 0
+    assert (root_logger.level, root_logger.handlers) == expected
 
 
 @pytest.mark.parametrize("seeds", ["", "5:5", "9:2", "a:b", "1:2:3"])

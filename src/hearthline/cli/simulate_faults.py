@@ -1,10 +1,10 @@
 """`hearthline simulate-faults`."""
 
+import contextlib
 import logging
 import os
 import sys
 from collections import Counter
-from collections.abc import Iterable
 
 import click
 
@@ -27,8 +27,18 @@ def _parse_seeds(context: click.Context, parameter: click.Parameter, text: str) 
     return seeds
 
 
-def _install_tracer(cluster: SimulatedCluster) -> None:
-    logging.basicConfig(level=logging.INFO, handlers=[Tracer(cluster, click.echo)], force=True)
+def _run_traced_trial(seed: int) -> TrialResult:
+    root_logger = logging.getLogger()
+    with contextlib.ExitStack() as stack:
+
+        def install_tracer(cluster: SimulatedCluster) -> None:
+            tracer = Tracer(cluster, click.echo)
+            root_logger.addHandler(tracer)
+            stack.callback(root_logger.removeHandler, tracer)
+
+        stack.callback(root_logger.setLevel, root_logger.level)
+        root_logger.setLevel(logging.INFO)
+        return run_trial(seed, install_tracer)
 
 
 @click.command()
@@ -52,11 +62,7 @@ def command(seeds: range, job_count: int, trace: bool) -> None:
 
     Exits with 1 if any seed fails.
     """
-    results: Iterable[TrialResult]
-    if trace:
-        results = (run_trial(seed, _install_tracer) for seed in seeds)
-    else:
-        results = run_trials(seeds, job_count)
+    results = map(_run_traced_trial, seeds) if trace else run_trials(seeds, job_count)
     counts: Counter[str] = Counter()
     failed_count = 0
     for result in results:
