@@ -1,6 +1,7 @@
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import stat
@@ -60,6 +61,7 @@ def test_every_listener_is_on_loopback(up):
     assert hosts == {"127.0.0.1"}
 
 
+@pytest.mark.skipif(not shutil.which("curl"), reason="needs curl")
 def test_printed_request_streams_an_answer(up):
     command = re.search(r"^curl .*?\n\n", up.wait_for_output("Ctrl-C"), re.DOTALL | re.MULTILINE)
     response = subprocess.run(command[0], shell=True, capture_output=True, text=True, check=True)

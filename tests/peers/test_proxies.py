@@ -31,6 +31,8 @@ from tests.support.fake_engine import CHAT_PATH, build_chat_body, call_json, get
 
 ENDLESS_BODY = build_chat_body(stream=True, fake_output_tokens=30_000)
 
+requires_haproxy = pytest.mark.skipif(not shutil.which("haproxy"), reason="needs haproxy")
+
 
 @pytest.fixture
 async def stack():
@@ -55,6 +57,7 @@ async def start_proxy(stack, directory, policy, prefill_rates):
     return f"http://127.0.0.1:{port}{CHAT_PATH}", [backend.url for backend in backends]
 
 
+@requires_haproxy
 async def test_haproxy_weights_idle_engines_by_prefill_rate(stack, tmp_path):
     url, engine_urls = await start_proxy(stack, tmp_path, "haproxy", [1000, 3500, 3500])
     session = await stack.enter_async_context(aiohttp.ClientSession())
@@ -65,6 +68,7 @@ async def test_haproxy_weights_idle_engines_by_prefill_rate(stack, tmp_path):
     assert active_counts[-2:] == [[0, 3, 3], [1, 3, 3]]
 
 
+@requires_haproxy
 async def test_haproxy_keeps_long_prompts_off_slow_engines(stack, tmp_path):
     url, engine_urls = await start_proxy(stack, tmp_path, "haproxy", [1000, 2000])
     session = await stack.enter_async_context(aiohttp.ClientSession())
@@ -73,6 +77,7 @@ async def test_haproxy_keeps_long_prompts_off_slow_engines(stack, tmp_path):
     assert [(await get_stats(engine))["active"] for engine in engine_urls] == [0, 4]
 
 
+@requires_haproxy
 async def test_reclaim_behind_haproxy_diverts_requests_and_cuts_streams(stack, tmp_path):
     url, engine_urls = await start_proxy(stack, tmp_path, "haproxy", [9000, 1000])
     panels_url = await stack.enter_async_context(serve_panels(FakePanelConfig({"fast": 450})))
@@ -97,6 +102,7 @@ async def test_reclaim_behind_haproxy_diverts_requests_and_cuts_streams(stack, t
         assert (await call_json("POST", url, short_body))[0] == 200
 
 
+@requires_haproxy
 async def test_haproxy_retries_a_refused_request_on_another_engine(stack, tmp_path):
     url, engine_urls = await start_proxy(stack, tmp_path, "haproxy", [9000, 9000])
     await call_json("PUT", f"{engine_urls[0]}/slot-limit", {"slots": 0})

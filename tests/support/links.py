@@ -1,6 +1,7 @@
 """Sockets and probes on an emulated network."""
 
 import os
+import shutil
 import socket
 import time
 from collections.abc import Iterator
@@ -16,6 +17,8 @@ HARNESS = "harness"
 
 
 def can_emulate_links() -> bool:
+    if not all(map(shutil.which, ("ip", "tc", "nft", "nsenter", "cc"))):
+        return False
     try:
         with create_namespace():
             return os.access("/dev/net/tun", os.R_OK | os.W_OK)
@@ -26,7 +29,7 @@ def can_emulate_links() -> bool:
 # Without the rights, `open_links` would move pytest into a user namespace for all later tests.
 requires_links = pytest.mark.skipif(
     not can_emulate_links(),
-    reason="needs network namespaces and /dev/net/tun: run as root",
+    reason="needs root, network namespaces, /dev/net/tun, iproute2, nftables and a C compiler",
 )
 
 
