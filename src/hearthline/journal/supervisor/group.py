@@ -17,6 +17,8 @@ from hearthline.journal.supervisor.decisions import DiskReport
 _T = TypeVar("_T")
 _REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=10.0, connect=1.0)
 _STATUS_TIMEOUT = aiohttp.ClientTimeout(total=2.0)
+_COMMAND_TIMEOUT = aiohttp.ClientTimeout(total=30.0)
+"""Unlike a poll, a command is not repeated, and a bootstrap must reach every supervisor."""
 
 
 class Phase(enum.StrEnum):
@@ -105,7 +107,7 @@ class Group:
         """Return why the supervisor did not accept the command, or None if it did."""
         url = self._format_supervisor_url(replica, path)
         try:
-            async with self._session.post(url, json=body) as response:
+            async with self._session.post(url, json=body, timeout=_COMMAND_TIMEOUT) as response:
                 return None if response.ok else f"{replica.name}: {await response.text()}"
         except (aiohttp.ClientError, TimeoutError) as error:
             return f"{replica.name}: {url}: {str(error) or 'timeout'}"
