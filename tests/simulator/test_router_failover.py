@@ -8,6 +8,7 @@ from hearthline.journal import keys
 from hearthline.protocol.messages import Cancel, Directory, Hello, Ping, Report, Welcome
 from hearthline.testbed.history import FaultRecord
 from hearthline.testbed.outcomes import get_status
+from hearthline.testbed.scenario import Event, Metro
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
 FAULT_DURATION_S = 8.0
@@ -143,6 +144,21 @@ def test_router_that_wakes_changes_nothing(monkeypatch, wake_delay_s):
     assert len(run.history.engine_runs) == 1
     assert set(late_writes) == {False}, "expected the old owner to write, and to be refused"
     assert late_cancels == []
+
+
+@pytest.mark.parametrize("router_count", [1, 3])
+def test_router_that_wakes_with_its_session_does_not_call_an_idle_fleet_busy(router_count):
+    """No other router runs to end the session, but the homes close their silent links."""
+    cluster = create_cluster(
+        metros=(Metro(METRO, nodes=4, routers=router_count),),
+        events=(Event(1, "pause", role="router", share=1, for_s=6),),
+    )
+    requests = [create_request(index, 7000 + 20 * index, 2, 20) for index in range(50)]
+    run = run_requests(cluster, requests)
+    assert (run.violations, run.leaks) == ([], {})
+    error_codes = {call.error_code for record in run.history.requests for call in record.calls}
+    assert "not_ready" in error_codes
+    assert "fleet_busy" not in error_codes
 
 
 @pytest.mark.parametrize("drain_timeout_s", [0.5, 30])

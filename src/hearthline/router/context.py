@@ -1,5 +1,6 @@
 """The parts of a router that its requests share."""
 
+import math
 from dataclasses import dataclass, field
 
 from hearthline.journal.requests import RequestJournal
@@ -30,9 +31,13 @@ class RouterContext:
     """The router takes no new work."""
     is_stopping: bool = False
     """The router also ends the calls in progress."""
+    resumed_at: float = -math.inf
+    """When the process last resumed from a pause of more than `SESSION_TIMEOUT_S`."""
 
     @property
     def knows_fleet(self) -> bool:
         """False just after a start or a pause, when homes may not have dialled this router yet."""
-        session_age_s = self.runtime.get_time() - self.membership.session_started_at
-        return self.membership.is_session_certain and session_age_s > _REDIAL_S
+        # A session outlasts a pause if no other router was running to end it.
+        started_at = max(self.membership.session_started_at, self.resumed_at)
+        has_redialled = self.runtime.get_time() - started_at > _REDIAL_S
+        return self.membership.is_session_certain and has_redialled

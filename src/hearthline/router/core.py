@@ -6,7 +6,7 @@ import logging
 from msgspec.structs import replace
 
 from hearthline.journal.requests import RequestJournal
-from hearthline.journal.sessions import Member, Membership
+from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
 from hearthline.journal.store import Store
 from hearthline.protocol.link import Link, LinkHandler, Network, Role
 from hearthline.router.config import RouterConfig
@@ -124,6 +124,8 @@ class Router:
             slept_at = context.runtime.get_time()
             await asyncio.sleep(TICK_INTERVAL_S)
             now = context.runtime.get_time()
+            if now - slept_at > SESSION_TIMEOUT_S:
+                context.resumed_at = now
             if now - slept_at > 2 * TICK_INTERVAL_S:
                 continue  # The loop was blocked: read what arrived before judging anyone late.
             was_mostly_silent = context.fleet.is_mostly_silent
