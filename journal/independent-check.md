@@ -49,7 +49,7 @@ a stream or billed twice. The last work above a budget was seen 2.42 s after its
 
 | Finding | Cause | Fix |
 |---|---|---|
-| **P4:** in a burst, an acknowledged request started 1 s after its deadline. With the cluster on two contended cores, 23 of 26 accepted requests had a rejected grant, and in another burst one waited 4.2 s | A lagging router granted after the 0.3 s hold had expired. Another request had the slot, so this one queued as moved work | The hold is 1 s, longer than any search. 11 of 14 bursts had rejected grants before, and none of 14 after. The simulator's 100-home reference at 2x is unchanged (99.91% and 99.72%, seeds 1 and 2), since losing pulls are released explicitly |
+| **P4:** in a burst, an acknowledged request started 1 s after its deadline. With the cluster on two contended cores, 23 of 26 accepted requests had to move, and in another burst a first token took 4.2 s | A lagging router granted after the 0.3 s hold had expired. Another request had the slot, so this one queued as moved work | The hold is 1 s, longer than any search. 9 of 14 bursts had moved requests before, and none of 14 after. The simulator's 100-home reference at 2x is unchanged (99.91% and 99.72%, seeds 1 and 2), since losing pulls are released explicitly |
 | After all routers were paused for 6 s, one answered `fleet_busy` on an idle fleet for 2.5 s | Nobody had ended its session, so it took its closed links for load | A pause starts the same 2 s of `not_ready` as a new session |
 | Each peer that closed during the TLS handshake caused 55 log lines that were not JSON | aiofastnet reports an exception class, which the formatter cannot print | The loop's exception handler drops that report |
 | The docs said that accepted work is never queued, and that every log line is JSON | A rejected grant is a move, and etcd has its own format | The docs say so |
@@ -62,7 +62,7 @@ Still open:
 
 - A router sometimes prints an empty `Error in sys.excepthook` while it exits. Sixteen targeted stops
   did not reproduce it. uvloop also logs an occasional write to a TLS connection that has just closed.
-- One burst of 16 requests on 16 free slots got 3 busy replies, on the loaded machine. 41 other bursts
+- One burst of 16 requests on 16 free slots got 3 busy replies, on the loaded machine. 44 other bursts
   that fitted the fleet got none. The likely cause is that the burst's own holds outlasted the search's
   130 ms. Load shedding left over from an earlier burst was a wrong guess: it did not reproduce.
 
