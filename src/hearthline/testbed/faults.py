@@ -75,12 +75,19 @@ class FaultRunner:
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._states: dict[tuple[TargetRole, str], _ProcessState] = {}
         self._restart_disks: dict[str, RestartDisk] = {}
+        self._due_tasks: list[asyncio.Task[None]] = []
 
     async def run(self, started_at: float) -> None:
         """Apply and undo every fault. `started_at` is the wall time of the scenario's second 0."""
         async with asyncio.TaskGroup() as group:
             for fault in self._plan.faults:
-                group.create_task(self._run_fault(fault, started_at))
+                task = group.create_task(self._run_fault(fault, started_at))
+                if (fault.end_s or fault.start_s) <= self._plan.scenario.duration_s:
+                    self._due_tasks.append(task)
+
+    async def wait_for_due_faults(self) -> None:
+        """Wait for the faults planned to end within `duration_s`, which a slow machine delays."""
+        await asyncio.gather(*self._due_tasks)
 
     async def _run_fault(self, fault: Fault, started_at: float) -> None:
         event = fault.event

@@ -64,6 +64,7 @@ async def replay_scenario(
         )
         await replay
         link_statistics = links.get_statistics()
+        await faults.wait_for_due_faults()
         records = await load.fetch_again()
         for task in background_tasks:
             task.cancel()
