@@ -24,7 +24,10 @@ def run_process(main: Coroutine[Any, Any, _T]) -> _T:
     # The default threshold causes collections of about 50 ms while streams ramp up.
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)
-    return uvloop.run(main, loop_factory=_create_loop)
+    result = uvloop.run(main, loop_factory=_create_loop)
+    # An open aiofastnet transport prints an error if it is finalized during interpreter shutdown.
+    gc.collect()
+    return result
 
 
 def run_until_signal(main: Coroutine[Any, Any, _T]) -> _T | None:
