@@ -35,6 +35,7 @@ and 0.6, between values that tied.
 | Another round for an offer slower than 550 ms (seeds 1 to 3) | p99 609, 611, 624 ms | 538, 537, 629 ms | A round costs 30 ms, and waiting behind a long prefill 400 ms. |
 | The router adds its own grant to its view | p99 710 ms | 566 ms | The pull's state predates the grant. |
 | Prefill price scaled by occupancy (seeds 1 to 4, full length) | 0.14 to 0.21% of streams restarted, p50 227 to 244 ms | 0.12 to 0.15%, p50 207 to 216 ms | A fixed price pushed short prompts to slow GPUs even on an idle fleet, where their long answers were more often caught by the reclaim. |
+| A price on a fast GPU's prefill even when it is idle (seeds 1 to 3; 2x on seeds 1 and 3) | 17, 19, 13 of a burst of 400 late; 99.44, 98.43% at 2x | 9, 16, 10 late; 99.61, 98.97% | In a burst every GPU looks idle, and short prompts took the fast ones first. Four times this price left 7, 4 and 2 late, but raised p99 at 1x from 520-541 to 629-637 ms and p50 by 90 ms. So the goal of 99% of a burst is missed by choice. |
 | 5 reservations instead of 4 (seeds 1 to 4) | 99.44, 99.56, 99.03, 98.69% at 2x | 99.65, 99.60, 99.04, 98.67% | Small, for three more frames a request. |
 | Releasing a losing pull at once, and waiting only for reservations that look cheaper | 95.6% at 2.1x when always waiting 30 ms | 96.8% | Near saturation, phantom holds take a third of the free slots. |
 | Queueing behind holds for 100 ms (seeds 1 to 4) | 99.54, 99.57, 97.85, 97.70% at 2x | 99.50, 99.63, 97.98, 98.03% | A tie at this size. It is there for small fleets, where a burst's own holds made an idle fleet look full. |

@@ -33,6 +33,15 @@ class RouterContext:
     """The router also ends the calls in progress."""
     resumed_at: float = -math.inf
     """When the process last resumed from a pause of more than `SESSION_TIMEOUT_S`."""
+    started_at: float = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.started_at = self.runtime.get_time()
+
+    @property
+    def is_starting(self) -> bool:
+        """The handshakes of all its homes at once would make a new router's requests late."""
+        return self.runtime.get_time() - self.started_at < _REDIAL_S
 
     @property
     def knows_fleet(self) -> bool:

@@ -24,6 +24,8 @@ _SLOT_PRICE = 0.3
 _SLOT_SPEED_EXPONENT = 0.3
 _PREFILL_PRICE = 0.6
 _INTERFERENCE_PRICE = 0.3
+_SCARCITY_PRICE = 0.5
+"""Also applies to an idle GPU, so that a burst leaves some fast ones to its long prompts."""
 _FULL_PRICE = 0.3
 _NON_INTERACTIVE_URGENCY = 0.1
 
@@ -98,6 +100,7 @@ def compute_cost(
         urgency * math.pow(wait_s / TARGET_FIRST_TOKEN_S, 3)
         + _SLOT_PRICE * math.pow(speed, _SLOT_SPEED_EXPONENT) * occupancy * occupancy
         + prefill_s * occupancy * (_PREFILL_PRICE * speed * speed + _INTERFERENCE_PRICE)
+        + prefill_s * _SCARCITY_PRICE * max(0.0, speed - 1)
     )
 
 

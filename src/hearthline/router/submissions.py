@@ -77,6 +77,8 @@ class SubmissionHandler:
             raise RequestError(failures.DRAINING)
         if not context.membership.session_id or not context.membership.is_journal_available:
             raise RequestError(failures.JOURNAL_UNAVAILABLE)
+        if context.is_starting:
+            raise RequestError(failures.NOT_READY)
         if not context.has_journal_space:
             raise RequestError(failures.JOURNAL_FULL)
         return context.membership.session_id
