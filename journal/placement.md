@@ -79,6 +79,9 @@ the hits from 11% to 12% at 2.1x and changed nothing else. Keeping each GPU's la
 | Enter overload on one 200 ms window with 15% failures | Fired by chance near capacity. Seeds 3 and 4 at 2x: 97.98 and 98.03%, against 99.03 and 98.69% with a one-second average (measured together with the occupancy-scaled price). |
 | Admit 1.03 times, grow while nothing fails, and give tenants above their share a 40 ms search | Chosen. With one hot tenant the others keep 98.6 to 99.8%, busy p99 is 40 ms after the first two seconds, and refusals end within a second of the overload. |
 
+Shortening that search's floor from 40 to 30 ms changed nothing on real processes, because it already
+stretches to 1.25 round trips. [faults.md](faults.md) has the later changes to this controller.
+
 When all 20 Zipf tenants triple together, those close to the fair level were sometimes taken to be above it,
 because each router sees only a fifth of their traffic. [faults.md](faults.md#overload) has the two
 later changes that fixed this.

@@ -112,3 +112,11 @@ index, which holds at most 60,000 entries.
 Routers that had been through journal timeouts reached 246 MB, and 289 MB in the first run, and kept
 that memory afterwards. We did not find out how much of it is the allocator's high-water mark and how
 much is uncollected exception cycles.
+
+### The first compaction in the reference metro
+
+Both full-length runs near 2x on a shared machine had their worst second at the first compaction, two
+minutes after the routers started. At 2x commits stalled for under a second, and only 29% of that
+second's streams were on time. At 1.9x, with homes waiting for a CPU 40% of the time, the journal was
+unavailable for the last 6 s of the run. Compacting a small store more often would hide this in a
+two-minute benchmark and do nothing for a store that holds an hour, so we did not.
