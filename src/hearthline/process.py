@@ -24,10 +24,7 @@ def run_process(main: Coroutine[Any, Any, _T]) -> _T:
     # The default threshold causes collections of about 50 ms while streams ramp up.
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)
-    result = uvloop.run(main, loop_factory=_create_loop)
-    # An open aiofastnet transport prints an error if it is finalized during interpreter shutdown.
-    gc.collect()
-    return result
+    return uvloop.run(main, loop_factory=_create_loop)
 
 
 def run_until_signal(main: Coroutine[Any, Any, _T]) -> _T | None:

@@ -32,14 +32,16 @@ class _TlsLink(asyncio.Protocol):
     _transport: asyncio.Transport
     _handler: LinkHandler
 
-    def __init__(self, create_handler: HandlerFactory) -> None:
+    def __init__(self, create_handler: HandlerFactory, transports: set[asyncio.Transport]) -> None:
         self._create_handler = create_handler
+        self._transports = transports
         self._decoder = FrameDecoder()
         self._deferred = b""
         self._is_open = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._transports.add(self._transport)
         self._transport.set_write_buffer_limits(high=MAX_WRITE_BUFFER_BYTES)
         self.peer = parse_identity(transport.get_extra_info("peercert"))
         self._is_open = True
@@ -67,6 +69,7 @@ class _TlsLink(asyncio.Protocol):
         self._end_link(f"peer left more than {MAX_WRITE_BUFFER_BYTES} bytes unread")
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._transports.discard(self._transport)
         self._end_link(f"connection lost: {exc or 'end of stream'}")
 
     def send(self, message: Message) -> None:
@@ -97,6 +100,7 @@ class TlsNetwork:
     def __init__(self, credentials_directory: Path, source_host: str | None = None) -> None:
         self._credentials_directory = credentials_directory
         self._source_address = (source_host, 0) if source_host else None
+        self._transports: set[asyncio.Transport] = set()
         self.reload_credentials()
 
     def reload_credentials(self) -> None:
@@ -107,7 +111,7 @@ class TlsNetwork:
         host, port = split_address(address)
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             await asyncio.get_running_loop().create_connection(
-                lambda: _TlsLink(create_handler),
+                lambda: _TlsLink(create_handler, self._transports),
                 host,
                 port,
                 ssl=self._client_context,
@@ -117,4 +121,10 @@ class TlsNetwork:
 
     def listen(self, address: str, create_handler: HandlerFactory) -> Listener:
         ssl_context = create_server_context(self._credentials_directory)
-        return Listener(address, lambda: _TlsLink(create_handler), ssl_context)
+        return Listener(address, lambda: _TlsLink(create_handler, self._transports), ssl_context)
+
+    async def abort_connections(self) -> None:
+        """End TLS shutdowns in progress: aiofastnet prints an error for each one left at exit."""
+        for transport in list(self._transports):
+            transport.abort()
+        await asyncio.sleep(0)  # A transport closes its socket in the loop's next iteration.

@@ -43,6 +43,7 @@ async def serve_router(
             identity = Identity(Role.ROUTER, config.router_id, config.metro)
             check_identity(config.credentials_directory, identity)
             network = TlsNetwork(config.credentials_directory)
+            stack.push_async_callback(network.abort_connections)
             store = await open_store(config.journal)
             stack.push_async_callback(store.close)
             router = Router(config, runtime, store, network, create_placer)
