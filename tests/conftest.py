@@ -4,6 +4,7 @@
 """
 
 import contextlib
+import gc
 
 import pytest
 
@@ -14,6 +15,11 @@ def pytest_collection_modifyitems(items):
     """Run `SLOW_DIRECTORIES` first, so that the xdist workers finish together."""
     ranks = {name: rank for rank, name in enumerate(SLOW_DIRECTORIES)}
     items.sort(key=lambda item: ranks.get(item.path.parent.name, len(ranks)))
+
+
+def pytest_collection_finish():
+    """A full garbage collection of every imported module would stall a test's event loop."""
+    gc.freeze()
 
 
 @pytest.fixture

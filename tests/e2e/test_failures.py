@@ -67,6 +67,9 @@ def is_draining(client):
 
 
 def test_reclaim_restarts_streams_and_no_resume_splices(cluster, client, other_client, wrapper):
+    # The SDK builds its types on first use, which on a busy machine can outlast the answers below.
+    list(client.responses.create(**build_response_request(), stream=True))
+    list(client.chat.completions.create(**build_chat_request(), stream=True))
     request = build_chat_request(MOVING_TOKEN_COUNT)
     chat_stream = client.chat.completions.create(**request, stream=True)
     chat_head = next(chat_stream)

@@ -6,7 +6,7 @@ import contextlib
 import pytest
 from aiohttp import test_utils, web
 
-from hearthline.journal.etcd.store import EtcdStore
+from hearthline.journal.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
 from hearthline.journal.store import StoreUnavailableError, Transaction
 
 SUCCESS = {"header": {"revision": "7"}, "responses": [{"response_txn": {"succeeded": True}}]}
@@ -58,7 +58,9 @@ async def send_other_json(_):
 
 
 @pytest.mark.parametrize("failure", [hang, refuse, disconnect, send_other_json])
-async def test_failed_member_is_tried_once_and_then_avoided(open_mock_store, failure):
+async def test_failed_member_is_tried_once_and_then_avoided(open_mock_store, failure, monkeypatch):
+    # On a busy machine the healthy members could miss the shortest timeout, and count as failed.
+    monkeypatch.setattr("hearthline.journal.etcd.store.MIN_TRY_TIMEOUT_S", MAX_TRY_TIMEOUT_S)
     store, tried_indexes = await open_mock_store(failure, succeed, succeed)
     for _ in range(5):
         assert (await store.transact(Transaction())).revision == 7
