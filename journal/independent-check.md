@@ -1,5 +1,8 @@
 # The independent check
 
+The check was repeated at commit 9756ae6, after the last fix, with 2,957 requests. It found no violation,
+and all contract checks passed.
+
 ## Problem
 
 The testbed's load generator and checker were written with the system, and may share its blind spots.

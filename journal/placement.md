@@ -23,7 +23,9 @@ treat differences under 60 ms in one run as ties. docs/benchmarks.md has the fig
 | Now, seeds 1 to 4 (1x at full length) | 99.91 to 99.95% | 520 to 541 ms | 99.65, 99.60, 99.04, 98.67% |
 
 The second row was measured just before the slot and prefill prices were lowered from 0.4 and 0.7 to 0.3
-and 0.6, between values that tied.
+and 0.6, between values that tied, and before the price on idle fast GPUs was added. On real processes at
+2x, the commit with that price had 99.09, 97.68 and 98.54% against 97.77, 97.41 and 98.42% for commit
+9c52850, in alternating runs. The older commit's runs also waited longer for the host's CPUs.
 
 ## What worked, one change at a time
 
