@@ -145,3 +145,14 @@ async def test_watchdog_that_starts_without_a_panel_enforces_0_watts(home):
     home.start_watchdog()
     await home.set_budget(None, 1)
     assert home.engine.signals == [SIGSTOP]
+
+
+@pytest.mark.parametrize(("budget_watts", "expected_signals"), [(FULL_WATTS, []), (0, [SIGSTOP])])
+@with_busy_home
+async def test_new_work_is_suspended_unless_the_budget_rises(home, budget_watts, expected_signals):
+    home.engine.set_counts(1, 1)
+    await home.set_budget(2 * IDLE_WATTS + SLOT_WATTS, 5)
+    home.engine.set_counts(3, 3)
+    await sleep(0.45)
+    await home.set_budget(budget_watts, 0.55)
+    assert home.engine.signals == expected_signals

@@ -7,6 +7,7 @@ An engine that keeps the work is killed.
 
 import asyncio
 import logging
+import math
 import signal
 from collections.abc import Sequence
 from typing import Protocol
@@ -26,6 +27,8 @@ DRAIN_TIMEOUT_S = ORPHAN_TIMEOUT_S + 0.5
 
 _CHECK_INTERVAL_S = 0.25
 _FIRST_ANSWER_TIMEOUT_S = 0.5
+_RISE_TIMEOUT_S = 0.5
+_RISE_CHECK_INTERVAL_S = 0.02
 _logger = logging.getLogger(__name__)
 
 
@@ -59,6 +62,8 @@ class Enforcer:
         self._lease = PowerLease(LEASE_DURATION_S + GRACE_S)
         self._has_answer = asyncio.Event()
         self._resumed_at = [runtime.get_time()] * len(engines)
+        self._checked_watts = math.inf
+        """The budget for running work at the start of the latest check."""
 
     async def run(self) -> None:
         """Enforce the lease until cancelled."""
@@ -81,11 +86,14 @@ class Enforcer:
         self._has_answer.set()
 
     async def _check_engines(self, now: float) -> None:
+        previous_watts = self._checked_watts
+        self._checked_watts = self._lease.get_running_watts(now)
         slot_counts = [self._count_charged_slots(engine, now) for engine in self._engines]
         is_draining = any(engine.record.phase == Phase.DRAINING for engine in self._engines)
         if is_draining or not self._fits_running_lease(slot_counts):
             # The agent's counts are an upper bound, and stale if the agent is dead or paused.
             slot_counts = await asyncio.gather(*map(_measure_slots, self._engines, slot_counts))
+            await self._wait_for_budget_rise(slot_counts, previous_watts)
             self._suspend_excess(slot_counts)
         for index, engine in enumerate(self._engines):
             if engine.record.checked_at != now:
@@ -113,6 +121,19 @@ class Enforcer:
             not any(slot_counts)
             or compute_spare_watts(self._config.engines, slot_counts, budget_watts) >= 0
         )
+
+    async def _wait_for_budget_rise(self, slot_counts: list[int], previous_watts: float) -> None:
+        """Excess work under a budget that has not fallen is new, so the agent saw a rise first.
+
+        The wait ends when the lease expires or falls, so it never extends the notice of a cut.
+        """
+        now = self._runtime.get_time()
+        if not self._lease.is_in_force(now) or self._lease.get_running_watts(now) < previous_watts:
+            return
+        deadline = min(now + _RISE_TIMEOUT_S, self._lease.get_next_expiry(now))
+        while now < deadline and not self._fits_running_lease(slot_counts):
+            await asyncio.sleep(max(0.001, min(_RISE_CHECK_INTERVAL_S, deadline - now)))
+            now = self._runtime.get_time()
 
     def _suspend_excess(self, slot_counts: list[int]) -> None:
         configs = self._config.engines
