@@ -1,6 +1,6 @@
 # The independent check
 
-The check was repeated at commit 9756ae6, after the last fix, with 2,957 requests. It found no violation,
+The check was repeated at commit 002edde, after the last fix, with 3,414 requests. It found no violation,
 and all contract checks passed.
 
 ## Problem
