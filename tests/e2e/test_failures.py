@@ -87,6 +87,8 @@ def test_reclaim_restarts_streams_and_no_resume_splices(cluster, client, other_c
             expected = {"request_id": request_id, "attempt": 1, "next_attempt": 2}
             assert error.code == "attempt_abandoned"
             assert error.body.items() >= expected.items()
+        # If the power returned first, a home whose lease ends later would keep this stream.
+        assert Restart(wrapper_id, 2) in wrapper_stream
         second_attempt = resume_chat(other_client, chat_head.id, attempt=2)
 
     second_text = join_text(second_attempt)
@@ -105,9 +107,7 @@ def test_reclaim_restarts_streams_and_no_resume_splices(cluster, client, other_c
         response_id=response_id, extra_query={"attempt": 2}
     ) as stream:
         assert_single_run(stream.get_final_response().output_text, MOVING_TOKEN_COUNT)
-    events = list(wrapper_stream)
-    restart_index = events.index(Restart(wrapper_id, 2))
-    assert_single_run(join_text(events[restart_index + 1 :]), MOVING_TOKEN_COUNT)
+    assert_single_run(join_text(list(wrapper_stream)), MOVING_TOKEN_COUNT)
 
 
 def test_streams_continue_after_their_router_is_killed(
