@@ -1,5 +1,7 @@
 """Power cuts under load, also in homes whose agent, panel or engine does not cooperate."""
 
+import pytest
+
 from tests.support.bench import (
     LOOPBACK,
     assert_accepted_requests_completed,
@@ -28,14 +30,15 @@ def test_work_stops_in_time_and_moves(tmp_path):
     assert report["unexpected_exits"] == []
 
 
-def test_engine_that_ignores_cancels_stops_in_time(tmp_path):
+@pytest.mark.parametrize("duration", [{}, {"for_s": 3}], ids=["lasting", "power returns"])
+def test_engine_that_ignores_cancels_stops_in_time(tmp_path, duration):
     path = write_scenario(
         tmp_path,
         7,
         duration_s=4,
         metros=[{"name": "m", "nodes": 4, "journal_replicas": 1}],
         engines={"ignore_cancels_share": 1},
-        events=[{"at_s": 3, "action": "reclaim", "share": 0.5}],
+        events=[{"at_s": 3, "action": "reclaim", "share": 0.5, **duration}],
     )
     report, _ = run_bench(path, *LOOPBACK)
     assert_accepted_requests_completed(report)

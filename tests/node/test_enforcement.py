@@ -159,7 +159,9 @@ def test_engine_serves_again_without_its_old_work(outage, name):
 
 
 @pytest.mark.parametrize("name", [name for name in CASES if CASES[name].ignores_cancels])
-def test_engine_that_keeps_its_old_work_is_killed(outage, name):
+def test_engine_that_ignored_a_cancel_is_killed_without_running_again(outage, name):
     node = outage.nodes[NODE_IDS[name]]
     wait_until(lambda: get_engine_status(node) in (psutil.STATUS_DEAD, psutil.STATUS_ZOMBIE))
-    assert len(outage.read_runs(node.id)) == SLOTS
+    runs = outage.read_runs(node.id)
+    assert len(runs) == SLOTS
+    assert all(end < outage.restored_at for run in runs for _, end in run.intervals)

@@ -50,10 +50,18 @@ class WatchedHome:
         self.panel = ScriptedPanel(runtime)
         self.engines = [ScriptedProcess(), ScriptedProcess()]
         self.engine = self.engines[0]
+        self.is_agent_alive = True
 
     def start_watchdog(self):
         config = build_node_config(engines=(build_engine_config(),) * 2)
-        self.runtime.spawn_task(Enforcer(config, self.runtime, self.panel, self.engines).run())
+        enforcer = Enforcer(
+            config, self.runtime, self.panel, self.engines, lambda: self.is_agent_alive
+        )
+        self.runtime.spawn_task(enforcer.run())
+
+    def cancel_calls(self, engine, uncancelled_count=0):
+        engine.record.uncancelled_count = uncancelled_count
+        engine.record.cancelled_at = self.runtime.get_time()
 
     async def set_budget(self, budget_watts, duration_s):
         self.panel.budget_watts = budget_watts
@@ -118,15 +126,66 @@ async def test_engine_resumes_only_with_cancelled_work_and_a_lease_that_covers_i
 
 
 @with_busy_home
-async def test_engine_that_keeps_its_old_work_is_killed(home):
-    home.engine.set_counts(3, 0)
+async def test_resumed_engine_that_keeps_its_old_work_is_killed(home):
     await home.set_budget(0, 3)
+    home.cancel_calls(home.engine)
     await home.set_budget(FULL_WATTS, 5)
     assert home.engine.signals == [SIGSTOP, SIGCONT, SIGKILL]
     home.engine.set_counts(0, 0)
     home.engine.process_id = 101
     await sleep(1)
     assert home.engine.record.phase == Phase.RUNNING
+
+
+@pytest.mark.parametrize("active_count", [None, 3])
+@with_busy_home
+async def test_engine_that_ignored_a_cancel_is_killed_when_power_returns(home, active_count):
+    home.engine.active_count = active_count
+    await home.set_budget(0, 2.25)
+    home.cancel_calls(home.engine)
+    await sleep(10)
+    assert home.engine.signals == [SIGSTOP]
+    await home.runtime.cancel_tasks()
+    home.start_watchdog()
+    await home.set_budget(FULL_WATTS, 5)
+    assert home.engine.signals == [SIGSTOP, SIGKILL]
+
+
+@with_busy_home
+async def test_engine_that_had_no_time_to_read_a_cancel_is_resumed(home):
+    await home.set_budget(0, 2.65)
+    home.cancel_calls(home.engine)
+    await sleep(1)
+    await home.set_budget(FULL_WATTS, 1)
+    assert home.engine.signals == [SIGSTOP, SIGCONT]
+
+
+@with_busy_home
+async def test_gauge_shows_that_the_engine_obeyed_a_paused_agent(home):
+    home.cancel_calls(home.engine, uncancelled_count=2)
+    home.engine.active_count = 2
+    await home.set_budget(0, 3)
+    home.engine.set_counts(2, 0)
+    await home.set_budget(FULL_WATTS, 1)
+    assert home.engine.signals == [SIGSTOP, SIGCONT]
+
+
+@pytest.mark.parametrize(("active_count", "expected_signal"), [(None, SIGCONT), (1, SIGKILL)])
+@with_busy_home
+async def test_only_a_gauge_shows_that_work_outlived_the_agent(home, active_count, expected_signal):
+    home.is_agent_alive, home.engine.active_count = False, active_count
+    await home.set_budget(0, 3)
+    home.engine.set_counts(3, 0)
+    await home.set_budget(FULL_WATTS, 1)
+    assert home.engine.signals == [SIGSTOP, expected_signal]
+
+
+@with_busy_home
+async def test_partial_cut_suspends_the_engine_with_cancelled_work_first(home):
+    home.engines[1].set_counts(1, 1)
+    home.cancel_calls(home.engines[1])
+    await home.set_budget(2 * IDLE_WATTS + 3 * SLOT_WATTS, 10)
+    assert [engine.signals for engine in home.engines] == [[], [SIGSTOP]]
 
 
 @with_busy_home

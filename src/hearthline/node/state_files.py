@@ -30,7 +30,10 @@ class Phase(enum.IntEnum):
 
 
 class EngineRecord(ctypes.Structure):
-    """Shared memory that outlives both processes. Each field has one writer."""
+    """Shared memory that outlives both processes. Each field has one writer.
+
+    A new field goes last, where it is 0 in the file of an earlier version.
+    """
 
     charged_count: int
     """Agent: calls that the engine may be working on. Raised before a call is sent."""
@@ -44,6 +47,10 @@ class EngineRecord(ctypes.Structure):
     """Watchdog: the process to which `phase` refers."""
     checked_at: float
     """Watchdog: when it last made sure that it can signal the engine, on the monotonic clock."""
+    cancelled_at: float
+    """Agent: when it cancelled the oldest call that the engine has not dropped, or 0."""
+    has_ignored_cancel: int
+    """Watchdog: whether the engine still worked on a cancelled call when it was suspended."""
 
     _fields_ = (
         ("charged_count", ctypes.c_int64),
@@ -52,6 +59,8 @@ class EngineRecord(ctypes.Structure):
         ("suspended_count", ctypes.c_int64),
         ("process_id", ctypes.c_int64),
         ("checked_at", ctypes.c_double),
+        ("cancelled_at", ctypes.c_double),
+        ("has_ignored_cancel", ctypes.c_int64),
     )
 
 

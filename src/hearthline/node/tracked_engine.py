@@ -42,7 +42,7 @@ class _TrackedCall:
     def cancel(self) -> None:
         self.inner_call.cancel()
         self.is_cancelled = True
-        self._owner.publish_counts()
+        self._owner.record_cancel(self)
 
     def pause_output(self) -> None:
         self.inner_call.pause_output()
@@ -86,14 +86,18 @@ class TrackedEngine:
         """Cancelled and disconnected, but perhaps still computed."""
         self._orphan_count = record.charged_count
         """Calls that a previous agent process left behind."""
+        self._cancel_times: dict[_TrackedCall | None, float] = {}
+        """Of the charged calls, oldest first. None is the orphans, if a gauge shows them."""
+        if self._orphan_count and gauge:
+            self._cancel_times[None] = runtime.get_time()
         self._is_engine_healthy = False
         self._is_verifying = False
-        self.publish_counts()
+        self._publish_counts()
 
     def start_call(self, body: bytes, listener: EngineListener) -> EngineCall:
         call = _TrackedCall(self, listener)
         self._open_calls.append(call)
-        self.publish_counts()
+        self._publish_counts()
         call.inner_call = self._engine.start_call(body, call)
         return call
 
@@ -127,10 +131,10 @@ class TrackedEngine:
             return "the watchdog is not running, or cannot signal the process in pid_path"
         return None
 
-    def publish_counts(self) -> None:
-        record, open_calls = self._record, self._open_calls
-        record.charged_count = len(open_calls) + len(self._unverified_calls) + self._orphan_count
-        record.uncancelled_count = sum(not call.is_cancelled for call in open_calls)
+    def record_cancel(self, call: _TrackedCall) -> None:
+        if call in self._open_calls:
+            self._cancel_times.setdefault(call, self._runtime.get_time())
+        self._publish_counts()
 
     def close_call(self, call: _TrackedCall) -> None:
         self._open_calls.remove(call)
@@ -142,8 +146,15 @@ class TrackedEngine:
         else:
             self._release_call(call)
 
+    def _publish_counts(self) -> None:
+        record, open_calls = self._record, self._open_calls
+        record.charged_count = len(open_calls) + len(self._unverified_calls) + self._orphan_count
+        record.uncancelled_count = sum(not call.is_cancelled for call in open_calls)
+        record.cancelled_at = next(iter(self._cancel_times.values()), 0.0)
+
     def _release_call(self, call: _TrackedCall) -> None:
-        self.publish_counts()
+        self._cancel_times.pop(call, None)
+        self._publish_counts()
         call.listener.handle_close()
 
     def _is_suspended(self) -> bool:
@@ -170,7 +181,8 @@ class TrackedEngine:
         elif self._orphan_count:
             await asyncio.sleep(ORPHAN_TIMEOUT_S)
         self._orphan_count = 0
-        self.publish_counts()
+        self._cancel_times.pop(None, None)
+        self._publish_counts()
 
 
 async def _fetch_active_count(gauge: Gauge) -> int:

@@ -1,16 +1,17 @@
-"""The watchdog's loop: suspend engines that overrun the lease, and resume them without that work.
+"""The watchdog's loop: suspend engines that overrun the lease, and discard their old work.
 
-An engine goes RUNNING -> SUSPENDED when its work exceeds every unexpired lease, -> DRAINING once
-all of that work is cancelled and the newest lease covers it, and -> RUNNING once the work is gone.
-An engine that keeps the work is killed.
+An engine goes RUNNING -> SUSPENDED when its work exceeds every unexpired lease, and stays there
+until the newest lease covers that work. One that had already ignored a cancel is then killed
+without running again. Any other goes -> DRAINING once all of its work is cancelled, and -> RUNNING
+once the work is gone. It is killed if it keeps the work.
 """
 
 import asyncio
 import logging
 import math
 import signal
-from collections.abc import Sequence
-from typing import Protocol
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, Protocol
 
 from hearthline.node.config import NodeConfig
 from hearthline.node.interfaces import Panel
@@ -22,6 +23,8 @@ from hearthline.runtime import Runtime
 GRACE_S = 0.2
 """Added to each lease. The agent polls the panel at other instants, and must get to act first."""
 GAUGE_TIMEOUT_S = 0.15
+CANCEL_TIMEOUT_S = GRACE_S / 2
+"""In a reclaim, the agent's last cancel precedes the suspension by at least `GRACE_S`."""
 DRAIN_TIMEOUT_S = ORPHAN_TIMEOUT_S + 0.5
 """Outlasts the work that a restarted agent only assumes, which is no reason to kill an engine."""
 
@@ -49,16 +52,27 @@ class WatchedEngine(Protocol):
         """Return the engine's own count of running requests, if it gives one in time."""
 
 
+class _Activity(NamedTuple):
+    slot_count: int
+    has_ignored_cancel: bool
+
+
 class Enforcer:
     """`engines` are in the order of `config.engines`."""
 
     def __init__(
-        self, config: NodeConfig, runtime: Runtime, panel: Panel, engines: Sequence[WatchedEngine]
+        self,
+        config: NodeConfig,
+        runtime: Runtime,
+        panel: Panel,
+        engines: Sequence[WatchedEngine],
+        is_agent_alive: Callable[[], bool],
     ) -> None:
         self._config = config
         self._runtime = runtime
         self._panel = panel
         self._engines = engines
+        self._is_agent_alive = is_agent_alive
         self._lease = PowerLease(LEASE_DURATION_S + GRACE_S)
         self._has_answer = asyncio.Event()
         self._resumed_at = [runtime.get_time()] * len(engines)
@@ -92,16 +106,19 @@ class Enforcer:
         is_draining = any(engine.record.phase == Phase.DRAINING for engine in self._engines)
         if is_draining or not self._fits_running_lease(slot_counts):
             # The agent's counts are an upper bound, and stale if the agent is dead or paused.
-            slot_counts = await asyncio.gather(*map(_measure_slots, self._engines, slot_counts))
+            activities = await asyncio.gather(
+                *map(self._measure_activity, self._engines, slot_counts)
+            )
+            slot_counts = [activity.slot_count for activity in activities]
             await self._wait_for_budget_rise(slot_counts, previous_watts)
-            self._suspend_excess(slot_counts)
+            self._suspend_excess(slot_counts, activities)
         for index, engine in enumerate(self._engines):
             if engine.record.checked_at != now:
                 continue  # Its process is gone, and the phase keeps the agent from using it.
             if engine.record.phase == Phase.SUSPENDED:
                 if not engine.is_stopped():  # A SIGCONT to its process group has woken it.
                     self._change_phase(index, Phase.SUSPENDED, signal.SIGSTOP)
-                self._try_resume(index, slot_counts)
+                self._try_end_suspension(index, slot_counts)
             elif engine.record.phase == Phase.DRAINING:
                 self._check_drain(index, slot_counts[index])
 
@@ -114,6 +131,18 @@ class Enforcer:
             record.process_id, record.phase = process_id, Phase.RUNNING
         record.checked_at = now
         return 0 if record.phase == Phase.SUSPENDED else record.charged_count
+
+    async def _measure_activity(self, engine: WatchedEngine, charged_count: int) -> _Activity:
+        if not charged_count:
+            return _Activity(0, has_ignored_cancel=False)
+        record, asked_at = engine.record, self._runtime.get_time()
+        is_agent_alive = self._is_agent_alive()
+        active_count = await engine.fetch_active_count(GAUGE_TIMEOUT_S)
+        slot_count = record.charged_count if active_count is None else active_count
+        if not is_agent_alive:  # Its exit closed every call, and only a gauge shows the effect.
+            return _Activity(slot_count, has_ignored_cancel=bool(active_count))
+        is_overdue = 0 < record.cancelled_at <= asked_at - CANCEL_TIMEOUT_S
+        return _Activity(slot_count, is_overdue and slot_count > record.uncancelled_count)
 
     def _fits_running_lease(self, slot_counts: list[int]) -> bool:
         budget_watts = self._lease.get_running_watts(self._runtime.get_time())
@@ -135,26 +164,35 @@ class Enforcer:
             await asyncio.sleep(max(0.001, min(_RISE_CHECK_INTERVAL_S, deadline - now)))
             now = self._runtime.get_time()
 
-    def _suspend_excess(self, slot_counts: list[int]) -> None:
-        configs = self._config.engines
-        while not self._fits_running_lease(slot_counts):
-            index = max(
-                range(len(configs)), key=lambda i: slot_counts[i] * configs[i].watts_per_slot
-            )
-            self._engines[index].record.suspended_count = slot_counts[index]
+    def _suspend_excess(self, slot_counts: list[int], activities: Sequence[_Activity]) -> None:
+        """Engines with cancelled work go first, because its requests are about to run elsewhere."""
+
+        def get_priority(index: int) -> tuple[bool, float]:
+            slot_count, has_ignored_cancel = activities[index]
+            return has_ignored_cancel, slot_count * self._config.engines[index].watts_per_slot
+
+        for index in sorted(range(len(activities)), key=get_priority, reverse=True):
+            if self._fits_running_lease(slot_counts):
+                return
+            record = self._engines[index].record
+            record.suspended_count, record.has_ignored_cancel = activities[index]
             self._change_phase(index, Phase.SUSPENDED, signal.SIGSTOP)
             slot_counts[index] = 0
 
-    def _try_resume(self, index: int, slot_counts: list[int]) -> None:
-        """The engine computes its old work until it reads the cancels, so that work must fit."""
+    def _try_end_suspension(self, index: int, slot_counts: list[int]) -> None:
+        """A resumed engine computes until it reads the cancels, so its old work must fit.
+
+        A kill waits for the same lease, because the restart that follows it loads a model.
+        """
         record, now = self._engines[index].record, self._runtime.get_time()
         resumed_counts = [*slot_counts[:index], record.suspended_count, *slot_counts[index + 1 :]]
         budget_watts = self._lease.get_newest_watts(now)
         is_covered = compute_spare_watts(self._config.engines, resumed_counts, budget_watts) >= 0
-        if is_covered and not record.uncancelled_count:
+        if is_covered and (record.has_ignored_cancel or not record.uncancelled_count):
             slot_counts[index] = record.suspended_count
             self._resumed_at[index] = now
-            self._change_phase(index, Phase.DRAINING, signal.SIGCONT)
+            number = signal.SIGKILL if record.has_ignored_cancel else signal.SIGCONT
+            self._change_phase(index, Phase.DRAINING, number)
 
     def _check_drain(self, index: int, slot_count: int) -> None:
         if not slot_count:
@@ -167,10 +205,3 @@ class Enforcer:
         self._engines[index].record.phase = phase
         details = {"node": self._config.node_id, "gpu": index, "signal": number.name}
         _logger.warning("the watchdog signalled an engine", extra=details)
-
-
-async def _measure_slots(engine: WatchedEngine, charged_count: int) -> int:
-    if not charged_count:
-        return 0
-    active_count = await engine.fetch_active_count(GAUGE_TIMEOUT_S)
-    return engine.record.charged_count if active_count is None else active_count

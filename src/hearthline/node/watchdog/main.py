@@ -46,7 +46,7 @@ class _EngineProcess:
         if _get_status(process) == psutil.STATUS_STOPPED and self.record.phase != Phase.SUSPENDED:
             # An earlier watchdog suspended it, and its record was lost.
             self.record.process_id, self.record.phase = process.pid, Phase.SUSPENDED
-            self.record.suspended_count = self._slots
+            self.record.suspended_count, self.record.has_ignored_cancel = self._slots, False
         return process.pid
 
     def is_stopped(self) -> bool:
@@ -101,16 +101,20 @@ async def _watch_home(config: NodeConfig) -> bool:
         _EngineProcess(config.engines[index], pid_path, map_engine_record(directory, index))
         for index, pid_path in enumerate(get_pid_paths(config))
     ]
-    enforcer = Enforcer(config, runtime, HttpPanel(config.panel_url, runtime), engines)
-    agent_pid_path = directory / AGENT_PID_FILE
+
+    def is_agent_alive() -> bool:
+        return find_process(directory / AGENT_PID_FILE) is not None
+
+    panel = HttpPanel(config.panel_url, runtime)
+    enforcer = Enforcer(config, runtime, panel, engines, is_agent_alive)
     with lock_pid_file(directory / WATCHDOG_PID_FILE) as is_file_current:
         async with asyncio.TaskGroup() as tasks:
             enforcing = tasks.create_task(enforcer.run())
             while True:
                 await asyncio.sleep(_FILE_CHECK_INTERVAL_S)
-                is_replaced = not is_file_current() and find_process(agent_pid_path) is not None
+                is_replaced = not is_file_current() and is_agent_alive()
                 is_needed = config.watchdog != "spawn" or any(e.process for e in engines)
-                if is_replaced or not (is_needed or find_process(agent_pid_path)):
+                if is_replaced or not (is_needed or is_agent_alive()):
                     break
             enforcing.cancel()
     return is_replaced

@@ -162,7 +162,7 @@ class SimulatedCluster:
         self._programs["agent", node_id] = [agent]
         self._programs["node", node_id].append(agent)
         if probes:
-            watchdog = SimulatedWatchdog(self.scheduler, config, home.panel, probes)
+            watchdog = SimulatedWatchdog(self.scheduler, config, home.panel, probes, agent)
             self._programs["node", node_id].append(watchdog)
 
     def _add_journal(self, metro: MetroPlan) -> None:

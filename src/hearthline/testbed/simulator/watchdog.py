@@ -57,14 +57,22 @@ class SimulatedWatchdog(Program):
         config: NodeConfig,
         panel: SimulatedPanel,
         probes: Sequence[EngineProbe],
+        agent: Program,
     ) -> None:
         self._scheduler = scheduler
         self._config = config
         self._panel = panel
         self._probes = probes
+        self._agent = agent
         self.start()
 
     def start(self) -> None:
         self.process = process = Process(self._scheduler, f"{self._config.node_id}-watchdog")
         panel = PanelClient(self._panel, process, POLL_INTERVAL_S)
-        process.start_task(Enforcer(self._config, process.runtime, panel, self._probes).run())
+        enforcer = Enforcer(
+            self._config, process.runtime, panel, self._probes, self._is_agent_alive
+        )
+        process.start_task(enforcer.run())
+
+    def _is_agent_alive(self) -> bool:
+        return not self._agent.process.has_exited
