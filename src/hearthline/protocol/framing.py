@@ -1,7 +1,6 @@
 """Frames on a byte stream: a 4-byte big-endian length, then one msgpack message."""
 
 import struct
-from collections.abc import Iterator
 
 import msgspec
 
@@ -14,6 +13,7 @@ MAX_FRAME_BYTES = MAX_OUTPUT_BYTES + (2 << 20)
 
 _HEADER = struct.Struct(">I")
 _HEADER_BYTES = _HEADER.size
+_unpack_header = _HEADER.unpack_from
 _encode_message = msgspec.msgpack.Encoder().encode
 _decode_message = msgspec.msgpack.Decoder(Message).decode
 
@@ -26,25 +26,33 @@ def encode_frame(message: Message) -> bytes:
 class FrameDecoder:
     """Reassembles messages. It buffers at most one incomplete frame."""
 
-    __slots__ = ("_buffer",)
+    __slots__ = ("_remainder",)
 
     def __init__(self) -> None:
-        self._buffer = bytearray()
+        self._remainder: bytearray | None = None
+        """None between frames, where nearly every read ends, so that those reads copy nothing."""
 
-    def decode_messages(self, data: bytes) -> Iterator[Message]:
-        """Yield the messages that `data` completes, or raise `ProtocolError`."""
-        buffer = self._buffer
-        buffer += data
-        while len(buffer) >= _HEADER_BYTES:
-            (length,) = _HEADER.unpack_from(buffer)
+    def decode_messages(self, data: bytes | bytearray) -> list[Message]:
+        """Return the messages that `data` completes, or raise `ProtocolError`."""
+        if self._remainder is not None:
+            self._remainder += data
+            data = self._remainder
+        messages: list[Message] = []
+        start, size = 0, len(data)
+        while size - start >= _HEADER_BYTES:
+            (length,) = _unpack_header(data, start)
             if length > MAX_FRAME_BYTES:
                 raise ProtocolError(f"frame has {length} bytes, the limit is {MAX_FRAME_BYTES}")
-            end = _HEADER_BYTES + length
-            if len(buffer) < end:
-                return
+            end = start + _HEADER_BYTES + length
+            if end > size:
+                break
             try:
-                message: Message = _decode_message(buffer[_HEADER_BYTES:end])
+                messages.append(_decode_message(data[start + _HEADER_BYTES : end]))
             except (ValueError, RecursionError) as error:
                 raise ProtocolError(f"invalid frame: {error}") from error
-            del buffer[:end]
-            yield message
+            start = end
+        if start == size:
+            self._remainder = None
+        elif start or self._remainder is None:
+            self._remainder = bytearray(data[start:])
+        return messages

@@ -28,6 +28,17 @@ _logger = logging.getLogger(__name__)
 
 
 class _TlsLink(asyncio.Protocol):
+    __slots__ = (
+        "_create_handler",
+        "_decoder",
+        "_deferred",
+        "_handler",
+        "_is_open",
+        "_transport",
+        "_transports",
+        "peer",
+    )
+
     peer: Identity
     _transport: asyncio.Transport
     _handler: LinkHandler

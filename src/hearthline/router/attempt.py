@@ -1,7 +1,7 @@
 """The router's side of one attempt: it validates and collects what the node sends."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.events import (
@@ -15,6 +15,7 @@ from hearthline.protocol.events import (
 from hearthline.protocol.messages import Cancel, Events, Finish, Stopped
 from hearthline.router.node_link import NodeLink, NodeReply
 from hearthline.router.outcomes import Completion, Ending, Loss
+from hearthline.router.readers import Stream, write_new_events
 
 _CANCEL_TIMEOUT_S = 2.0
 _CANCEL_POLL_INTERVAL_S = 0.2
@@ -23,16 +24,27 @@ _CANCEL_POLL_INTERVAL_S = 0.2
 class Attempt:
     """Receives on one handle until `ending` is set. After that `events` never changes."""
 
-    __slots__ = ("_handle", "_notify", "_output_bytes", "ending", "events", "node")
+    __slots__ = (
+        "_handle",
+        "_handle_first_event",
+        "_number",
+        "_output_bytes",
+        "_streams",
+        "ending",
+        "events",
+        "node",
+    )
 
-    def __init__(self, node: NodeLink, handle: int, notify: Callable[[], None]) -> None:
+    def __init__(self, node: NodeLink, handle: int, handle_first_event: Callable[[], None]) -> None:
         self.node = node
         self.events: list[Event] = []
         """Everything but the event with the finish reason, which waits for the commit."""
         self.ending: asyncio.Future[Ending] = asyncio.get_running_loop().create_future()
         self._handle = handle
-        self._notify = notify
+        self._handle_first_event = handle_first_event
         self._output_bytes = 0
+        self._number = 0
+        self._streams: Sequence[Stream] = ()
         node.receivers[handle] = self
         if not node.is_open:
             self.handle_link_close("closed before the grant")
@@ -43,10 +55,15 @@ class Attempt:
         if not self.ending.done():
             self.ending.set_result(ending)
 
+    def relay_to(self, streams: Sequence[Stream], number: int) -> None:
+        """Write the events so far, and all later ones, to `streams` as the attempt `number`."""
+        self._streams, self._number = streams, number
+        self._relay_events()
+
     def handle_reply(self, reply: NodeReply) -> None:
         if type(reply) is Events:
             self._append_events(reply.sequence, reply.events)
-        elif isinstance(reply, Finish):
+        elif type(reply) is Finish:
             self._finish(reply)
         elif isinstance(reply, Stopped):
             self.end(Loss(reply.reason.name.lower(), reply.message, reply.reason))
@@ -64,8 +81,14 @@ class Attempt:
             sanitized = event if isinstance(event, str) else sanitize_chunk(event, is_last=False)
             self._count_output(sanitized)
             self.events.append(sanitized)
-        if events:
-            self._notify()
+        if sequence:
+            self._relay_events()
+        elif events:
+            self._handle_first_event()
+
+    def _relay_events(self) -> None:
+        for stream in self._streams:
+            write_new_events(stream.cursor, stream.sink, self._number, self.events)
 
     def _finish(self, finish: Finish) -> None:
         last_event = finish.events[-1]

@@ -25,13 +25,7 @@ from hearthline.router.context import RouterContext
 from hearthline.router.moves import Mover
 from hearthline.router.node_link import NodeLink
 from hearthline.router.outcomes import Completion, Ending, Loss, build_outcome
-from hearthline.router.readers import (
-    READER_TIMEOUT_S,
-    Readers,
-    Stream,
-    find_cursor_conflict,
-    write_new_events,
-)
+from hearthline.router.readers import READER_TIMEOUT_S, Readers, Stream, find_cursor_conflict
 from hearthline.router.record_writer import RecordWriter
 from hearthline.router.reservations import Reservation
 from hearthline.router.service import Cursor
@@ -46,6 +40,22 @@ _logger = logging.getLogger(__name__)
 
 
 class OwnedRequest:
+    __slots__ = (
+        "_attempt",
+        "_client_left_at",
+        "_context",
+        "_failure",
+        "_may_be_visible",
+        "_mover",
+        "_received_at",
+        "_stall_detector",
+        "_was_hedged",
+        "_work",
+        "_writer",
+        "info",
+        "readers",
+    )
+
     def __init__(self, context: RouterContext, work: Work, current: VersionedRecord) -> None:
         """A revision of 0 in `current` means that the record is not committed yet."""
         self.info = work.info
@@ -112,6 +122,7 @@ class OwnedRequest:
                 offer.release()
         if not committed.done():
             committed.set_result(None)
+        self._relay_events()
         await self._run_attempts(self._grant_offer(offer) if is_keyed else self._attempt)
 
     async def run_adopted(self) -> None:
@@ -227,27 +238,26 @@ class OwnedRequest:
     def _start_attempt(self, node: NodeLink, handle: int, predicted_at: float) -> Attempt:
         now = self._context.runtime.get_time()
         self._stall_detector = StallDetector(node, now, predicted_at)
-        self._attempt = attempt = Attempt(node, handle, self._handle_events)
+        self._attempt = attempt = Attempt(node, handle, self._handle_first_event)
         if self._failure:
             attempt.end(self._failure)
         return attempt
 
-    def _handle_events(self) -> None:
-        detector = self._stall_detector
-        if detector and not detector.has_started:
-            now = self._context.runtime.get_time()
-            detector.record_first_event(now)
-            if self._received_at is not None and self.info.mode is Mode.STREAMING:
-                self._context.metrics.first_token.observe(now - self._received_at)
-                self._received_at = None
+    def _handle_first_event(self) -> None:
         self._relay_events()
+        now = self._context.runtime.get_time()
+        if self._stall_detector:
+            self._stall_detector.record_first_event(now)
+        if self._received_at is not None and self.info.mode is Mode.STREAMING:
+            self._context.metrics.first_token.observe(now - self._received_at)
+            self._received_at = None
 
     def _relay_events(self) -> None:
-        attempt, current = self._attempt, self._writer.current
-        if attempt and attempt.events and current.revision:
-            for stream in self.readers.streams:
-                self._may_be_visible = True
-                write_new_events(stream.cursor, stream.sink, current.record.attempt, attempt.events)
+        """Start the relay if its conditions hold. Call this whenever one of them becomes true."""
+        attempt, current, streams = self._attempt, self._writer.current, self.readers.streams
+        if attempt and attempt.events and current.revision and streams:
+            self._may_be_visible = True
+            attempt.relay_to(streams, current.record.attempt)
 
     async def _finalize_request(self, ending: Completion | Failure) -> None:
         context, record, request_id = self._context, self.record, self.info.request_id

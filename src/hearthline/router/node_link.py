@@ -84,6 +84,22 @@ class Gpu:
 class NodeLink:
     """Passes each reply to the receiver of its handle. Replies for other handles are dropped."""
 
+    __slots__ = (
+        "_counted_since",
+        "_fleet",
+        "_get_time",
+        "_last_handle",
+        "_message_count",
+        "gpus",
+        "health",
+        "is_open",
+        "link",
+        "node_id",
+        "receivers",
+        "reputation",
+        "silent_tick_count",
+    )
+
     def __init__(
         self,
         link: Link,
@@ -131,19 +147,11 @@ class NodeLink:
         if self._message_count > _MAX_MESSAGE_BURST:
             self._check_message_rate()
         try:
-            if not self.gpus and not isinstance(message, Hello):
-                raise ProtocolError(f"{type(message).__name__} before Hello")
-            if isinstance(message, (Events, Finish, Stopped)):
-                pass
-            elif isinstance(message, (Pull, Decline)):
-                self._record_states(message.handle, message.states)
-            else:
-                self._handle_link_message(message)
-                return
-            if receiver := self.receivers.get(message.handle):
+            # `isinstance` is slow to fail for a struct, and this runs for every frame.
+            if type(message) is Events and (receiver := self.receivers.get(message.handle)):
                 receiver.handle_reply(message)
-            elif isinstance(message, (Events, Finish)):
-                self._message_count += len(message.events)
+            else:
+                self._dispatch_message(message)
         except ProtocolError:
             self.reputation.record_fault(self._get_time())
             raise
@@ -164,15 +172,28 @@ class NodeLink:
             raise ProtocolError(f"more than {MAX_MESSAGES_PER_S} messages per second")
         self._message_count, self._counted_since = 0, now
 
-    def _handle_link_message(self, message: Message) -> None:
-        if isinstance(message, Report):
-            self._record_states(message.ping_id, message.states)
-        elif isinstance(message, Cached) and message.gpu_index < len(self.gpus):
-            self._fleet.record_prefixes(self.gpus[message.gpu_index], message.fingerprints)
-        elif isinstance(message, Hello) and not self.gpus:
+    def _dispatch_message(self, message: Message) -> None:
+        if not self.gpus:
+            if type(message) is not Hello:
+                raise ProtocolError(f"{type(message).__name__} before Hello")
             self._handle_hello(message)
+        elif type(message) is Report:
+            self._record_states(message.ping_id, message.states)
+        elif type(message) is Cached and message.gpu_index < len(self.gpus):
+            self._fleet.record_prefixes(self.gpus[message.gpu_index], message.fingerprints)
+        elif type(message) is Pull or type(message) is Decline:
+            self._record_states(message.handle, message.states)
+            self._deliver_reply(message)
+        elif isinstance(message, (Finish, Events, Stopped)):
+            self._deliver_reply(message)
         else:
             raise ProtocolError(f"unexpected {type(message).__name__} from a node")
+
+    def _deliver_reply(self, reply: NodeReply) -> None:
+        if receiver := self.receivers.get(reply.handle):
+            receiver.handle_reply(reply)
+        elif isinstance(reply, (Events, Finish)):
+            self._message_count += len(reply.events)
 
     def _handle_hello(self, hello: Hello) -> None:
         if self.reputation.is_banned(self._get_time()):

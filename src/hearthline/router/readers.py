@@ -2,7 +2,8 @@
 
 import asyncio
 from collections.abc import Callable
-from dataclasses import dataclass
+
+import msgspec
 
 from hearthline.journal.records import Outcome
 from hearthline.protocol.errors import Failure, RequestError
@@ -36,8 +37,7 @@ def write_new_events(cursor: Cursor, sink: Sink, attempt: int, events: list[Even
         sink.write_events(attempt, sequence, events[sequence:])
 
 
-@dataclass(frozen=True, slots=True)
-class Stream:
+class Stream(msgspec.Struct, frozen=True):
     cursor: Cursor
     sink: Sink
 
@@ -47,6 +47,7 @@ class Readers:
 
     def __init__(self) -> None:
         self.streams: list[Stream] = []
+        """Changed only in place, because the attempt that relays to it holds a reference."""
         self._waiters: dict[asyncio.Future[Outcome], Stream | None] = {}
 
     def __bool__(self) -> bool:
@@ -61,7 +62,7 @@ class Readers:
 
     def remove_reader(self, waiter: asyncio.Future[Outcome]) -> None:
         if stream := self._waiters.pop(waiter, None):
-            self.streams = [other for other in self.streams if other is not stream]
+            self.streams[:] = [other for other in self.streams if other is not stream]
 
     def finish_readers(self, outcome: Outcome) -> None:
         for waiter in list(self._waiters):

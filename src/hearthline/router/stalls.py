@@ -34,12 +34,10 @@ class StallDetector:
         "_suspect_at",
         "_window_end_at",
         "_window_start_count",
-        "has_started",
     )
 
     def __init__(self, node: NodeLink, now: float, predicted_at: float) -> None:
         """`predicted_at` is infinite for an adopted attempt, whose prediction is unknown."""
-        self.has_started = False
         self._node = node
         self._event_count = 0
         self._progress_at = predicted_at if predicted_at < math.inf else now
@@ -50,7 +48,6 @@ class StallDetector:
         self._window_start_count = 0
 
     def record_first_event(self, now: float) -> None:
-        self.has_started = True
         self._window_end_at = now + _PACE_WINDOW_S
         self._node.reputation.record_first_token(now - self._due_at, now)
 

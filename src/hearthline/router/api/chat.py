@@ -74,6 +74,8 @@ def validate_chat_request(fields: dict[str, Any]) -> ChatRequest:
 class ChatRenderer:
     """One `chat.completion.chunk` for each event, numbered with the event's sequence number."""
 
+    __slots__ = ("_head", "_include_usage", "_starting_after", "_text_head")
+
     def __init__(self, info: RequestInfo, starting_after: int) -> None:
         self._include_usage = info.include_usage
         self._starting_after = starting_after

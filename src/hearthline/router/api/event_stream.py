@@ -53,6 +53,19 @@ class EventStream:
     so `MAX_OUTPUT_BYTES` bounds it, and a slow client never pauses a node link.
     """
 
+    __slots__ = (
+        "_backlog",
+        "_backlog_task",
+        "_is_chunked",
+        "_is_idle",
+        "_keep_alive_timer",
+        "_renderer",
+        "_request",
+        "_runtime",
+        "_transport",
+        "response",
+    )
+
     def __init__(
         self, request: web.Request, headers: Mapping[str, str], renderer: Renderer, runtime: Runtime
     ) -> None:
@@ -78,8 +91,6 @@ class EventStream:
         self._schedule_keep_alive()
 
     def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
-        if self._transport.is_closing():
-            return
         if (
             self._backlog_task is None
             and len(events) <= BATCH_EVENT_COUNT
