@@ -174,16 +174,31 @@ async def test_operator_forces_recovery_from_one_disk(start_group):
     assert (status.returncode, status.stdout.count("voter")) == (0, 2)
 
 
-async def test_last_voter_is_recovered_after_a_disk_is_lost_during_a_rejoin(start_group):
+@pytest.mark.parametrize(("disk", "killed_names"), [("empty", "bc"), ("old", "abc")])
+async def test_disk_lost_during_a_rejoin_needs_no_operator(start_group, disk, killed_names):
     group, load = await start_group(has_watermark=True)
+    if disk == "old":  # The rejoin gives `b` a member ID that its backup does not have.
+        group.back_up_disk("b")
+        group.kill("b")
+        group.start("b")
+        await assert_recovered(group, load)
     await restart_until_learner(group, "c")
-    group.kill("b", "c")
-    group.erase_disk("b")
-    group.start("b", "c")
-    await group.wait_for_phase("b", Phase.WAITING, "no leader")
-    assert "has every acknowledged write" in (await run_command(group, "a", "status")).stdout
-    assert (await run_command(group, "a", "force-recovery", "--accept-data-loss")).returncode == 0
+    group.kill(*killed_names)
+    (group.restore_disk if disk == "old" else group.erase_disk)("b")
+    group.start(*killed_names)
     await assert_recovered(group, load)
+
+
+async def test_last_log_is_not_trusted_without_the_last_write(start_group):
+    group, load = await start_group(has_watermark=True)
+    await lose_majority_with_stale_disks(group, load, "empty")
+    group.erase_disk("a")
+    group.start("a", "b", "c")
+    await group.wait_for_phase("c", Phase.WAITING, "no reachable replica has the last write")
+    with pytest.raises(StoreUnavailableError):
+        await load.store.transact(Transaction())
+    for name in "ab":
+        assert (await group.fetch_status(name)).is_empty
 
 
 async def test_etcd_and_its_supervisor_die_together(start_group):

@@ -3,16 +3,18 @@
 import itertools
 import random
 
-import msgspec
 import pytest
+from msgspec.structs import replace
 
 from hearthline.journal.supervisor.decisions import (
+    EMPTY_LOG,
     DiskReport,
     LogPosition,
     Member,
     count_majority,
     find_rejoin_blocker,
     find_start_blocker,
+    should_start_empty,
 )
 
 WRITE_POSITION = LogPosition(3, 10)
@@ -44,7 +46,7 @@ def generate_group(rng, replica_count, bad_disk_count, has_learner):
 def run_supervisor(reports, name, visible_names, has_watermark):
     others = [reports[other] for other in visible_names if other != name]
     if not find_start_blocker(reports[name], others, len(reports), has_watermark):
-        reports[name] = msgspec.structs.replace(reports[name], is_started=True)
+        reports[name] = replace(reports[name], is_started=True)
 
 
 def count_stale_voters(reports):
@@ -99,6 +101,47 @@ def test_enough_replicas_always_start_a_majority(
         assert any(report.has_marker for report in started), f"seed {seed}"
 
 
+def run_supervisors_with_lost_voters(rng, replica_count, visible_share):
+    """Return the reports and the voters' IDs after the rules have run, with many bad disks."""
+    has_learner = rng.random() < 0.5
+    reports = generate_group(rng, replica_count, rng.randint(0, replica_count), has_learner)
+    voter_ids = dict.fromkeys(list(reports)[: replica_count - has_learner], 1)
+    for name, report in reports.items():
+        may_be_former_member = not (report.has_marker or report.is_started)
+        if name not in voter_ids or (may_be_former_member and rng.random() < 0.5):
+            position = report.position and LogPosition(1, 1)
+            reports[name] = replace(report, position=position, member_id=2)
+        else:
+            reports[name] = replace(report, member_id=1)
+    for name in rng.choices(list(reports), k=30 * replica_count):
+        own = reports[name]
+        names = [n for n in reports if reports[n].is_started or rng.random() < visible_share]
+        others = [reports[other] for other in names if other != name]
+        has_source = any(other.is_started and other.has_marker for other in others)
+        if own.is_started:  # etcd exits on learning that its member was removed.
+            reports[name] = replace(own, is_started=own.member_id == voter_ids.get(name))
+        elif has_source and should_start_empty(own, others, voter_ids, replica_count):
+            reports[name] = DiskReport(name, EMPTY_LOG, is_started=True, member_id=1)
+        else:
+            run_supervisor(reports, name, names, has_watermark=True)
+        assert count_stale_voters(reports) < count_majority(replica_count)
+    return reports, voter_ids
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("visible_share", [0.7, 1])
+def test_one_complete_log_restores_a_majority_of_the_voters(replica_count, visible_share):
+    for seed in range(300):
+        rng = random.Random(seed)
+        reports, voter_ids = run_supervisors_with_lost_voters(rng, replica_count, visible_share)
+        started = [report for report in reports.values() if report.is_started]
+        voters = [report for report in started if report.member_id == voter_ids.get(report.name)]
+        if not any(report.has_marker for report in reports.values()):
+            assert all(report.position != EMPTY_LOG for report in voters), f"seed {seed}"
+        elif visible_share == 1:
+            assert len(voters) >= count_majority(len(voter_ids)), f"seed {seed}"
+
+
 def test_replica_does_not_start_from_disk_beside_a_running_majority():
     others = [DiskReport(name, LogPosition(1, 1), False, True, True) for name in "bc"]
     blocker = find_start_blocker(DiskReport("a", LogPosition(2, 9)), others, 3, False)
@@ -113,7 +156,7 @@ def test_interrupted_rejoins_keep_all_voters_but_one():
         for name in rng.choices("abcde", k=40):
             own = members.get(name)
             if own and own.is_learner and rng.random() < 0.5:
-                members[name] = msgspec.structs.replace(own, is_learner=False)
+                members[name] = replace(own, is_learner=False)
             elif not find_rejoin_blocker(own, list(members.values()), 5):
                 members.pop(name, None)
                 if rng.random() < 0.7:

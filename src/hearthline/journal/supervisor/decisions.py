@@ -10,7 +10,7 @@ the logs, so a majority can lack it only if it includes a bad disk. To keep that
 members are replaced, the voters never number fewer than the replicas less one.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -23,6 +23,10 @@ class LogPosition(NamedTuple):
     entry_index: int
 
 
+EMPTY_LOG = LogPosition(0, 0)
+"""The position of a replica that starts as a voter without a log."""
+
+
 class DiskReport(msgspec.Struct, frozen=True):
     name: str
     position: LogPosition | None
@@ -33,6 +37,8 @@ class DiskReport(msgspec.Struct, frozen=True):
     """Whether etcd runs, or is about to."""
     is_serving: bool = False
     """Whether etcd responds, as a voter."""
+    member_id: int = 0
+    """The member that wrote the log. Every rejoin takes a new ID."""
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -62,15 +68,17 @@ def find_start_blocker(
     if sum(other.is_serving for other in others) >= count_majority(replica_count):
         return "a majority of the replicas is running and should elect a leader"
     if has_watermark:
-        return _check_watermark(own, own.position, others, count_majority(replica_count))
+        return _check_watermark(own, own.position, others, replica_count)
     return _check_ranking(own, own.position, others, replica_count)
 
 
 def _check_watermark(
-    own: DiskReport, position: LogPosition, others: Sequence[DiskReport], majority: int
+    own: DiskReport, position: LogPosition, others: Sequence[DiskReport], replica_count: int
 ) -> str | None:
+    majority = count_majority(replica_count)
     logs = [report for report in (own, *others) if report.position]
-    if len(logs) < majority:
+    # With every replica reachable, `should_start_empty` supplies the missing voters.
+    if len(logs) < majority and len(others) + 1 < replica_count:
         return f"{len(logs)} replicas with a log are reachable, and a majority is {majority}"
     if not any(report.has_marker for report in logs):
         return "no reachable replica has the last write that the routers saw commit"
@@ -105,6 +113,31 @@ def _check_ranking(
     if is_most_advanced or is_lower_excluded:
         return None
     return "this replica is the least advanced of the stopped ones, and will rejoin as a learner"
+
+
+def should_start_empty(
+    own: DiskReport, others: Sequence[DiskReport], voter_ids: Mapping[str, int], replica_count: int
+) -> bool:
+    """Return whether `own` takes over its listed member ID with an empty log.
+
+    That is for a group whose voters have too few logs left to elect a leader. `voter_ids` is the
+    membership, by replica name, according to a running replica that has the watermark's marker.
+    An empty log counts as one that lacks a write, so the module's invariant holds. The membership
+    does not change, so nothing commits until a majority of the voters has the whole log again.
+    """
+    reports = [own, *others]
+    intact = [r for r in reports if r.position and r.member_id == voter_ids.get(r.name)]
+    if own.has_marker or len(reports) < replica_count or not any(r.has_marker for r in intact):
+        return False
+    lost_names = sorted(voter_ids.keys() - {report.name for report in intact})
+    missing_count = max(0, count_majority(len(voter_ids)) - len(intact))
+    stale_count = sum(
+        other.is_started or other in intact
+        for other in others
+        if other.position and not other.has_marker
+    )
+    is_needed = own.name in lost_names[:missing_count]
+    return is_needed and stale_count + 1 < count_majority(replica_count)
 
 
 def find_rejoin_blocker(

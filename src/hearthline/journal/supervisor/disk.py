@@ -13,8 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from hearthline.config import ConfigError
-from hearthline.journal.supervisor.decisions import LogPosition
-from hearthline.journal.supervisor.raft_log import read_log_tail
+from hearthline.journal.supervisor.raft_log import LogTail, read_log_tail
 from hearthline.protocol.files import sync_directory
 
 
@@ -43,18 +42,16 @@ class ReplicaDisk:
     def is_empty(self) -> bool:
         return not (self.etcd_directory.exists() or self._replaced_directory.exists())
 
-    def read_voter_log(self, marker: bytes = b"") -> tuple[LogPosition | None, bool]:
-        """Return the log's position and whether it contains `marker`."""
+    def read_voter_log(self, marker: bytes = b"") -> LogTail | None:
+        """Return None for an empty disk and for a learner's."""
         try:
             tail = read_log_tail(self.etcd_directory, marker)
         except FileNotFoundError:  # A rejoin has just moved the directory.
-            tail = None
-        if tail is None or self._learner_path.exists():
-            return None, False
-        return tail.position, tail.has_marker
+            return None
+        return None if self._learner_path.exists() else tail
 
     def prepare_learner(self) -> None:
-        """Free the directory for a learner's data. The old member must have been removed by now."""
+        """Free the directory for a new copy. The group must no longer depend on the old data."""
         if self.etcd_directory.exists():
             if self._learner_path.exists():
                 shutil.rmtree(self.etcd_directory)

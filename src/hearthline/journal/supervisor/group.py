@@ -2,6 +2,7 @@
 
 import asyncio
 import enum
+from collections.abc import Sequence
 from typing import Self, TypeVar
 
 import aiohttp
@@ -12,7 +13,7 @@ from hearthline.journal.etcd.maintenance import MemberStatus, fetch_status
 from hearthline.journal.etcd.security import create_client_context
 from hearthline.journal.etcd.watermark import WATERMARK_PATH, CommitWatermark
 from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
-from hearthline.journal.supervisor.decisions import DiskReport
+from hearthline.journal.supervisor.decisions import DiskReport, Member
 
 _T = TypeVar("_T")
 _REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=10.0, connect=1.0)
@@ -34,6 +35,12 @@ class SupervisorStatus(msgspec.Struct, frozen=True):
     reason: str
     etcd_pid: int | None
     is_empty: bool
+
+
+class _PeerMember(Member, frozen=True):
+    """The peer port spells the ID differently from the client port."""
+
+    member_id: int = msgspec.field(name="id")
 
 
 class Group:
@@ -90,6 +97,12 @@ class Group:
             return None
         url = self._format_supervisor_url(replica, f"disk?marker={marker.hex()}")
         return await self._fetch_json(url, DiskReport, _REQUEST_TIMEOUT)
+
+    async def fetch_members(self, name: str) -> Sequence[Member] | None:
+        """Return the membership that replica `name` has applied. This needs no leader."""
+        (address,) = (item.peer_address for item in self._config.replicas if item.name == name)
+        url = f"{self._config.format_url(address)}/members"
+        return await self._fetch_json(url, list[_PeerMember], _STATUS_TIMEOUT)
 
     async def fetch_watermark(self) -> CommitWatermark | None:
         """Return the latest commit that any router saw, if every router reports one."""

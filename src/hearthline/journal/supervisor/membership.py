@@ -51,9 +51,25 @@ async def add_own_learner(leader: Endpoint, config: SupervisorConfig) -> dict[st
     peer_url = config.format_url(config.own_replica.peer_address)
     parameters = {"peerURLs": [peer_url], "isLearner": True}
     response = await call_method(leader, b"cluster/member/add", parameters, _Response)
+    return map_peer_urls(response.members, config)
+
+
+def map_peer_urls(members: Sequence[Member], config: SupervisorConfig) -> dict[str, str]:
+    """Return every member's peer URL by a unique name, which for this replica is its own."""
+    peer_url = config.format_url(config.own_replica.peer_address)
     return {
         config.name if peer_url in member.peer_urls else str(member.member_id): member.peer_urls[0]
-        for member in response.members
+        for member in members
+    }
+
+
+def map_voter_ids(members: Sequence[Member], config: SupervisorConfig) -> dict[str, int]:
+    """Return each voter's ID by the name of the replica that has its peer URL."""
+    names = {config.format_url(replica.peer_address): replica.name for replica in config.replicas}
+    return {
+        names.get(member.peer_urls[0], member.name): member.member_id
+        for member in members
+        if not member.is_learner
     }
 
 

@@ -12,7 +12,7 @@ import google_crc32c
 
 from hearthline.journal.supervisor.decisions import LogPosition
 
-_ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 2, 3, 4, 5
+_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = range(1, 6)
 _LENGTH_BYTES = 8
 _LENGTH_BITS = 56
 _HAS_PADDING = 0x80
@@ -29,6 +29,7 @@ class LogTail:
     checksum: int = 0
     position: LogPosition | None = None
     has_marker: bool = False
+    member_id: int = 0
     term: int = 0
     vote: int = 0
 
@@ -75,6 +76,8 @@ def _read_segment(data: bytes, marker: bytes, tail: LogTail) -> None:
         if record_type == _ENTRY_RECORD:
             (_, term, entry_index), _ = _decode_integers(payload, 3)
             tail.position = LogPosition(term, entry_index)
+        elif record_type == _METADATA_RECORD:
+            (tail.member_id,), _ = _decode_integers(payload, 1)
         elif record_type == _SNAPSHOT_RECORD:
             (entry_index, term), _ = _decode_integers(payload, 2)
             snapshot = LogPosition(term, entry_index)

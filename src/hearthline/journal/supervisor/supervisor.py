@@ -14,7 +14,12 @@ from hearthline.journal.etcd.maintenance import MemberStatus, fetch_status
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.supervisor import membership
 from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.decisions import DiskReport, find_start_blocker
+from hearthline.journal.supervisor.decisions import (
+    EMPTY_LOG,
+    DiskReport,
+    find_start_blocker,
+    should_start_empty,
+)
 from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.etcd_process import format_membership_flags, run_etcd
 from hearthline.journal.supervisor.group import Group, Phase, SupervisorStatus
@@ -64,10 +69,17 @@ class Supervisor:
         )
 
     async def report_disk(self, marker: bytes) -> DiskReport:
-        position, has_marker = await asyncio.to_thread(self._disk.read_voter_log, marker)
+        tail = await asyncio.to_thread(self._disk.read_voter_log, marker)
         status = await self._fetch_own_status() if self._phase is Phase.VOTER else None
-        is_started = self._phase is not Phase.WAITING
-        return DiskReport(self._config.name, position, has_marker, is_started, bool(status))
+        position = tail.position if tail else None
+        return DiskReport(
+            self._config.name,
+            position or (EMPTY_LOG if self._phase is Phase.STARTING else None),
+            has_marker=bool(tail and tail.has_marker),
+            is_started=self._phase is not Phase.WAITING,
+            is_serving=bool(status),
+            member_id=tail.member_id if tail else 0,
+        )
 
     def request_bootstrap(self, token: str) -> None:
         if self._phase is not Phase.WAITING or not self._disk.is_empty():
@@ -77,7 +89,7 @@ class Supervisor:
     async def request_forced_recovery(self) -> None:
         if leader := await self._group.find_leader():
             raise CommandRefusedError(f"{leader[0]} is the leader, so no recovery is needed")
-        if (await self.report_disk(b"")).position is None:
+        if not await self._has_voter_log():
             raise CommandRefusedError("this replica has no voter's log")
         self._is_recovery_forced = True
 
@@ -90,7 +102,7 @@ class Supervisor:
         is_recovery_forced, self._is_recovery_forced = self._is_recovery_forced, False
         if leader:
             return await self._plan_rejoin(self._group.get_endpoint(leader[0]))
-        if is_recovery_forced and (await self.report_disk(b"")).position:
+        if is_recovery_forced and await self._has_voter_log():
             self._set_phase(Phase.STARTING, "an operator forced recovery from this disk")
             await asyncio.to_thread(commit_whole_log, self._disk.etcd_directory)
             return ["--force-new-cluster"]
@@ -120,18 +132,48 @@ class Supervisor:
     async def _plan_start_from_disk(self) -> list[str] | None:
         watermark = await self._group.fetch_watermark()
         marker = watermark.marker if watermark else b""
-        if not (blocker := await self._find_start_blocker(marker)):
+        replica_count = len(self._config.replicas)
+        own, others = await self._fetch_reports(marker)
+        if await self._find_membership_to_restore(own, others):
+            return await self._plan_empty_start(marker)
+        if not (blocker := find_start_blocker(own, others, replica_count, bool(marker))):
             # Of two replicas that decide at once, at least one sees the other as started.
             evidence = "the routers' watermark" if watermark else "the ranking of the logs"
             self._set_phase(Phase.STARTING, f"starting from disk, based on {evidence}")
-            blocker = await self._find_start_blocker(marker)
+            own, others = await self._fetch_reports(marker)
+            blocker = find_start_blocker(own, others, replica_count, bool(marker))
         if blocker:
             self._set_phase(Phase.WAITING, f"no leader: {blocker}")
             return None
         # With the state `existing`, etcd cannot create a group if it finds no log after all.
         return ["--initial-cluster-state=existing"]
 
-    async def _find_start_blocker(self, marker: bytes) -> str | None:
+    async def _plan_empty_start(self, marker: bytes) -> list[str] | None:
+        self._set_phase(Phase.STARTING, "replacing a lost voter, based on the routers' watermark")
+        own, others = await self._fetch_reports(marker)
+        if not (peer_urls := await self._find_membership_to_restore(own, others)):
+            self._set_phase(Phase.WAITING, "no leader: the other replicas have changed state")
+            return None
+        try:
+            await asyncio.to_thread(self._disk.prepare_learner)
+            await asyncio.to_thread(self._disk.mark_as_voter)
+        except OSError as error:
+            self._set_phase(Phase.WAITING, f"cannot replace a lost voter: {error}")
+            return None
+        return format_membership_flags("existing", peer_urls)
+
+    async def _find_membership_to_restore(
+        self, own: DiskReport, others: list[DiskReport]
+    ) -> dict[str, str] | None:
+        """Return the members' peer URLs if this replica should start with an empty log."""
+        for source in others:
+            if source.has_marker and (members := await self._group.fetch_members(source.name)):
+                voter_ids = membership.map_voter_ids(members, self._config)
+                if should_start_empty(own, others, voter_ids, len(self._config.replicas)):
+                    return membership.map_peer_urls(members, self._config)
+        return None
+
+    async def _fetch_reports(self, marker: bytes) -> tuple[DiskReport, list[DiskReport]]:
         own_report = self.report_disk(marker)
         other_reports = asyncio.gather(
             *(
@@ -141,8 +183,7 @@ class Supervisor:
             )
         )
         own, others = await asyncio.gather(own_report, other_reports)
-        replica_count = len(self._config.replicas)
-        return find_start_blocker(own, list(filter(None, others)), replica_count, bool(marker))
+        return own, list(filter(None, others))
 
     async def _run_member(self, flags: list[str]) -> int | None:
         """Run etcd and return its exit code, or None if a forced recovery interrupts it."""
@@ -185,6 +226,9 @@ class Supervisor:
                 await membership.promote_learner(endpoint, status.header.member_id)
             except StoreUnavailableError as error:
                 self._set_phase(Phase.LEARNER, f"cannot be promoted yet: {error}")
+
+    async def _has_voter_log(self) -> bool:
+        return (await self.report_disk(b"")).position not in (None, EMPTY_LOG)
 
     async def _fetch_own_status(self) -> MemberStatus | None:
         return await fetch_status(self._group.get_endpoint(self._config.name))
