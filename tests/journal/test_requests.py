@@ -6,30 +6,29 @@ from msgspec.structs import replace
 from hearthline.journal import keys, retention
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.records import (
-    Mode,
     Outcome,
-    Prompt,
     Record,
-    RequestInfo,
-    UsageRecord,
-    Work,
     decode_value,
     encode_value,
 )
 from hearthline.journal.requests import DuplicateKeyError, OwnershipLostError, RequestJournal
-from hearthline.journal.store import StoreFullError, Transaction, select_prefix
+from hearthline.journal.store import StoreFullError, Transaction
 from hearthline.journal.stores import open_store
-
-RECORD = Record("a", 1, "home-1")
-RECEIPTS = select_prefix(keys.RECEIPT, 250)
+from tests.support.records import (
+    RECEIPTS,
+    RECORD,
+    build_ending,
+    build_work,
+    finish_request,
+    list_keys,
+    open_store_with_sessions,
+)
 
 
 @pytest.fixture
 async def store(tmp_path):
-    store = await open_store(JournalConfig(sqlite_path=tmp_path / "journal.db"))
-    await store.transact(Transaction(puts=[(keys.SESSION + name, b"") for name in (b"a", b"b")]))
-    yield store
-    await store.close()
+    async with open_store_with_sessions(tmp_path) as store:
+        yield store
 
 
 @pytest.fixture
@@ -37,31 +36,8 @@ def journal(store):
     return RequestJournal(store)
 
 
-def build_work(request_id="r1", idempotency_hash=b""):
-    info = RequestInfo(
-        request_id, "acme", "m", 100.0, 800, Mode.STREAMING, idempotency_hash=idempotency_hash
-    )
-    return Work(info, Prompt(b"the prompt", 3, []))
-
-
-def build_ending(work, text="answer", finished_at=200.0):
-    info = work.info
-    usage = UsageRecord(info.request_id, "acme", "m", "home-1", finished_at, "completed", 3, 1)
-    return Outcome(info, 1, "home-1", finished_at, events=[text]), usage
-
-
 async def end_session(store, name):
     await store.transact(Transaction(deletes=[keys.SESSION + name]))
-
-
-async def list_keys(store, prefix):
-    result = await store.transact(Transaction(reads=[select_prefix(prefix, 1000)]))
-    return [entry.key for entry in result.entries]
-
-
-async def finish_request(journal, work, finished_at=200.0):
-    current = await journal.create(work, RECORD, b"body")
-    await journal.finalize(current, *build_ending(work, finished_at=finished_at))
 
 
 async def test_each_repeated_write_recognizes_its_first_try(journal):
@@ -174,5 +150,6 @@ async def test_accepted_request_finishes_in_a_store_that_is_above_its_quota(jour
     await full_journal.finalize(current, *build_ending(work))
     await retention.seal_receipts(full_store, RECEIPTS)
     await retention.expire_batches(full_store, finished_before=201.0)
-    assert await list_keys(full_store, keys.WORK) == await list_keys(full_store, keys.OUTCOME) == []
+    for prefix in (keys.WORK, keys.OUTCOME, keys.PACK):
+        assert await list_keys(full_store, prefix) == []
     await full_store.close()

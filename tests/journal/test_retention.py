@@ -7,6 +7,7 @@ import pytest
 
 from hearthline.journal import keys, retention
 from hearthline.journal.config import JournalConfig
+from hearthline.journal.packs import Packing
 from hearthline.journal.records import Receipt, Record, UsageRecord, encode_value
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.scans import split_prefix
@@ -65,7 +66,7 @@ async def put_batches(store, numbers):
     """Batch `n` has one outcome, which finished at time `n`."""
     puts = [(keys.NEXT_BATCH, encode_value(numbers.stop))]
     for number in numbers:
-        puts += retention.encode_batch(number, [build_receipt(f"r{number}", number)])
+        puts += retention.encode_batch(number, [build_receipt(f"r{number}", number)], Packing())
         puts.append((keys.OUTCOME + b"r%d" % number, b""))
     await store.put_all(puts)
 

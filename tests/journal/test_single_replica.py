@@ -10,8 +10,7 @@ import aiohttp
 import pytest
 
 from hearthline.config import ConfigError
-from hearthline.journal.etcd import maintenance
-from hearthline.journal.etcd import store as etcd_store
+from hearthline.journal.etcd import compaction
 from hearthline.journal.store import StoreFullError, Transaction
 from hearthline.journal.supervisor import operations
 from hearthline.journal.supervisor.credentials import issue_journal_credentials
@@ -141,17 +140,25 @@ async def test_space_alarm_is_cleared_by_reclaiming_history(group, store):
     assert (await store.get_status()).used_bytes < 1 << 20
 
 
-async def test_routers_share_one_periodic_compaction(group, monkeypatch):
+@pytest.mark.parametrize(("duration_s", "expected_count"), [(0, 2), (0.6, 1)])
+async def test_routers_share_a_compaction_whose_duration_sets_the_interval(
+    group, store, monkeypatch, duration_s, expected_count
+):
     revisions = []
 
-    async def record_compaction(endpoint, revision, is_awaited):
+    async def record_compaction(endpoint, revision, timeout_s):
         revisions.append(revision)
+        await asyncio.sleep(duration_s)
 
-    monkeypatch.setattr(maintenance, "compact_history", record_compaction)
-    monkeypatch.setattr(etcd_store, "COMPACTION_INTERVAL_S", 2.0)
+    monkeypatch.setattr(compaction, "compact_history", record_compaction)
+    monkeypatch.setattr(compaction, "MIN_INTERVAL_S", 1.0)
+    await store.transact(Transaction(deletes=[b"\0compacted-at"]))
     stores = [await group.open_store() for _ in range(3)]
-    await asyncio.sleep(2.1)
-    await asyncio.gather(*(store.reclaim_space() for store in stores[:2]))
+    await asyncio.sleep(1.1)
+    await asyncio.gather(*(each.reclaim_space() for each in stores[:2]))
     await stores[2].reclaim_space()
-    await asyncio.gather(*(store.close() for store in stores))
     assert len(revisions) == 1
+    await asyncio.sleep(1.1)
+    await stores[2].reclaim_space()
+    await asyncio.gather(*(each.close() for each in stores))
+    assert len(revisions) == expected_count

@@ -10,7 +10,10 @@ WORK = b"work/"
 """By request ID: the `Work` of an unfinished request."""
 
 OUTCOME = b"outcome/"
-"""By request ID: an `Outcome`."""
+"""By request ID: an `Outcome` that is not in a pack."""
+
+PACK = b"pack/"
+"""By metro and interval of creation time: encoded outcomes by request ID. See `packs.py`."""
 
 IDEMPOTENCY = b"idempotency/"
 """By `RequestInfo.idempotency_hash`: an `IdempotencyClaim`."""

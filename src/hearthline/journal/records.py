@@ -132,6 +132,8 @@ class Receipt(Stored, frozen=True):
 
     usage: UsageRecord
     idempotency_hash: bytes = b""
+    is_packable: bool = False
+    """Whether the outcome is small enough for a pack."""
 
 
 class IdempotencyClaim(Stored, frozen=True):

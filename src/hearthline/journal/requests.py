@@ -6,18 +6,20 @@
 | update     | session; record's revision                | record                              |
 | claim      | session; record's revision; owner is gone | record                              |
 | finalize   | session; record's revision                | outcome, receipt; deletes the rest  |
-| erase      | the outcome exists                        | the outcome without its text        |
+| erase      | the outcome exists; its pack's revision   | the outcome without its text        |
 
 Any method may raise `StoreUnavailableError`, after which its write may still commit. Repeating the
 call with the same arguments settles that, because each method recognizes its own earlier write.
 """
 
+import asyncio
+import weakref
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
 import msgspec
 
-from hearthline.journal import keys
+from hearthline.journal import keys, packs
 from hearthline.journal.records import (
     IdempotencyClaim,
     Outcome,
@@ -28,7 +30,7 @@ from hearthline.journal.records import (
     decode_value,
     encode_value,
 )
-from hearthline.journal.scans import select_next_page, split_prefix
+from hearthline.journal.scans import select_after, split_prefix
 from hearthline.journal.store import (
     ABSENT,
     BATCH_DELAY_S,
@@ -36,8 +38,11 @@ from hearthline.journal.store import (
     KeyRange,
     Result,
     Store,
+    StoreUnavailableError,
     Transaction,
 )
+
+_MAX_ERASE_CONFLICT_COUNT = 50
 
 
 class OwnershipLostError(Exception):
@@ -58,6 +63,8 @@ class VersionedRecord:
 class RequestJournal:
     def __init__(self, store: Store) -> None:
         self._store = store
+        self._erase_locks = weakref.WeakValueDictionary[bytes, asyncio.Lock]()
+        """By pack key: concurrent rewrites of one pack would only conflict."""
 
     async def create(
         self, work: Work, record: Record, body_hash: bytes, max_delay_s: float = 0.0
@@ -66,18 +73,27 @@ class RequestJournal:
         request_id = work.info.request_id
         name = request_id.encode()
         record_key, value = keys.RECORD + name, encode_value(record)
-        # The outcome's absence keeps a delayed copy of this write from reviving the request.
+        pack_key = packs.get_pack_key(request_id)
+        # The outcome's absence, from its key and its pack, keeps a delayed copy of this write from
+        # reviving the request.
         conditions = [_require_session(record), (record_key, ABSENT), (keys.OUTCOME + name, ABSENT)]
         puts = [(record_key, value), (keys.WORK + name, encode_value(work))]
-        conflict_reads = [record_key]
+        conflict_reads = [record_key, pack_key]
         if work.info.idempotency_hash:
             claim_key = keys.IDEMPOTENCY + work.info.idempotency_hash
             conditions.append((claim_key, ABSENT))
             puts.append((claim_key, encode_value(IdempotencyClaim(request_id, body_hash))))
-            conflict_reads.append(claim_key)
-        result = await self._store.transact(
-            Transaction(conditions, puts, conflict_reads=conflict_reads, max_delay_s=max_delay_s)
-        )
+            conflict_reads.insert(1, claim_key)
+        for pack_state in (ABSENT, PRESENT):
+            result = await self._store.transact(
+                Transaction(
+                    [*conditions, (pack_key, pack_state)], puts, (), (), conflict_reads, max_delay_s
+                )
+            )
+            # After an outage, or by a slow clock, the pack can exist without this request.
+            is_pack_only = result.entries and result.entries[0].key == pack_key
+            if not is_pack_only or packs.find_outcome(result.entries, request_id):
+                break
         if result.entries and result.entries[0].key.startswith(keys.IDEMPOTENCY):
             raise DuplicateKeyError
         return VersionedRecord(request_id, record, _get_own_revision(result, value))
@@ -108,46 +124,55 @@ class RequestJournal:
         """Commit the one outcome of a request, delete its prompt and return the revision."""
         name = current.request_id.encode()
         value = encode_value(outcome)
-        receipt = encode_value(Receipt(usage, outcome.info.idempotency_hash))
+        is_packable = len(value) <= packs.MAX_PACKED_OUTCOME_BYTES
+        receipt = encode_value(Receipt(usage, outcome.info.idempotency_hash, is_packable))
         result = await self._store.transact(
             Transaction(
                 [_require_session(current.record), (keys.RECORD + name, current.revision)],
                 puts=[(keys.OUTCOME + name, value), (keys.RECEIPT + name, receipt)],
                 deletes=[keys.RECORD + name, keys.WORK + name],
-                conflict_reads=[keys.OUTCOME + name],
                 max_delay_s=BATCH_DELAY_S,
                 is_quota_exempt=True,
             )
         )
-        return _get_own_revision(result, value)
+        if result.is_applied:
+            return result.revision
+        result = await self._store.transact(
+            Transaction(reads=packs.list_outcome_keys(current.request_id))
+        )
+        stored = packs.find_outcome(result.entries, current.request_id)
+        if stored and stored.value == value:
+            return stored.revision
+        raise OwnershipLostError
 
     async def erase(self, outcome: Outcome) -> None:
         """Replace `outcome` with a tombstone, unless it has expired."""
-        key = keys.OUTCOME + outcome.info.request_id.encode()
-        info = msgspec.structs.replace(outcome.info, api_context=b"")
-        tombstone = Outcome(
-            info,
-            outcome.attempt,
-            outcome.node_id,
-            outcome.finished_at,
-            is_deleted=True,
-            abandoned_attempts=outcome.abandoned_attempts,
+        request_id = outcome.info.request_id
+        key, pack_key = packs.list_outcome_keys(request_id)
+        tombstone = encode_value(_build_tombstone(outcome))
+        write = Transaction(
+            [(key, PRESENT)], [(key, tombstone)], conflict_reads=[pack_key], is_quota_exempt=True
         )
-        await self._store.transact(
-            Transaction([(key, PRESENT)], [(key, encode_value(tombstone))], is_quota_exempt=True)
-        )
+        async with self._erase_locks.setdefault(pack_key, asyncio.Lock()):
+            for _ in range(_MAX_ERASE_CONFLICT_COUNT):
+                entries = (await self._store.transact(write)).entries
+                pack = packs.decode_pack(entries[0]) if entries else {}
+                if pack.get(request_id, tombstone) == tombstone:
+                    return
+                write = msgspec.structs.replace(
+                    write,
+                    conditions=[(pack_key, entries[0].revision)],
+                    puts=[(pack_key, encode_value(pack | {request_id: tombstone}))],
+                )
+        raise StoreUnavailableError(f"{_MAX_ERASE_CONFLICT_COUNT} other deletes came first")
 
     async def read_request(self, request_id: str) -> Record | Outcome | None:
-        name = request_id.encode()
-        result = await self._store.transact(
-            Transaction(reads=[keys.RECORD + name, keys.OUTCOME + name])
-        )
-        if not result.entries:
-            return None
-        (entry,) = result.entries
-        if entry.key.startswith(keys.RECORD):
-            return decode_value(entry.value, Record)
-        return decode_value(entry.value, Outcome)
+        reads = [keys.RECORD + request_id.encode(), *packs.list_outcome_keys(request_id)]
+        entries = (await self._store.transact(Transaction(reads=reads))).entries
+        if entries and entries[0].key.startswith(keys.RECORD):
+            return decode_value(entries[0].value, Record)
+        stored = packs.find_outcome(entries, request_id)
+        return decode_value(stored.value, Outcome) if stored else None
 
     async def read_claim(self, idempotency_hash: bytes) -> IdempotencyClaim | None:
         key = keys.IDEMPOTENCY + idempotency_hash
@@ -160,7 +185,7 @@ class RequestJournal:
             page: KeyRange | None = key_range
             while page:
                 entries = (await self._store.transact(Transaction(reads=[page]))).entries
-                page = select_next_page(page, entries)
+                page = select_after(page, entries[-1].key) if len(entries) == page.limit else None
                 yield [
                     VersionedRecord(
                         entry.key.removeprefix(keys.RECORD).decode(),
@@ -169,6 +194,17 @@ class RequestJournal:
                     )
                     for entry in entries
                 ]
+
+
+def _build_tombstone(outcome: Outcome) -> Outcome:
+    return Outcome(
+        msgspec.structs.replace(outcome.info, api_context=b""),
+        outcome.attempt,
+        outcome.node_id,
+        outcome.finished_at,
+        is_deleted=True,
+        abandoned_attempts=outcome.abandoned_attempts,
+    )
 
 
 def _require_session(record: Record) -> tuple[bytes, int]:

@@ -2,7 +2,8 @@
 
 Receipts commit in no useful key order, so they are moved into consecutively numbered batches. A
 batch number is then an export cursor that neither skips nor repeats a record. Every step is a
-compare-and-swap, so it is safe for several routers to run it at once.
+compare-and-swap, so it is safe for several routers to run it at once. Sealing a batch also moves
+its outcomes into packs, which expire with it.
 
 Batches are deleted oldest first, so those of each kind are one interval of numbers. No read spans
 that interval, for the reason given in `scans.py`.
@@ -12,8 +13,9 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from hearthline.journal import keys
+from hearthline.journal.packs import Packing, get_pack_key, plan_packing
 from hearthline.journal.records import Receipt, Stored, UsageRecord, decode_value, encode_value
-from hearthline.journal.scans import select_next_page
+from hearthline.journal.scans import select_after
 from hearthline.journal.store import ABSENT, Entry, KeyRange, Store, Transaction
 
 _WINDOW_SIZE = 256
@@ -33,7 +35,7 @@ class UsageBacklog(NamedTuple):
     oldest_finished_at: float | None
 
 
-async def seal_receipts(store: Store, key_range: KeyRange) -> None:
+async def seal_receipts(store: Store, key_range: KeyRange, *, should_pack: bool = True) -> None:
     """Move each page of the receipts in `key_range` into a new batch, until a conflict."""
     page: KeyRange | None = key_range
     while page:
@@ -42,24 +44,40 @@ async def seal_receipts(store: Store, key_range: KeyRange) -> None:
         counter = entries.pop(0) if entries and entries[0].key == keys.NEXT_BATCH else None
         if not entries:
             return
+        if len(entries) < page.limit:
+            page = None
+        else:
+            entries = _drop_last_pack(entries) or entries
+            page = select_after(page, entries[-1].key)
         number = decode_value(counter.value, int) if counter else 0
         receipts = [decode_value(entry.value, Receipt) for entry in entries]
+        packing = await plan_packing(store, receipts) if should_pack else Packing()
+        counter_condition = keys.NEXT_BATCH, counter.revision if counter else ABSENT
+        counter_put = keys.NEXT_BATCH, encode_value(number + 1)
         result = await store.transact(
             Transaction(
-                conditions=[(keys.NEXT_BATCH, counter.revision if counter else ABSENT)],
-                puts=[(keys.NEXT_BATCH, encode_value(number + 1)), *encode_batch(number, receipts)],
-                deletes=[entry.key for entry in entries],
+                conditions=[counter_condition, *packing.outcome_revisions],
+                puts=[counter_put, *encode_batch(number, receipts, packing), *packing.puts],
+                deletes=[entry.key for entry in entries]
+                + [key for key, _ in packing.outcome_revisions],
                 is_quota_exempt=True,
+                is_bulk=True,
             )
         )
-        page = select_next_page(page, entries) if result.is_applied else None
+        if not result.is_applied:
+            return
 
 
-def encode_batch(number: int, receipts: Sequence[Receipt]) -> list[tuple[bytes, bytes]]:
+def encode_batch(
+    number: int, receipts: Sequence[Receipt], packing: Packing
+) -> list[tuple[bytes, bytes]]:
     """Return the key and value of the usage batch, then those of the expiry batch."""
+    outcome_keys = (keys.OUTCOME + receipt.usage.request_id.encode() for receipt in receipts)
+    packed_keys = dict(packing.outcome_revisions)
     expiry = ExpiryBatch(
         max(receipt.usage.finished_at for receipt in receipts),
-        [keys.OUTCOME + receipt.usage.request_id.encode() for receipt in receipts]
+        [key for key, _ in packing.puts]
+        + [key for key in outcome_keys if key not in packed_keys]
         + [keys.IDEMPOTENCY + r.idempotency_hash for r in receipts if r.idempotency_hash],
     )
     return [
@@ -83,6 +101,7 @@ async def expire_batches(store: Store, finished_before: float) -> None:
                 conditions=[(entry.key, entry.revision)],
                 deletes=[entry.key, *batch.expiring_keys],
                 reads=[_get_key(keys.EXPIRY_BATCH, _parse_number(entry) + 1)],
+                is_bulk=True,
             )
         )
         entry = next(iter(result.entries), None)
@@ -110,6 +129,12 @@ async def discard_usage(store: Store, cursor: int) -> None:
     for index in range(0, len(numbers), _WINDOW_SIZE):
         window = numbers[index : index + _WINDOW_SIZE]
         await store.transact(Transaction(deletes=[_get_key(keys.USAGE_BATCH, n) for n in window]))
+
+
+def _drop_last_pack(receipts: Sequence[Entry]) -> list[Entry]:
+    """Leave out the receipts of the last pack in a full page, because it may have more."""
+    pack_keys = [get_pack_key(e.key.removeprefix(keys.RECEIPT).decode()) for e in receipts]
+    return list(receipts[: pack_keys.index(pack_keys[-1])])
 
 
 async def _find_first_batch(store: Store, prefix: bytes) -> tuple[Entry | None, int]:

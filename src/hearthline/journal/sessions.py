@@ -12,6 +12,8 @@ import logging
 import math
 from collections.abc import Callable, Sequence
 
+from msgspec.structs import replace
+
 from hearthline.journal import keys
 from hearthline.journal.records import Stored, decode_value, encode_value
 from hearthline.journal.store import (
@@ -44,6 +46,8 @@ _logger = logging.getLogger(__name__)
 class Member(Stored, frozen=True):
     router_id: str
     link_address: str
+    can_read_packs: bool = False
+    """False for a router of release 0.2, which would answer 404 for a packed outcome."""
 
 
 class Membership:
@@ -64,7 +68,7 @@ class Membership:
         self.is_journal_available = False
         self._store = store
         self._runtime = runtime
-        self._member = member
+        self._member = replace(member, can_read_packs=True)
         self._handle_session_end = handle_session_end
         self._handle_member_change = handle_member_change
         self._next_session_id = self._create_session_id()

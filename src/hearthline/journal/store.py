@@ -66,6 +66,8 @@ class Transaction(msgspec.Struct, frozen=True):
     Every write that an accepted request depends on is exempt, because only its outcome deletes its
     prompt: a store that prompts have filled would otherwise stay full.
     """
+    is_bulk: bool = False
+    """Whether it has hundreds of operations, which other transactions should not queue behind."""
 
     @property
     def needs_quota(self) -> bool:

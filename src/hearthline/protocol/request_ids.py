@@ -41,5 +41,13 @@ def parse_metro(request_id: str) -> str | None:
     return match[1] if match else None
 
 
+def truncate_id(request_id: str, interval_ms: int) -> str:
+    """Return the ID prefix of the `interval_ms` in which it was made, or a malformed ID whole."""
+    match = _PATTERN.fullmatch(request_id)
+    if not match:
+        return request_id
+    return f"req_{match[1]}_{int(match[2], 16) // interval_ms * interval_ms:011x}"
+
+
 def _compute_tag(secret_digits: str, tenant: str) -> str:
     return hashlib.blake2s(f"{secret_digits}{tenant}".encode(), digest_size=4).hexdigest()

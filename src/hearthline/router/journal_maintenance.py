@@ -2,19 +2,28 @@
 
 import asyncio
 import contextlib
+import itertools
+import math
 from collections.abc import Awaitable, Callable
+
+from msgspec.structs import replace
 
 from hearthline.journal import keys
 from hearthline.journal.retention import expire_batches, seal_receipts
-from hearthline.journal.scans import split_prefix
-from hearthline.journal.store import Store, StoreUnavailableError
+from hearthline.journal.scans import SLICE_DURATION_S, select_created, split_prefix
+from hearthline.journal.store import Store, StoreUnavailableError, Transaction
 from hearthline.router.context import RouterContext
 
 ADMISSION_QUOTA_SHARE = 0.8
 """New requests are refused above this share. The rest is for accepted requests' outcomes."""
 
 _INTERVAL_S = 1.0
-_OLDER_SLICES_PER_PASS = 2
+_OTHER_SLICES_PER_PASS = 2
+_MIN_SEALING_DELAY_S = 1.0
+_MAX_SEALING_DELAY_S = 30.0
+"""From a request's creation. Nearly every request has finished by then."""
+_MAX_SEALING_DELAY_SHARE = 0.05
+"""Of the retention. An outcome expires with the last of its batch, up to the delay too late."""
 
 
 class JournalMaintenance:
@@ -23,10 +32,13 @@ class JournalMaintenance:
         self._membership = context.membership
         self._store = store
         self._retention_s = retention_s
-        self._older_slice_index = 0
+        self._max_sealing_delay_s = min(
+            _MAX_SEALING_DELAY_S, _MAX_SEALING_DELAY_SHARE * retention_s
+        )
+        self._slice_counter = itertools.count()
 
     async def run(self) -> None:
-        """Each step has its own loop, because a compaction near the quota can take a minute."""
+        """Each step has its own loop, because a compaction can take a minute."""
         steps = (self._check_quota, self._seal_receipts, self._expire_outcomes, self._reclaim_space)
         async with asyncio.TaskGroup() as group:
             for step in steps:
@@ -49,15 +61,33 @@ class JournalMaintenance:
         self._context.has_journal_space = status.used_bytes < limit_bytes
 
     async def _seal_receipts(self) -> None:
-        """Most receipts are in the newest slice, so the older slices are read in rotation."""
+        """Seal the newest receipts that are due, and in rotation those of two other slices."""
         if not self._membership.is_first_member:
             return
-        now = self._context.runtime.get_wall_time()
-        newest, *older = split_prefix(keys.RECEIPT, self._context.metro, now)
-        await seal_receipts(self._store, newest)
-        for _ in range(_OLDER_SLICES_PER_PASS):
-            await seal_receipts(self._store, older[self._older_slice_index])
-            self._older_slice_index = (self._older_slice_index + 1) % len(older)
+        metro, now = self._context.metro, self._context.runtime.get_wall_time()
+        start_at = now - self._max_sealing_delay_s
+        due_at = await self._find_sealing_bound(start_at, now - _MIN_SEALING_DELAY_S)
+        other_ranges = [
+            *split_prefix(keys.RECEIPT, metro, start_at)[1:],
+            select_created(keys.RECEIPT, metro, now + SLICE_DURATION_S, math.inf),
+        ]
+        key_ranges = [select_created(keys.RECEIPT, metro, start_at - SLICE_DURATION_S, due_at)]
+        for _ in range(_OTHER_SLICES_PER_PASS):
+            key_ranges.append(other_ranges[next(self._slice_counter) % len(other_ranges)])
+        should_pack = all(member.can_read_packs for member in self._membership.members.values())
+        for key_range in key_ranges:
+            await seal_receipts(self._store, key_range, should_pack=should_pack)
+
+    async def _find_sealing_bound(self, start_at: float, end_at: float) -> float:
+        """Return `start_at` if a request created between the two is unfinished, else `end_at`.
+
+        An outcome that commits after its neighbours were sealed misses their pack.
+        """
+        if start_at >= end_at:
+            return start_at
+        records = select_created(keys.RECORD, self._context.metro, start_at, end_at)
+        result = await self._store.transact(Transaction(reads=[replace(records, limit=1)]))
+        return start_at if result.entries else end_at
 
     async def _expire_outcomes(self) -> None:
         if self._should_free_space:

@@ -12,8 +12,8 @@ from hearthline.journal.store import StoreUnavailableError
 
 _T = TypeVar("_T")
 CALL_TIMEOUT_S = 1.0
+REWRITE_TIMEOUT_S = 300.0
 _STATUS_TIMEOUT_S = 0.5
-_REWRITE_TIMEOUT_S = 300.0
 
 
 class MemberStatus(msgspec.Struct, rename="camel"):
@@ -72,10 +72,9 @@ async def fetch_statuses(endpoints: Sequence[Endpoint]) -> dict[Endpoint, Member
     }
 
 
-async def compact_history(endpoint: Endpoint, revision: int, is_awaited: bool) -> None:
-    """Discard the history before `revision`, in the background unless `is_awaited`."""
-    parameters = {"revision": revision, "physical": is_awaited}
-    timeout_s = _REWRITE_TIMEOUT_S if is_awaited else CALL_TIMEOUT_S
+async def compact_history(endpoint: Endpoint, revision: int, timeout_s: float) -> None:
+    """Discard the history before `revision`, and wait until `endpoint`'s member has done so."""
+    parameters = {"revision": revision, "physical": True}
     try:
         await call_method(endpoint, b"kv/compaction", parameters, object, timeout_s)
     except StoreUnavailableError as error:
@@ -86,7 +85,7 @@ async def compact_history(endpoint: Endpoint, revision: int, is_awaited: bool) -
 async def clear_space_alarms(endpoints: Sequence[Endpoint]) -> None:
     """Shrink each member's file, one at a time because it blocks the member, and disarm."""
     for endpoint in endpoints:
-        await call_method(endpoint, b"maintenance/defragment", {}, object, _REWRITE_TIMEOUT_S)
+        await call_method(endpoint, b"maintenance/defragment", {}, object, REWRITE_TIMEOUT_S)
     response = await call_method(endpoints[0], b"maintenance/alarm", {"action": "GET"}, _Alarms)
     for alarm in response.alarms:
         if alarm["alarm"] == "NOSPACE":

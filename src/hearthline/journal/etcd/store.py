@@ -1,7 +1,6 @@
 """The store interface on an etcd cluster."""
 
 import asyncio
-import contextlib
 import math
 import secrets
 import ssl
@@ -12,10 +11,10 @@ import msgspec
 from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S, CommitQueue
 from hearthline.journal.etcd import maintenance
 from hearthline.journal.etcd.codec import decode_batch, encode_batch
+from hearthline.journal.etcd.compaction import Compactor
 from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.etcd.watermark import CommitWatermark
 from hearthline.journal.store import (
-    ABSENT,
     Result,
     StoreFullError,
     StoreStatus,
@@ -27,15 +26,12 @@ from hearthline.runtime import Runtime
 MIN_TRY_TIMEOUT_S = 0.1
 MAX_TRY_TIMEOUT_S = 0.5
 STATUS_INTERVAL_S = 1.0
-COMPACTION_INTERVAL_S = 120.0
-"""A compaction walks every retained key, so it runs more often only near the quota."""
 
-_RECLAIM_KEY = b"\0reclaim"
-_COMPACTION_TIME_KEY = b"\0compacted-at"
-_NEAR_QUOTA_SHARE = 0.7
 _STALL_SHARE = 0.5
 """Tries are this share of a stall's duration apart, so that a long stall draws few of them."""
 _MIN_THROUGHPUT_BYTES_PER_S = 4e6
+_BULK_PROCESSING_S = 0.2
+"""etcd's gateway takes about 50 us to parse each operation, and 100 us for each kB."""
 _REFUSAL_BACKOFF_S = 0.05
 _LATENCY_SMOOTHING = 0.1
 _LATENCY_MARGIN = 3
@@ -59,6 +55,7 @@ class EtcdStore:
         self._loop = asyncio.get_running_loop()
         self._runtime = Runtime()
         self._queue = CommitQueue(self._commit_batch, self._get_try_timeout_s)
+        self._bulk_queue = CommitQueue(self._commit_batch, lambda: TRANSACTION_TIMEOUT_S)
         self._marker_prefix = b"\0" + secrets.token_bytes(12)
         self._try_count = 0
         self._watermark: CommitWatermark | None = None
@@ -67,15 +64,14 @@ class EtcdStore:
         self._stalled_at = math.inf
         """When a try first timed out since the last answer."""
         self._used_bytes = 0
-        self._compacted_at = self._loop.time()
-        self._compaction_duration_s = 0.0
+        self._compactor = Compactor(self, quota_bytes)
         self._runtime.spawn_task(self._poll_status())
 
     async def transact(self, transaction: Transaction) -> Result:
         # etcd's own quota is only a backstop: it limits the file, which needs a rewrite to shrink.
         if transaction.needs_quota and self._used_bytes >= self._quota_bytes:
             raise StoreFullError(f"the quota of {self._quota_bytes} bytes is used up")
-        return await self._queue.submit(transaction)
+        return await (self._bulk_queue if transaction.is_bulk else self._queue).submit(transaction)
 
     async def get_status(self) -> StoreStatus:
         status = await self._refresh_status()
@@ -83,16 +79,7 @@ class EtcdStore:
 
     async def reclaim_space(self) -> None:
         status = await self._refresh_status()
-        used_share = status.db_size_in_use / self._quota_bytes
-        idle_s = self._loop.time() - self._compacted_at
-        if (
-            status.has_space_alarm
-            or used_share >= 1
-            or (used_share > _NEAR_QUOTA_SHARE and idle_s > 3 * self._compaction_duration_s)
-        ):
-            await self._compact_urgently(status.header.revision)
-        elif idle_s > COMPACTION_INTERVAL_S:
-            await self._compact_if_due(status.header.revision)
+        await self._compactor.compact_if_due(self._endpoints[0], status)
         if status.has_space_alarm:
             statuses = await maintenance.fetch_statuses(self._endpoints)
             if voters := [endpoint for endpoint in statuses if not statuses[endpoint].is_learner]:
@@ -100,35 +87,16 @@ class EtcdStore:
 
     async def get_watermark(self) -> CommitWatermark | None:
         """Return the latest commit seen, including any whose response is still on its way."""
-        await self._queue.wait_for_started_batches()
+        for queue in (self._queue, self._bulk_queue):
+            await queue.wait_for_started_batches()
         return self._watermark
 
     async def close(self) -> None:
         await self._runtime.cancel_tasks()
-        await self._queue.close()
+        for queue in (self._queue, self._bulk_queue):
+            await queue.close()
         for endpoint in self._endpoints:
             endpoint.close()
-
-    async def _compact_if_due(self, revision: int) -> None:
-        """Compact unless another client has. etcd would queue one full walk for each of them."""
-        entries = (await self.transact(Transaction(reads=[_COMPACTION_TIME_KEY]))).entries
-        now = self._runtime.get_wall_time()
-        if entries and (age_s := abs(now - float(entries[0].value))) < COMPACTION_INTERVAL_S:
-            self._compacted_at = self._loop.time() - age_s
-            return
-        condition = (_COMPACTION_TIME_KEY, entries[0].revision if entries else ABSENT)
-        claim = Transaction([condition], [(_COMPACTION_TIME_KEY, b"%f" % now)])
-        if (await self.transact(claim)).is_applied:
-            await maintenance.compact_history(self._endpoints[0], revision, is_awaited=False)
-
-    async def _compact_urgently(self, revision: int) -> None:
-        started_at = self._loop.time()
-        await maintenance.compact_history(self._endpoints[0], revision, is_awaited=True)
-        self._compacted_at = self._loop.time()
-        self._compaction_duration_s = self._compacted_at - started_at
-        # etcd counts compacted pages as free only after later writes, which a full store lacks.
-        with contextlib.suppress(StoreFullError):
-            await self.transact(Transaction(puts=[(_RECLAIM_KEY, b"")], is_quota_exempt=True))
 
     def _get_try_timeout_s(self) -> float:
         stall_s = self._loop.time() - self._stalled_at
@@ -145,7 +113,9 @@ class EtcdStore:
 
     async def _send_batch(self, batch: list[Transaction]) -> list[Result]:
         size_bytes = sum(len(value) for transaction in batch for _, value in transaction.puts)
-        transfer_s = size_bytes / _MIN_THROUGHPUT_BYTES_PER_S
+        transfer_s = (
+            size_bytes / _MIN_THROUGHPUT_BYTES_PER_S + batch[0].is_bulk * _BULK_PROCESSING_S
+        )
         deadline = self._loop.time() + TRANSACTION_TIMEOUT_S + transfer_s
         timeout_s = self._get_try_timeout_s() + transfer_s
         error = StoreUnavailableError("no etcd member responded in time")
@@ -162,7 +132,7 @@ class EtcdStore:
                 )
                 for response in done:
                     try:
-                        return self._accept_response(response, *tries.pop(response))
+                        return self._accept_response(response, *tries.pop(response), transfer_s)
                     except StoreFullError:
                         raise
                     except StoreUnavailableError as failure:
@@ -188,6 +158,7 @@ class EtcdStore:
         endpoint: Endpoint,
         marker: bytes,
         started_at: float,
+        transfer_s: float,
     ) -> list[Result]:
         try:
             results = decode_batch(response.result())
@@ -195,7 +166,7 @@ class EtcdStore:
             raise StoreUnavailableError(f"{endpoint.url}: not an etcd response: {error}") from error
         now, revision = self._loop.time(), results[0].revision
         # One late answer shows a slow cluster, not a dead member, and more tries would harm it.
-        latency_s = now - started_at
+        latency_s = max(0.0, now - started_at - transfer_s)
         gain = 1 if latency_s > max(MIN_TRY_TIMEOUT_S, self._latency_s) else _LATENCY_SMOOTHING
         self._latency_s += gain * (latency_s - self._latency_s)
         self._stalled_at = math.inf

@@ -1,6 +1,6 @@
 """One request's history, read from the journal so that any router of its metro can give it."""
 
-from hearthline.journal import keys
+from hearthline.journal import keys, packs
 from hearthline.journal.records import Outcome, Record, RequestInfo, Work, decode_value
 from hearthline.journal.store import Store, Transaction
 from hearthline.router.admin.schema import RequestHistory
@@ -8,19 +8,19 @@ from hearthline.router.admin.schema import RequestHistory
 
 async def read_history(store: Store, request_id: str) -> RequestHistory | None:
     name = request_id.encode(errors="replace")
-    reads = [keys.OUTCOME + name, keys.RECORD + name, keys.WORK + name]
-    values = [entry.value for entry in (await store.transact(Transaction(reads=reads))).entries]
-    if not values:
-        return None
-    if len(values) == 1:
-        outcome = decode_value(values[0], Outcome)
+    reads = [keys.RECORD + name, keys.WORK + name, *packs.list_outcome_keys(name.decode())]
+    entries = (await store.transact(Transaction(reads=reads))).entries
+    if stored := packs.find_outcome(entries, request_id):
+        outcome = decode_value(stored.value, Outcome)
         status = "deleted" if outcome.is_deleted else "completed"
         history = _build_history(
             outcome.info, outcome, outcome.failure.code if outcome.failure else status
         )
         history.finished_at = outcome.finished_at
         return history
-    record, work = decode_value(values[0], Record), decode_value(values[1], Work)
+    if not (entries and entries[0].key.startswith(keys.RECORD)):
+        return None
+    record, work = decode_value(entries[0].value, Record), decode_value(entries[1].value, Work)
     history = _build_history(work.info, record, "running" if record.node_id else "moving")
     history.owner = record.owner
     return history

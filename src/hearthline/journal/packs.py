@@ -1,0 +1,86 @@
+"""Packs: the outcomes of the requests created in one short interval, stored as one value.
+
+etcd's compaction delays commits for as long as it takes to visit every key, so the number of keys
+must not grow with the request rate. See journal/compaction.md.
+
+A pack's key follows from each of its request IDs. It is written once, when its receipts are sealed,
+and its set of IDs never changes. An outcome that is large, or commits later, keeps its own key.
+"""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from hearthline.journal import keys
+from hearthline.journal.records import Receipt, decode_value, encode_value
+from hearthline.journal.store import ABSENT, Entry, Store, Transaction
+from hearthline.protocol.request_ids import truncate_id
+
+PACK_INTERVAL_MS = 125
+"""Part of the stored format. It divides a second, so a range of whole seconds splits no pack."""
+
+MAX_PACKED_OUTCOME_BYTES = 8 << 10
+"""With `scans.PAGE_SIZE` outcomes, this bounds a pack, which every fetch reads whole, at 2 MB."""
+
+
+class Packing(NamedTuple):
+    """The part of a sealing transaction that moves outcomes into packs."""
+
+    outcome_revisions: Sequence[tuple[bytes, int]] = ()
+    """The keys to delete. As conditions, they keep erased text out of the packs."""
+    puts: Sequence[tuple[bytes, bytes]] = ()
+
+
+def get_pack_key(request_id: str) -> bytes:
+    return keys.PACK + truncate_id(request_id, PACK_INTERVAL_MS).encode()
+
+
+def decode_pack(entry: Entry) -> dict[str, bytes]:
+    return decode_value(entry.value, dict[str, bytes])
+
+
+def encode_packs(outcomes: Iterable[tuple[str, bytes]]) -> list[tuple[bytes, bytes]]:
+    """Return the key and value of each pack, given pairs of a request ID and an encoded outcome."""
+    packs: dict[bytes, dict[str, bytes]] = {}
+    for request_id, value in outcomes:
+        packs.setdefault(get_pack_key(request_id), {})[request_id] = value
+    return [(key, encode_value(pack)) for key, pack in packs.items()]
+
+
+def list_outcome_keys(request_id: str) -> list[bytes]:
+    """Return the keys to read, in one transaction, for `find_outcome`."""
+    return [keys.OUTCOME + request_id.encode(), get_pack_key(request_id)]
+
+
+def find_outcome(entries: Sequence[Entry], request_id: str) -> Entry | None:
+    """Return the encoded outcome, with the key and the revision of the entry that holds it."""
+    for entry in entries:
+        if entry.key.startswith(keys.OUTCOME):
+            return entry
+        if entry.key.startswith(keys.PACK) and (value := decode_pack(entry).get(request_id)):
+            return Entry(entry.key, value, entry.revision)
+    return None
+
+
+async def plan_packing(store: Store, receipts: Sequence[Receipt]) -> Packing:
+    """Read the outcomes whose pack does not exist yet. Valid until another batch is sealed."""
+    names: dict[bytes, list[bytes]] = {}
+    for receipt in receipts:
+        if receipt.is_packable:
+            request_id = receipt.usage.request_id
+            names.setdefault(get_pack_key(request_id), []).append(request_id.encode())
+    # Unlike a read, a condition does not transfer the value.
+    probes = await asyncio.gather(*(store.transact(Transaction([(key, ABSENT)])) for key in names))
+    reads = [
+        keys.OUTCOME + name
+        for pack_names, probe in zip(names.values(), probes, strict=True)
+        if probe.is_applied
+        for name in pack_names
+    ]
+    entries = (
+        (await store.transact(Transaction(reads=reads, is_bulk=True))).entries if reads else ()
+    )
+    return Packing(
+        [(entry.key, entry.revision) for entry in entries],
+        encode_packs((e.key.removeprefix(keys.OUTCOME).decode(), e.value) for e in entries),
+    )

@@ -1,0 +1,44 @@
+"""When the first router seals receipts, and which outcomes end up in packs."""
+
+import asyncio
+
+from hearthline.journal import keys
+from hearthline.journal.records import encode_value
+from hearthline.journal.sessions import Member
+from hearthline.journal.store import Transaction
+from tests.support.simulator import METRO, create_cluster, create_request, run_requests
+
+
+def count_keys(cluster, prefix):
+    return sum(key.startswith(prefix) for key in cluster.journals[METRO].database.entries)
+
+
+def create_pairs(pair_count):
+    """Each pair is created in the same instant, and its second request ends seconds later."""
+    return [
+        create_request(index, 2000 * (index // 2), output_tokens=300 if index % 2 else 3)
+        for index in range(2 * pair_count)
+    ]
+
+
+def test_sealing_waits_until_a_pack_can_hold_its_long_requests_too():
+    cluster = create_cluster()
+    run = run_requests(cluster, create_pairs(25), lambda: asyncio.sleep(70))
+    assert run.violations == []
+    assert count_keys(cluster, keys.RECEIPT) == count_keys(cluster, keys.OUTCOME) == 0
+    assert 25 <= count_keys(cluster, keys.PACK) < 40
+
+
+def test_nothing_is_packed_while_a_router_of_release_0_2_has_a_session():
+    cluster = create_cluster()
+    heartbeat = Transaction(puts=[(keys.SESSION + b"~old", encode_value(Member("~old", "")))])
+
+    async def send_heartbeats():
+        for _ in range(40):
+            cluster.journals[METRO].database.apply_transaction(heartbeat)
+            await asyncio.sleep(0.5)
+
+    run = run_requests(cluster, create_pairs(3), send_heartbeats)
+    assert run.violations == []
+    assert count_keys(cluster, keys.RECEIPT) == count_keys(cluster, keys.PACK) == 0
+    assert count_keys(cluster, keys.OUTCOME) == 6
