@@ -19,6 +19,8 @@ from hearthline.protocol.addresses import split_address
 _BACKLOG = 4096
 _ERROR_PAUSE_S = 0.1
 _HANDSHAKE_TIMEOUT_S = 10.0
+_TLS_BUFFER_BYTES = 17 << 10
+"""One TLS record. The default of 257 KiB in each direction would become resident on huge pages."""
 
 _logger = logging.getLogger(__name__)
 
@@ -66,8 +68,14 @@ class Listener:
             task.add_done_callback(self._tasks.discard)
 
     async def _open_transport(self, connection: socket.socket) -> None:
+        buffer_bytes = _TLS_BUFFER_BYTES if self._ssl_context else None
         with contextlib.suppress(OSError):  # The client left, or failed the TLS handshake.
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
                 await aiofastnet.connect_accepted_socket(
-                    self._loop, self._create_protocol, connection, ssl=self._ssl_context
+                    self._loop,
+                    self._create_protocol,
+                    connection,
+                    ssl=self._ssl_context,
+                    ssl_incoming_bio_size=buffer_bytes,
+                    ssl_outgoing_bio_size=buffer_bytes,
                 )

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+from collections.abc import Coroutine
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -73,7 +75,8 @@ class Router:
         self._resolver.metro_addresses = {m.name: m.link_addresses for m in config.metros}
         self._publish_directory()
 
-    def start(self) -> None:
+    def start(self, *process_loops: Coroutine[Any, Any, None]) -> None:
+        """Start the background loops, among them `process_loops`, which a simulation lacks."""
         context = self.context
         loops = (
             self.registry.run(),
@@ -82,6 +85,7 @@ class Router:
             JournalMaintenance(context, self.store, self.config.journal.retention_s).run(),
             self._run_ticks(),
             context.loop_lag.run(context.runtime),
+            *process_loops,
         )
         self._loops = [context.runtime.spawn_task(loop) for loop in loops]
 

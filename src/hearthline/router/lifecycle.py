@@ -159,6 +159,7 @@ class OwnedRequest:
             raise
         finally:
             self.readers.remove_reader(waiter)
+            del waiter  # Its exception refers to this frame, which would make a reference cycle.
 
     def fail(self, failure: Failure) -> None:
         """Make `failure` the outcome, unless the request has already ended."""

@@ -23,6 +23,7 @@ from hearthline.router.api.errors import is_safe_to_log
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.enrolment import create_enrolment_server
+from hearthline.router.memory import manage_memory
 from hearthline.router.placement import Placer
 from hearthline.runtime import Runtime
 
@@ -56,7 +57,7 @@ async def serve_router(
             link_listener = network.listen(config.link_address, router.accept_link)
         except (OSError, ValueError) as error:
             raise ConfigError(f"router {config.router_id} cannot start: {error}") from error
-        router.start()
+        router.start(manage_memory(router.requests.__len__))
         stack.push_async_callback(router.stop)
         stack.callback(link_listener.close)
         loop = asyncio.get_running_loop()

@@ -1,0 +1,55 @@
+"""A router's own memory management: when to collect garbage, and huge pages for its heap.
+
+journal/io-stack.md has the measurements behind both.
+"""
+
+import asyncio
+import ctypes
+import gc
+import logging
+import re
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+_INTERVAL_S = 2.0
+_MIN_OBJECT_COUNT = 100_000
+_OBJECTS_PER_REQUEST = 250
+"""Twice the tracked objects of a streaming request and its connection."""
+_MADV_COLLAPSE = 25
+_HEAP_MAPPING = re.compile(rb"^(\w+)-(\w+) rw-p 0+ 00:00 0 +(?:\[heap\])?$", re.MULTILINE)
+
+_logger = logging.getLogger(__name__)
+
+
+async def manage_memory(count_requests: Callable[[], int]) -> None:
+    """Replace the automatic garbage collection, and keep the growing heap on huge pages."""
+    gc.disable()
+    while True:
+        await asyncio.sleep(_INTERVAL_S)
+        collect_excess_garbage(count_requests())
+        await asyncio.to_thread(collapse_heap_pages)
+
+
+def collect_excess_garbage(request_count: int) -> None:
+    """Collect only if more objects have accumulated than `request_count` requests explain.
+
+    A collection blocks the event loop in proportion to the live objects. The automatic one starts
+    whenever their number grows, which is when load rises, although only failures leave cycles.
+    """
+    if gc.get_count()[0] > _MIN_OBJECT_COUNT + _OBJECTS_PER_REQUEST * request_count:
+        started_at = time.monotonic()
+        object_count = gc.collect()
+        pause_ms = round(1000 * (time.monotonic() - started_at))
+        _logger.info("garbage collected", extra={"objects": object_count, "pause_ms": pause_ms})
+
+
+def collapse_heap_pages() -> None:
+    """Ask Linux to move the heap to 2 MiB pages, which saves TLB misses on every frame.
+
+    The content never changes. A kernel before 6.1, or without a free huge page, refuses.
+    """
+    madvise = ctypes.CDLL(None).madvise
+    for match in _HEAP_MAPPING.finditer(Path("/proc/self/maps").read_bytes()):
+        start, end = int(match[1], 16), int(match[2], 16)
+        madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), _MADV_COLLAPSE)

@@ -1,0 +1,38 @@
+"""A router's garbage collection policy and its use of huge pages."""
+
+import gc
+import weakref
+
+import pytest
+
+from hearthline.router.memory import collapse_heap_pages, collect_excess_garbage
+
+
+class Cycle:
+    def __init__(self):
+        self.itself = self
+
+
+@pytest.fixture
+def manual_collection():
+    gc.collect()
+    gc.disable()
+    yield
+    gc.enable()
+
+
+@pytest.mark.parametrize(("request_count", "is_collected"), [(0, True), (1000, False)])
+def test_garbage_is_collected_only_beyond_what_requests_explain(
+    manual_collection, request_count, is_collected
+):
+    reference = weakref.ref(Cycle())
+    for _ in range(150_000):
+        Cycle()
+    collect_excess_garbage(request_count)
+    assert (reference() is None) == is_collected
+
+
+def test_collapse_keeps_the_content_of_the_heap():
+    texts = [str(index) for index in range(200_000)]
+    collapse_heap_pages()
+    assert all(int(text) == index for index, text in enumerate(texts))
