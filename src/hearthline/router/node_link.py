@@ -221,7 +221,8 @@ class NodeLink:
             health.finish_probe(now)
             if was_unresponsive or was_gray != health.is_gray:
                 self._fleet.invalidate_pools()
-        for gpu, state in zip(self.gpus, states, strict=True):
+        for gpu in self.gpus:
+            state = states[gpu.index]
             if state.allowed_slots and not gpu.state.allowed_slots:
                 self._fleet.invalidate_pools()
             gpu.state, gpu.state_at = state, now

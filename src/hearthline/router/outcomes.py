@@ -1,6 +1,5 @@
 """How an attempt ends, and the outcome and usage record that follow from it."""
 
-from dataclasses import dataclass
 from typing import TypeAlias
 
 import msgspec
@@ -17,16 +16,14 @@ _SPECIAL_TOKENS = 64
 """Allowance for generated tokens that have no text."""
 
 
-@dataclass(frozen=True, slots=True)
-class Completion:
+class Completion(msgspec.Struct, frozen=True):
     events: list[Event]
     output_bytes: int
     usage: bytes
     counts: TokenCounts
 
 
-@dataclass(frozen=True, slots=True)
-class Loss:
+class Loss(msgspec.Struct, frozen=True):
     """The attempt will not complete, and the request has to move."""
 
     cause: str

@@ -1,7 +1,6 @@
 """The requests that this router owns."""
 
 import asyncio
-import contextlib
 from collections.abc import Coroutine
 from typing import Any
 
@@ -46,8 +45,9 @@ class OwnedRequests:
         self, request: OwnedRequest, lifecycle: Coroutine[Any, Any, None]
     ) -> None:
         try:
-            with contextlib.suppress(OwnershipLostError):
-                await lifecycle
+            await lifecycle
+        except OwnershipLostError:
+            pass
         finally:
             del self._entries[request.info.request_id]
             request.disown()

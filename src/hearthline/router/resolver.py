@@ -161,5 +161,7 @@ async def _query_owned_request(request: OwnedRequest, query: Query, sink: Sink |
     if query.operation in (Operation.CANCEL, Operation.DELETE):
         request.fail(failures.CANCELLED)
     stream = Stream(query.cursor, sink) if query.cursor and sink else None
+    if query.wait_s is None:
+        return Answer(request.info, await request.wait_for_outcome(stream))
     async with asyncio.timeout(query.wait_s):
         return Answer(request.info, await request.wait_for_outcome(stream))

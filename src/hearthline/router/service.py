@@ -5,7 +5,6 @@ disconnects cancels its task.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
 from typing import Protocol
 
 import msgspec
@@ -14,8 +13,7 @@ from hearthline.journal.records import Mode, Outcome, Prompt, RequestInfo
 from hearthline.protocol.events import Event
 
 
-@dataclass(frozen=True, slots=True)
-class Submission:
+class Submission(msgspec.Struct, frozen=True):
     """A validated request from an authenticated tenant."""
 
     tenant: str

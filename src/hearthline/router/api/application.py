@@ -78,7 +78,7 @@ async def _send_response(request: web.Request, handler: Handler) -> web.StreamRe
     """Turn every exception into a JSON error, and bound the time to send a large body."""
     try:
         response = await handler(request)
-        if (response.content_length or 0) > WRITE_BUFFER_BYTES:
+        if not response.prepared and (response.content_length or 0) > WRITE_BUFFER_BYTES:
             await response.prepare(request)
             await write_body_end(request, response, b"")
         return response

@@ -4,7 +4,6 @@ import abc
 import asyncio
 import hashlib
 import logging
-from dataclasses import dataclass
 from typing import Any
 
 import msgspec
@@ -29,8 +28,7 @@ _REQUEST_ID_PATTERN = "{request_id:[A-Za-z0-9._~-]{1,200}}"
 _logger = logging.getLogger(__name__)
 
 
-@dataclass(slots=True)
-class ParsedRequest:
+class ParsedRequest(msgspec.Struct):
     """A valid creation request of either API."""
 
     engine_request: dict[str, Any]

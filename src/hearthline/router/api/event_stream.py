@@ -112,7 +112,11 @@ class EventStream:
     async def finish(self, frames: bytes) -> None:
         """End the body with `frames`. The caller must call `flush` before rendering them."""
         self.close()
-        await write_body_end(self._request, self.response, _escape_line_breaks(frames))
+        frames = _escape_line_breaks(frames)
+        if self._transport.get_write_buffer_size() or len(frames) > WRITE_BUFFER_BYTES // 2:
+            await write_body_end(self._request, self.response, frames)
+        else:  # This write cannot block, so it needs no timer.
+            await self.response.write_eof(frames)
 
     def close(self) -> None:
         if self._keep_alive_timer is not None:

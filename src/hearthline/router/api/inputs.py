@@ -66,7 +66,7 @@ def parse_create_headers(request: web.Request) -> CreateHeaders:
             if not value.isascii():
                 raise create_invalid_request_error(f"The header `{name}` must be ASCII.", name)
             values[name] = value
-    return validate_fields(values, CreateHeaders, strict=False)
+    return validate_fields(values, CreateHeaders, strict=False) if values else CreateHeaders()
 
 
 def parse_retrieve_query(request: web.Request) -> RetrieveQuery:
@@ -77,8 +77,11 @@ async def read_body(request: web.Request) -> bytes:
     if (request.content_length or 0) > MAX_BODY_BYTES:
         raise RequestError(_BODY_TOO_LARGE)
     try:
-        async with asyncio.timeout(None if request.content.is_eof() else BODY_TIMEOUT_S):
+        if request.content.is_eof():
             body = await request.read()
+        else:
+            async with asyncio.timeout(BODY_TIMEOUT_S):
+                body = await request.read()
     except web.HTTPRequestEntityTooLarge:
         raise RequestError(_BODY_TOO_LARGE) from None
     except TimeoutError:
