@@ -41,10 +41,33 @@ idle, but the shared count stays high. Without a gauge the watchdog has to assum
 |---|---|
 | Always `SIGKILL` | A paused agent would cost a model load and the prefix cache |
 | `SIGSTOP`, and `SIGCONT` with any new lease | The old work resumes, and duplicates requests that have moved |
-| `SIGSTOP`; `SIGCONT` once the work is cancelled and covered; `SIGKILL` if it persists | Chosen. It works on the fake engine and on llama-server |
+| `SIGSTOP`; `SIGCONT` once the work is cancelled and covered; `SIGKILL` if it persists | The first choice. But an engine that ignores cancels then computes for 2.5 s beside the attempts that moved: 3 duplicates on reachable homes in one run of `quarter/home-faults.toml` |
+| `SIGKILL` at the cut if the engine has ignored a cancel | Its service manager would load the model, and vLLM would warm up, on a budget of 0 W |
+| **`SIGSTOP`; then, once the work is covered, `SIGKILL` if it had ignored a cancel, and otherwise as in the first choice** | Chosen |
 
 A resumed engine computes until it reads the cancels, so the lease must cover that work. The price is that
 an engine suspended under a partial cut is idle until the cut ends.
+
+The evidence exists before the suspension: the agent publishes the time of its oldest cancel that the engine
+has not obeyed, and a dead agent's sockets are closed. The threshold is 0.1 s, half of the shortest interval
+between a reclaim's last cancel and the signal. In an earlier prototype llama-server dropped a decoding
+stream in 0.06 to 0.09 s, and prefills are cancelled 2 s earlier. A false verdict costs a reload, but only
+of an engine that has already overrun the lease. Without the threshold, an agent that is late, or that thaws
+together with its watchdog, would get a sound engine killed.
+
+One case has no evidence: the agent hung with its calls open, so the engine was never asked to stop.
+
+| Option for that case | Why not |
+|---|---|
+| Kill it | Every hung agent would cost a reload of a sound engine, to save 2.5 s of a broken one |
+| The watchdog closes the agent's sockets | `pidfd_getfd` needs the right to trace the agent. Passing each socket to the watchdog keeps it open after the agent's death |
+| The watchdog kills the hung agent | It loses finished output, and nothing restarts an agent outside a service manager |
+| The agent tests each new engine with a cancelled generation | It spends power and a slot, and proves nothing about a long prefill |
+
+A wrong guess: that all 14 duplicates of that run came from the watchdog's `SIGCONT`. In two simulated
+runs after the change, 27 duplicates remained, none on a reachable home and none after that signal. 15 were on
+engines that ignore cancels in a frozen home that thawed with its power on, and 12 ran before the
+suspension in a home whose agent was paused, killed or partitioned.
 
 ## What failed
 
