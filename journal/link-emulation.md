@@ -39,6 +39,21 @@ delay at both rates and have twofold headroom, for 0.5 to 0.7 core more. A longe
 
 In a saturated run the delay line reported 45,853 drops, exactly the number that the benchmark lost.
 
+### Priority
+
+Two of 120 machines made the first fleet run invalid, with a p99 lateness of 22 and 23 ms at 6 of 8 cores
+busy. Their harness processes had waited for a core for 23 to 26% of the time, although the delay lines had
+a nice value of -15. The likely reason is that a delay line has a session of its own, and with
+`sched_autogroup_enabled` a nice value counts only within a session.
+
+| Beside 3 spinning processes on 2 cores, 10,000 packets/s, three alternating runs | Lateness p99 | Cores |
+|---|---|---|
+| Nice -15 | 10.8, 10.9, 11.4 ms | 0.4 |
+| **`SCHED_FIFO`** | 0.6, 0.7, 0.7 ms | 0.8 to 1.1 |
+
+The cost falls on the other processes: in two of the real-time runs the benchmark's own Python processes
+fell seconds behind. A machine that full is invalid by its saturation anyway.
+
 ## Topology
 
 - **A namespace for each server**, because etcd and the proxies do not bind a source address, so a
@@ -87,9 +102,4 @@ The comparison on a whole scenario is in [docs/links.md](../docs/links.md).
 
 ## Across machines
 
-Not built. A metro is a self-contained set of namespaces with one prefix, and shaping ends at its gateway.
-To span machines, the gateway would get a veth into the machine's own namespace, with masquerading, and a
-route for the other machines' addresses. Homes only dial out, so they need nothing more, and their shaping
-stays on their machine. The delay between metros then moves to that veth. A remote server would need no
-namespace, but must be partitioned on its own machine. The peers dial into the homes, so their proxies must
-stay on the homes' machine, unless the machines route each other's prefixes.
+[fleet.md](fleet.md#home-links) has the design.

@@ -27,7 +27,7 @@ from hearthline.testbed.links.namespaces import LinkError, Namespace, find_tool
 _BUCKET_COUNT = 2000
 _BUCKET_WIDTH_US = 100
 _DEVICE_QUEUE_PACKETS = 16384
-_NICENESS = -15
+_REALTIME_PRIORITY = 1
 _TUNSETIFF = 0x400454CA
 _IFF_TUN = 0x0001
 _IFF_NO_PI = 0x1000
@@ -111,8 +111,9 @@ def _start_delay_line(pair: DevicePair) -> tuple[_SharedMemory, subprocess.Popen
             pass_fds=(executable, *descriptors),
             start_new_session=True,
         )
+    # A nice value is not enough: see journal/link-emulation.md. Unprivileged, lateness is higher.
     with suppress(PermissionError):
-        os.setpriority(os.PRIO_PROCESS, process.pid, _NICENESS)
+        os.sched_setscheduler(process.pid, os.SCHED_FIFO, os.sched_param(_REALTIME_PRIORITY))
     return shared, process
 
 
