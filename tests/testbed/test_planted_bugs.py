@@ -1,8 +1,8 @@
 """A bug for each promise is planted in the running system, and the checker must report it."""
 
 import asyncio
-import dataclasses
 
+import msgspec
 import pytest
 
 from hearthline.protocol.errors import RequestError
@@ -65,7 +65,7 @@ def plant_admission_queue(monkeypatch):
             except RequestError:
                 await asyncio.sleep(0.5)
                 now = asyncio.get_running_loop().time()
-                submission = dataclasses.replace(submission, received_at=now)
+                submission = msgspec.structs.replace(submission, received_at=now)
 
     monkeypatch.setattr(RouterService, "submit", submit)
 
