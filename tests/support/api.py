@@ -120,9 +120,7 @@ class ScriptedService:
     async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
         self.sinks.append(sink)
         write_new_events(cursor, sink, self.attempt, self.events[:-1])
-        outcome = await self.fetch(tenant, request_id, None)
-        write_new_events(cursor, sink, self.attempt, outcome.events)
-        return outcome
+        return await self.fetch(tenant, request_id, None)
 
     async def fetch(self, tenant: str, request_id: str, wait_s: float | None) -> Outcome:
         if wait_s == 0 and not self.is_finished.is_set():

@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-_INTERVAL_S = 2.0
+_INTERVAL_S = 4.0
 _MIN_OBJECT_COUNT = 100_000
 _OBJECTS_PER_REQUEST = 250
 """Twice the tracked objects of a streaming request and its connection."""

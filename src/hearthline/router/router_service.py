@@ -6,9 +6,9 @@ from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import RequestError
 from hearthline.router.context import RouterContext
 from hearthline.router.queries import Operation, Query
-from hearthline.router.readers import find_cursor_conflict, write_new_events
+from hearthline.router.readers import find_cursor_conflict
 from hearthline.router.resolver import Resolver
-from hearthline.router.service import Cursor, Sink, Submission
+from hearthline.router.service import Cursor, Sink, Submission, get_info
 from hearthline.router.submissions import SubmissionHandler
 from hearthline.router.tenants import Tenants
 
@@ -47,21 +47,21 @@ class RouterService:
         accepted = await self._submissions.submit(submission)
         if isinstance(accepted, RequestInfo):
             return accepted
-        return await self.describe(submission.tenant, accepted)
+        return get_info(await self.describe(submission.tenant, accepted))
 
     def abandon(self, request_id: str) -> None:
         self._submissions.abandon(request_id)
 
     async def describe(
         self, tenant: str, request_id: str, cursor: Cursor | None = None
-    ) -> RequestInfo:
+    ) -> RequestInfo | Outcome:
         query = Query(Operation.DESCRIBE, tenant, request_id, cursor)
         answer = await self._resolver.resolve_query(query)
         if cursor and answer.outcome:
             if answer.outcome.failure:
                 raise RequestError(answer.outcome.failure)
             _check_cursor(cursor, answer.outcome)
-        return answer.info
+        return answer.outcome or answer.info
 
     async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
         try:
@@ -70,7 +70,6 @@ class RouterService:
             )
             if not outcome.failure:
                 _check_cursor(cursor, outcome)
-                write_new_events(cursor, sink, outcome.attempt, outcome.events)
         except RequestError as error:
             failure = replace(error.failure, request_id=request_id, attempt=cursor.attempt)
             raise RequestError(failure) from None

@@ -39,6 +39,10 @@ class Cursor(msgspec.Struct):
     """The client is known to hold no event of any attempt, as after a POST."""
 
 
+def get_info(state: RequestInfo | Outcome) -> RequestInfo:
+    return state if isinstance(state, RequestInfo) else state.info
+
+
 class Sink(Protocol):
     def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
         """Deliver validated events, of which the first has the number `sequence`.
@@ -68,8 +72,8 @@ class RequestService(Protocol):
 
     async def describe(
         self, tenant: str, request_id: str, cursor: Cursor | None = None
-    ) -> RequestInfo:
-        """Return at once what is known of a request, and check that `cursor` can be served.
+    ) -> RequestInfo | Outcome:
+        """Return at once the outcome if there is one, and check that `cursor` can be served.
 
         With a `cursor`, a failed request raises its stored failure.
         """
@@ -77,7 +81,8 @@ class RequestService(Protocol):
     async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
         """Write one attempt's events from `cursor` to `sink`, and return the committed outcome.
 
-        The event with the finish reason is written only after the commit. The outcome may be a
+        The caller writes the outcome's events that follow the advanced `cursor`. They include the
+        one with the finish reason, which therefore waits for the commit. The outcome may be a
         failure. If the stream cannot finish but the request goes on, this raises.
         """
 

@@ -21,7 +21,8 @@ from hearthline.router.api.errors import (
 )
 from hearthline.router.api.event_stream import EventStream, Renderer
 from hearthline.router.api.prompts import build_prompt
-from hearthline.router.service import Cursor, RequestService, Submission
+from hearthline.router.readers import write_new_events
+from hearthline.router.service import Cursor, RequestService, Submission, get_info
 from hearthline.runtime import Runtime
 
 _REQUEST_ID_PATTERN = "{request_id:[A-Za-z0-9._~-]{1,200}}"
@@ -109,8 +110,8 @@ class Endpoints(abc.ABC):
         if not query.stream:
             return await self._fetch(tenant, request_id, query.wait)
         cursor = self._create_cursor(query)
-        info = await self._service.describe(tenant, request_id, cursor)
-        return await self._serve_stream(request, info, cursor, query.starting_after)
+        state = await self._service.describe(tenant, request_id, cursor)
+        return await self._serve_stream(request, state, cursor, query.starting_after)
 
     async def _handle_cancel(self, request: web.Request) -> web.Response:
         tenant = authenticate(self._service, request)
@@ -161,8 +162,13 @@ class Endpoints(abc.ABC):
         return await self._create_outcome_response(outcome)
 
     async def _serve_stream(
-        self, request: web.Request, info: RequestInfo, cursor: Cursor, starting_after: int
+        self,
+        request: web.Request,
+        state: RequestInfo | Outcome,
+        cursor: Cursor,
+        starting_after: int,
     ) -> web.StreamResponse:
+        info = get_info(state)
         renderer = self._create_renderer(info, starting_after)
         try:
             stream = EventStream(request, _get_acknowledgement(info), renderer, self._runtime)
@@ -172,21 +178,23 @@ class Endpoints(abc.ABC):
                 self._service.abandon(info.request_id)
             raise
         try:
-            await stream.finish(await self._relay_events(info, cursor, stream, renderer))
+            await stream.finish(await self._relay_events(state, cursor, stream, renderer))
         finally:
             stream.close()
         return stream.response
 
     async def _relay_events(
-        self, info: RequestInfo, cursor: Cursor, stream: EventStream, renderer: Renderer
+        self, state: RequestInfo | Outcome, cursor: Cursor, stream: EventStream, renderer: Renderer
     ) -> bytes:
         """Write the attempt's events to `stream`, and return the frames that end it."""
-        is_final = False
+        info, is_final = get_info(state), False
         try:
-            outcome = await self._service.follow(info.tenant, info.request_id, cursor, stream)
-            await stream.flush()
+            if isinstance(state, RequestInfo):
+                outcome = await self._service.follow(info.tenant, info.request_id, cursor, stream)
+            else:
+                outcome = state
             if outcome.failure is None:
-                return renderer.render_completion(outcome)
+                return await _render_remainder(outcome, cursor, stream, renderer)
             failure = attribute_failure(outcome.failure, info.request_id, outcome.attempt)
             is_final = True
         except RequestError as error:
@@ -204,8 +212,7 @@ class Endpoints(abc.ABC):
         return create_error_response(outcome.failure)
 
     async def _create_state_response(self, state: RequestInfo | Outcome) -> web.Response:
-        info = state.info if isinstance(state, Outcome) else state
-        return _create_json_response(info, await self._encode_state(state))
+        return _create_json_response(get_info(state), await self._encode_state(state))
 
 
 def authenticate(service: RequestService, request: web.Request) -> str:
@@ -215,6 +222,18 @@ def authenticate(service: RequestService, request: web.Request) -> str:
 def get_failure_status(code: str) -> str:
     """Return the `status` of a request whose outcome is a failure with `code`."""
     return "cancelled" if code == failures.CANCELLED.code else "failed"
+
+
+async def _render_remainder(
+    outcome: Outcome, cursor: Cursor, stream: EventStream, renderer: Renderer
+) -> bytes:
+    """Write the events that follow `cursor`, but return the last with the end, for one write."""
+    attempt, events = outcome.attempt, outcome.events
+    write_new_events(cursor, stream, attempt, events[:-1])
+    await stream.flush()
+    sequence = cursor.next_sequence
+    frames = renderer.render_events(attempt, sequence, events[sequence:])
+    return frames + renderer.render_completion(outcome)
 
 
 def _get_acknowledgement(info: RequestInfo) -> dict[str, str]:

@@ -13,7 +13,8 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Event
 from hearthline.router.api.errors import create_error_response
 from hearthline.router.api.prompts import build_prompt
-from hearthline.router.service import Cursor, RequestService, Submission
+from hearthline.router.readers import write_new_events
+from hearthline.router.service import Cursor, RequestService, Submission, get_info
 from hearthline.runtime import Runtime
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.load.transport import CallRecorder
@@ -63,11 +64,11 @@ class _Handler:
 
     async def resume(self, tenant: str, request_id: str, cursor: Cursor) -> None:
         try:
-            info = await self._service.describe(tenant, request_id, cursor)
+            state = await self._service.describe(tenant, request_id, cursor)
         except RequestError as error:
             self.write_error(error.failure, may_retry=error.failure.retry_after_ms is not None)
         else:
-            await self._serve_stream(info, cursor)
+            await self._serve_stream(state, cursor)
 
     async def fetch(self, tenant: str, request_id: str, wait_s: float) -> None:
         self._write_outcome(await self._service.fetch(tenant, request_id, wait_s))
@@ -99,16 +100,17 @@ class _Handler:
         else:
             self._write_outcome(outcome)
 
-    async def _serve_stream(self, info: RequestInfo, cursor: Cursor) -> None:
-        self._write_acknowledgement(info)
+    async def _serve_stream(self, state: RequestInfo | Outcome, cursor: Cursor) -> None:
+        self._write_acknowledgement(get_info(state))
         try:
-            outcome = await self._service.follow(info.tenant, info.request_id, cursor, self)
-            failure = outcome.failure
+            if isinstance(state, RequestInfo):
+                state = await self._service.follow(state.tenant, state.request_id, cursor, self)
+            if state.failure:
+                raise RequestError(state.failure)
         except RequestError as error:
-            failure = error.failure
-        if failure:
-            self._exchange.write(_record_failure, failure, False)
+            self._exchange.write(_record_failure, error.failure, False)
         else:
+            write_new_events(cursor, self, state.attempt, state.events)
             self._exchange.write(CallRecorder.record_completion)
 
     def _write_outcome(self, outcome: Outcome) -> None:
