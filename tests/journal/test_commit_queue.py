@@ -1,6 +1,9 @@
 """How transactions are grouped into batches."""
 
 import asyncio
+import contextlib
+import gc
+import weakref
 
 import pytest
 
@@ -49,6 +52,25 @@ async def test_stalled_batch_does_not_hold_up_the_next():
     assert not stalled.done()
     is_released.set()
     await stalled
+
+
+async def test_failed_transaction_is_freed_without_the_garbage_collector():
+    class Value(bytearray):
+        """Unlike `bytes`, it can have a weak reference."""
+
+    async def commit_batch(batch):
+        raise StoreUnavailableError("timeout")
+
+    queue, value = CommitQueue(commit_batch, lambda: HOUR_S), Value()
+    reference = weakref.ref(value)
+    gc.disable()
+    with contextlib.suppress(StoreUnavailableError):
+        await queue.submit(Transaction(puts=[(b"key", value)]))
+    del value
+    await asyncio.sleep(0)
+    is_freed = reference() is None
+    gc.enable()
+    assert is_freed
 
 
 async def test_full_queue_refuses_at_once():

@@ -4,7 +4,8 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
-from typing import NamedTuple
+
+import msgspec
 
 from hearthline.journal.store import (
     MAX_TRANSACTION_BYTES,
@@ -24,7 +25,7 @@ MAX_BATCH_BYTES = 1 << 20
 CommitBatch = Callable[[list[Transaction]], Awaitable[Sequence[Result | Exception]]]
 
 
-class _Submission(NamedTuple):
+class _Submission(msgspec.Struct):
     transaction: Transaction
     written_keys: set[bytes]
     size_bytes: int
@@ -118,6 +119,9 @@ class CommitQueue:
                 for submission, result in zip(batch, results, strict=True):
                     _resolve(submission, result)
         except Exception as error:
+            if isinstance(error, StoreUnavailableError):
+                # The traceback holds `batch`, whose futures hold the error: a cycle with prompts.
+                error.__traceback__ = None
             for submission in batch:
                 _resolve(submission, error)
         finally:
@@ -139,7 +143,7 @@ class CommitQueue:
             if batch and (
                 size_bytes > MAX_BATCH_BYTES
                 or not written_keys.isdisjoint(submission.written_keys)
-                or any(key in written_keys for key, _ in submission.transaction.conditions)
+                or not written_keys.isdisjoint(dict(submission.transaction.conditions))
             ):
                 break
             written_keys |= submission.written_keys

@@ -19,8 +19,8 @@ from hearthline.protocol.request_ids import truncate_id
 PACK_INTERVAL_MS = 125
 """Part of the stored format. It divides a second, so a range of whole seconds splits no pack."""
 
-MAX_PACKED_OUTCOME_BYTES = 8 << 10
-"""With `scans.PAGE_SIZE` outcomes, this bounds a pack, which every fetch reads whole, at 2 MB."""
+MAX_PACKED_OUTCOME_BYTES = 16 << 10
+"""With `scans.PAGE_SIZE` outcomes, this bounds a pack, which every fetch reads whole, at 4 MB."""
 
 
 class Packing(NamedTuple):
@@ -48,7 +48,7 @@ def encode_packs(outcomes: Iterable[tuple[str, bytes]]) -> list[tuple[bytes, byt
 
 
 def list_outcome_keys(request_id: str) -> list[bytes]:
-    """Return the keys to read, in one transaction, for `find_outcome`."""
+    """Return the outcome's own key and that of its pack. At most one of them holds it."""
     return [keys.OUTCOME + request_id.encode(), get_pack_key(request_id)]
 
 

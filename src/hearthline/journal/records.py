@@ -18,7 +18,8 @@ FORMAT_VERSION = 1
 MAX_ABANDONED_ATTEMPTS = 8
 
 _COMPRESSED_FLAG = 0x80
-_MIN_COMPRESSED_BYTES = 512
+_MIN_COMPRESSED_BYTES = 16 << 10
+"""Most prompts and outcomes are smaller, and last only until their outcome or their pack."""
 _compressor = zstandard.ZstdCompressor(level=1)
 _decompressor = zstandard.ZstdDecompressor()
 _T = TypeVar("_T")

@@ -15,7 +15,6 @@ call with the same arguments settles that, because each method recognizes its ow
 import asyncio
 import weakref
 from collections.abc import AsyncIterator
-from dataclasses import dataclass
 
 import msgspec
 
@@ -53,8 +52,7 @@ class DuplicateKeyError(Exception):
     """Another request holds the idempotency key."""
 
 
-@dataclass(frozen=True, slots=True)
-class VersionedRecord:
+class VersionedRecord(msgspec.Struct, frozen=True):
     request_id: str
     record: Record
     revision: int
@@ -167,10 +165,14 @@ class RequestJournal:
         raise StoreUnavailableError(f"{_MAX_ERASE_CONFLICT_COUNT} other deletes came first")
 
     async def read_request(self, request_id: str) -> Record | Outcome | None:
-        reads = [keys.RECORD + request_id.encode(), *packs.list_outcome_keys(request_id)]
+        outcome_key, pack_key = packs.list_outcome_keys(request_id)
+        reads = [keys.RECORD + request_id.encode(), outcome_key]
         entries = (await self._store.transact(Transaction(reads=reads))).entries
-        if entries and entries[0].key.startswith(keys.RECORD):
+        if entries and entries[0].key != outcome_key:
             return decode_value(entries[0].value, Record)
+        if not entries:  # An outcome only ever moves into its pack, so a later read finds it.
+            pack_read = Transaction(reads=[pack_key], is_bulk=True)
+            entries = (await self._store.transact(pack_read)).entries
         stored = packs.find_outcome(entries, request_id)
         return decode_value(stored.value, Outcome) if stored else None
 

@@ -67,7 +67,7 @@ class Transaction(msgspec.Struct, frozen=True):
     prompt: a store that prompts have filled would otherwise stay full.
     """
     is_bulk: bool = False
-    """Whether it has hundreds of operations, which other transactions should not queue behind."""
+    """Whether it moves many keys or a pack, which other transactions should not queue behind."""
 
     @property
     def needs_quota(self) -> bool:

@@ -19,6 +19,8 @@ ADMISSION_QUOTA_SHARE = 0.8
 
 _INTERVAL_S = 1.0
 _OTHER_SLICES_PER_PASS = 2
+_MAX_CLOCK_SKEW_S = 60.0
+"""A receipt from further in the future is sealed without waiting for its time."""
 _MIN_SEALING_DELAY_S = 1.0
 _MAX_SEALING_DELAY_S = 30.0
 """From a request's creation. Nearly every request has finished by then."""
@@ -69,7 +71,7 @@ class JournalMaintenance:
         due_at = await self._find_sealing_bound(start_at, now - _MIN_SEALING_DELAY_S)
         other_ranges = [
             *split_prefix(keys.RECEIPT, metro, start_at)[1:],
-            select_created(keys.RECEIPT, metro, now + SLICE_DURATION_S, math.inf),
+            select_created(keys.RECEIPT, metro, now + _MAX_CLOCK_SKEW_S, math.inf),
         ]
         key_ranges = [select_created(keys.RECEIPT, metro, start_at - SLICE_DURATION_S, due_at)]
         for _ in range(_OTHER_SLICES_PER_PASS):

@@ -8,6 +8,7 @@ import ssl
 from typing import cast
 from urllib.parse import urlsplit
 
+import aiofastnet
 import httptools
 
 from hearthline.journal.store import StoreFullError, StoreUnavailableError
@@ -73,6 +74,9 @@ class _Connection(asyncio.Protocol):
             self._idle_connections.remove(self)
         if self._response and not self._response.done():
             self._response.set_exception(StoreUnavailableError(f"{self._url}: connection lost"))
+        # Without the cycle through the parser, the TLS buffers are freed now and not at the next
+        # garbage collection, which can be hundreds of connections away.
+        del self._parser
 
     def _abort_after_read(self) -> None:
         # uvloop's TLS transport logs a fatal error if it is aborted inside `data_received`.
@@ -134,7 +138,8 @@ class Endpoint:
 
     async def _open_connection(self) -> _Connection:
         try:
-            _, connection = await asyncio.get_running_loop().create_connection(
+            _, connection = await aiofastnet.create_connection(
+                asyncio.get_running_loop(),
                 lambda: _Connection(self.url, self._idle_connections),
                 self._parts.hostname or "",
                 self._parts.port or 0,
