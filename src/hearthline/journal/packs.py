@@ -47,9 +47,9 @@ def encode_packs(outcomes: Iterable[tuple[str, bytes]]) -> list[tuple[bytes, byt
     return [(key, encode_value(pack)) for key, pack in packs.items()]
 
 
-def list_outcome_keys(request_id: str) -> list[bytes]:
+def get_outcome_keys(request_id: str) -> tuple[bytes, bytes]:
     """Return the outcome's own key and that of its pack. At most one of them holds it."""
-    return [keys.OUTCOME + request_id.encode(), get_pack_key(request_id)]
+    return keys.OUTCOME + request_id.encode(), get_pack_key(request_id)
 
 
 def find_outcome(entries: Sequence[Entry], request_id: str) -> Entry | None:
@@ -64,22 +64,15 @@ def find_outcome(entries: Sequence[Entry], request_id: str) -> Entry | None:
 
 async def plan_packing(store: Store, receipts: Sequence[Receipt]) -> Packing:
     """Read the outcomes whose pack does not exist yet. Valid until another batch is sealed."""
-    names: dict[bytes, list[bytes]] = {}
-    for receipt in receipts:
-        if receipt.is_packable:
-            request_id = receipt.usage.request_id
-            names.setdefault(get_pack_key(request_id), []).append(request_id.encode())
-    # Unlike a read, a condition does not transfer the value.
-    probes = await asyncio.gather(*(store.transact(Transaction([(key, ABSENT)])) for key in names))
-    reads = [
-        keys.OUTCOME + name
-        for pack_names, probe in zip(names.values(), probes, strict=True)
-        if probe.is_applied
-        for name in pack_names
-    ]
-    entries = (
-        (await store.transact(Transaction(reads=reads, is_bulk=True))).entries if reads else ()
-    )
+    pack_keys = dict(get_outcome_keys(r.usage.request_id) for r in receipts if r.is_packable)
+    if not pack_keys:
+        return Packing()
+    # Unlike a read, a condition does not transfer the value of a pack that exists.
+    probes = {key: Transaction([(key, ABSENT)], is_bulk=True) for key in pack_keys.values()}
+    read = Transaction(reads=list(pack_keys), is_bulk=True)
+    outcomes, *results = await asyncio.gather(*map(store.transact, [read, *probes.values()]))
+    is_new = {key: result.is_applied for key, result in zip(probes, results, strict=True)}
+    entries = [entry for entry in outcomes.entries if is_new[pack_keys[entry.key]]]
     return Packing(
         [(entry.key, entry.revision) for entry in entries],
         encode_packs((e.key.removeprefix(keys.OUTCOME).decode(), e.value) for e in entries),

@@ -136,7 +136,7 @@ class RequestJournal:
         if result.is_applied:
             return result.revision
         result = await self._store.transact(
-            Transaction(reads=packs.list_outcome_keys(current.request_id))
+            Transaction(reads=packs.get_outcome_keys(current.request_id))
         )
         stored = packs.find_outcome(result.entries, current.request_id)
         if stored and stored.value == value:
@@ -146,7 +146,7 @@ class RequestJournal:
     async def erase(self, outcome: Outcome) -> None:
         """Replace `outcome` with a tombstone, unless it has expired."""
         request_id = outcome.info.request_id
-        key, pack_key = packs.list_outcome_keys(request_id)
+        key, pack_key = packs.get_outcome_keys(request_id)
         tombstone = encode_value(_build_tombstone(outcome))
         write = Transaction(
             [(key, PRESENT)], [(key, tombstone)], conflict_reads=[pack_key], is_quota_exempt=True
@@ -165,7 +165,7 @@ class RequestJournal:
         raise StoreUnavailableError(f"{_MAX_ERASE_CONFLICT_COUNT} other deletes came first")
 
     async def read_request(self, request_id: str) -> Record | Outcome | None:
-        outcome_key, pack_key = packs.list_outcome_keys(request_id)
+        outcome_key, pack_key = packs.get_outcome_keys(request_id)
         reads = [keys.RECORD + request_id.encode(), outcome_key]
         entries = (await self._store.transact(Transaction(reads=reads))).entries
         if entries and entries[0].key != outcome_key:

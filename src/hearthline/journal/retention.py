@@ -37,18 +37,17 @@ class UsageBacklog(NamedTuple):
 
 async def seal_receipts(store: Store, key_range: KeyRange, *, should_pack: bool = True) -> None:
     """Move each page of the receipts in `key_range` into a new batch, until a conflict."""
-    page: KeyRange | None = key_range
-    while page:
-        # In one read, so that an unchanged counter proves that the receipts are still there.
-        entries = list((await store.transact(Transaction(reads=[keys.NEXT_BATCH, page]))).entries)
+    # Each page is read with the counter, so an unchanged counter proves that it is still there.
+    result = await store.transact(Transaction(reads=[keys.NEXT_BATCH, key_range]))
+    while True:
+        entries = list(result.entries)
         counter = entries.pop(0) if entries and entries[0].key == keys.NEXT_BATCH else None
         if not entries:
             return
-        if len(entries) < page.limit:
-            page = None
-        else:
+        next_reads: list[bytes | KeyRange] = []
+        if len(entries) == key_range.limit:
             entries = _drop_last_pack(entries) or entries
-            page = select_after(page, entries[-1].key)
+            next_reads = [keys.NEXT_BATCH, select_after(key_range, entries[-1].key)]
         number = decode_value(counter.value, int) if counter else 0
         receipts = [decode_value(entry.value, Receipt) for entry in entries]
         packing = await plan_packing(store, receipts) if should_pack else Packing()
@@ -60,12 +59,11 @@ async def seal_receipts(store: Store, key_range: KeyRange, *, should_pack: bool 
                 puts=[counter_put, *encode_batch(number, receipts, packing), *packing.puts],
                 deletes=[entry.key for entry in entries]
                 + [key for key, _ in packing.outcome_revisions],
+                reads=next_reads,
                 is_quota_exempt=True,
                 is_bulk=True,
             )
         )
-        if not result.is_applied:
-            return
 
 
 def encode_batch(

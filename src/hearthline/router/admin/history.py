@@ -8,7 +8,7 @@ from hearthline.router.admin.schema import RequestHistory
 
 async def read_history(store: Store, request_id: str) -> RequestHistory | None:
     name = request_id.encode(errors="replace")
-    reads = [keys.RECORD + name, keys.WORK + name, *packs.list_outcome_keys(name.decode())]
+    reads = [keys.RECORD + name, keys.WORK + name, *packs.get_outcome_keys(name.decode())]
     entries = (await store.transact(Transaction(reads=reads))).entries
     if stored := packs.find_outcome(entries, request_id):
         outcome = decode_value(stored.value, Outcome)
