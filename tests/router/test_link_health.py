@@ -42,9 +42,23 @@ def test_overdue_probe_marks_the_link_until_it_is_answered():
 
 
 def test_penalty_grows_with_repeats_and_decays_without_a_success():
-    reputation = Reputation()
+    reputation = Reputation({})
     reputation.record_fault(0.0)
     first_penalty_s = reputation.get_penalty_s(0.0)
     reputation.record_fault(0.0)
     assert reputation.get_penalty_s(0.0) > 2 * first_penalty_s
     assert reputation.get_penalty_s(90.0) < 0.01
+
+
+@pytest.mark.parametrize("is_witness_working", [True, False])
+def test_refusals_are_believed_if_a_working_node_refuses_the_same_tenants(is_witness_working):
+    refusals_by_tenant = {}
+    witness, reputation = Reputation(refusals_by_tenant), Reputation(refusals_by_tenant)
+    reputation.record_completion(0.0)
+    if is_witness_working:
+        witness.record_completion(0.0)
+    for tenant in "ab":
+        witness.record_refusal(tenant, 1.0)
+    for tenant in 20 * "ab":
+        reputation.record_refusal(tenant, 2.0)
+    assert (reputation.get_penalty_s(2.0) == 0) == is_witness_working

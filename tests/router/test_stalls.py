@@ -14,7 +14,7 @@ from hearthline.router.stalls import StallDetector, Verdict
 @pytest.fixture
 def node():
     health = SimpleNamespace(is_unresponsive=False)
-    return SimpleNamespace(reputation=Reputation(), health=health, send_ping=lambda now: None)
+    return SimpleNamespace(reputation=Reputation({}), health=health, send_ping=lambda now: None)
 
 
 @pytest.mark.parametrize(("interval_s", "is_penalized"), [(1, False), (5, True), (100, True)])
@@ -45,6 +45,7 @@ def test_invalid_requests_cost_rank_only_if_they_are_of_several_tenants(node):
     refusal = Loss("invalid_request", stop_reason=StopReason.INVALID_REQUEST)
     for _ in range(100):
         StallDetector(node, 0, 0).record_ending(refusal, "first", 1)
-    assert node.reputation.get_penalty_s(1) == 0
-    StallDetector(node, 0, 0).record_ending(refusal, "second", 1)
+    for tenant in ("second", "first", "second"):
+        assert node.reputation.get_penalty_s(1) == 0
+        StallDetector(node, 0, 0).record_ending(refusal, tenant, 1)
     assert node.reputation.get_penalty_s(1) > 0

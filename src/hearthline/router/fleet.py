@@ -1,5 +1,6 @@
 """The homes that are linked to this router."""
 
+import functools
 import math
 import zlib
 from collections import defaultdict
@@ -33,7 +34,7 @@ class Fleet:
         self._metro = metro
         self._runtime = runtime
         self._links: dict[NodeLink, None] = {}
-        self._reputations: defaultdict[str, Reputation] = defaultdict(Reputation)
+        self._reputations = defaultdict[str, Reputation](functools.partial(Reputation, {}))
         self._prefixes = PrefixIndex(MAX_PREFIX_COUNT if prefix_affinity else 0)
         self._known_models: set[str] = set()
         self._pools: dict[str, Pool] = {}

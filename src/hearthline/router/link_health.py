@@ -19,6 +19,7 @@ _TOLERATED_LATENESS_S = 0.15
 _SLOW_OUTPUT_PENALTY_S = 2.0
 _REPEAT_WINDOW_S = 30.0
 _BAN_S = 30.0
+_TOLERATED_REFUSAL_COUNT = 3
 
 
 class LinkHealth:
@@ -81,9 +82,22 @@ class Reputation:
     The penalty decays with time, so a node needs no success to return.
     """
 
-    __slots__ = ("_banned_until", "_lost_at", "_penalty_s", "_refused_tenant", "_updated_at")
+    __slots__ = (
+        "_banned_until",
+        "_completed_at",
+        "_lost_at",
+        "_penalty_s",
+        "_refusal_count",
+        "_refusals_by_tenant",
+        "_refused_tenant",
+        "_updated_at",
+    )
 
-    def __init__(self) -> None:
+    def __init__(self, refusals_by_tenant: dict[str, list[tuple["Reputation", float]]]) -> None:
+        """All nodes share `refusals_by_tenant`: the last two working nodes that refused each."""
+        self._refusals_by_tenant = refusals_by_tenant
+        self._completed_at = -math.inf
+        self._refusal_count = 0
         self._penalty_s = 0.0
         self._updated_at = 0.0
         self._lost_at = -math.inf
@@ -120,13 +134,27 @@ class Reputation:
         self._lost_at = now
 
     def record_refusal(self, tenant: str, now: float) -> None:
-        """Count a request that the node called invalid. One tenant's requests may all be."""
-        if self._refused_tenant not in (None, tenant):
-            self.record_fault(now)
-        self._refused_tenant = tenant
+        """Count a request that the node called invalid.
 
-    def record_completion(self) -> None:
-        self._refused_tenant = None
+        One tenant's requests may all be invalid, so only a change of tenant counts. A refusal is
+        believed if another node, which completes requests, has refused that tenant too.
+        """
+        others = [
+            (reputation, refused_at)
+            for reputation, refused_at in self._refusals_by_tenant.get(tenant, ())
+            if reputation is not self and now - refused_at < _REPEAT_WINDOW_S
+        ]
+        if now - self._completed_at < _REPEAT_WINDOW_S:
+            self._refusals_by_tenant[tenant] = [*others[-1:], (self, now)]
+        if others or tenant == self._refused_tenant:
+            return
+        self._refused_tenant = tenant
+        self._refusal_count += 1
+        if self._refusal_count > _TOLERATED_REFUSAL_COUNT:
+            self.record_fault(now)
+
+    def record_completion(self, now: float) -> None:
+        self._completed_at, self._refused_tenant, self._refusal_count = now, None, 0
 
     def record_slow_output(self, now: float) -> None:
         """Repeats do not add up, because one pause of an engine delays all of its streams."""

@@ -54,7 +54,7 @@ class StallDetector:
     def record_ending(self, ending: Ending, tenant: str, now: float) -> None:
         reputation = self._node.reputation
         if isinstance(ending, Completion):
-            reputation.record_completion()
+            reputation.record_completion(now)
         elif not isinstance(ending, Loss):
             return
         elif ending.cause in _NODE_FAULTS:
