@@ -1,28 +1,36 @@
+"""Overload control in front of a model of a fleet, and the hedge budget."""
+
+import heapq
 import math
 import random
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hearthline.router.admission import (
-    Admission,
-    HedgeBudget,
-    OverloadControl,
-    TokenBucket,
-    compute_fair_level,
-)
+from hearthline.protocol.messages import GpuState
+from hearthline.router.admission import HedgeBudget, TokenBucket
+from hearthline.router.fair_shares import FairShares, compute_fair_level
+from hearthline.router.overload import Admission, Load, OverloadControl, measure_occupancy
 
 CAPACITY_PER_S = 100
+SERVICE_S = 4
+
+each_bottleneck = pytest.mark.parametrize("bottleneck", ["slots", "prefill"])
+each_seed = pytest.mark.parametrize("seed", range(3))
 
 
 class Fleet:
-    """Places `CAPACITY_PER_S` requests a second, behind one `OverloadControl`."""
+    """Serves about `CAPACITY_PER_S` requests a second, behind one `OverloadControl`."""
 
-    def __init__(self, seed):
-        self.control = OverloadControl(0.0)
-        self.slots = TokenBucket()
+    def __init__(self, seed, bottleneck="slots", slot_count=CAPACITY_PER_S * SERVICE_S):
+        self.control = OverloadControl()
+        self.slot_count = slot_count if bottleneck == "slots" else 3 * slot_count
+        self.prefills = TokenBucket() if bottleneck == "prefill" else None
+        self.lag_shed_share = 0.0
+        self.end_times = []
         self.rng = random.Random(seed)
         self.now = 0.0
 
@@ -32,64 +40,148 @@ class Fleet:
         while self.now < end:
             self.now += self.rng.expovariate(sum(rates.values()))
             (tenant,) = self.rng.choices(list(rates), list(rates.values()))
-            admission = self.control.admit(tenant, (weights or {}).get(tenant, 1.0), self.now)
+            admission, is_placed = self.submit_request(tenant, (weights or {}).get(tenant, 1.0))
             counts[tenant, admission] += 1
-            if admission is not Admission.REFUSED:
-                is_placed = self.slots.take_token(CAPACITY_PER_S, 30, self.now)
-                self.control.record_placement(is_placed=is_placed)
-                counts[tenant, "placed"] += is_placed
+            counts[tenant, "placed" if is_placed else "busy"] += 1
         return counts
 
+    def submit_request(self, tenant, weight=1.0):
+        while self.end_times and self.end_times[0] < self.now:
+            heapq.heappop(self.end_times)
+        count = len(self.end_times)
+        if self.now >= self.control.update_at:
+            # Like a real fleet's, this occupancy is a little ahead of the failures.
+            occupancy = min(1.0, 1.04 * count / self.slot_count)
+            load = Load(occupancy, self.slot_count, count, self.lag_shed_share)
+            self.control.update_load(load, self.now)
+        admission = self.control.admit_request(tenant, weight, count, self.now)
+        if admission is Admission.REFUSED:
+            return admission, False
+        is_placed = count < self.slot_count
+        if self.prefills:
+            is_placed = self.prefills.take_token(CAPACITY_PER_S, 30, self.now)
+        self.control.record_placement(is_placed=is_placed)
+        if is_placed:
+            # A GPU's streams share it, so they run faster while it has free slots.
+            slowdown = 0.4 + 0.6 * count / self.slot_count
+            heapq.heappush(
+                self.end_times, self.now + self.rng.expovariate(1 / SERVICE_S) * slowdown
+            )
+        return admission, is_placed
 
-@pytest.mark.parametrize("seed", range(5))
-def test_only_the_tenant_above_its_share_is_shed_and_goodput_holds(seed):
-    fleet, rates = Fleet(seed), {"hot": 280, "quiet": 20}
+
+@each_seed
+@each_bottleneck
+def test_only_the_tenant_above_its_share_is_shed_and_goodput_holds(seed, bottleneck):
+    fleet, rates = Fleet(seed, bottleneck), {"hot": 280, "quiet": 20}
     fleet.offer_load(rates, 3)
-    counts = fleet.offer_load(rates, 20)
+    counts = fleet.offer_load(rates, 40)
     assert counts["quiet", Admission.REFUSED] == 0
-    assert counts["hot", Admission.REFUSED] > 0.6 * 280 * 20
-    assert counts["hot", "placed"] + counts["quiet", "placed"] > 0.95 * CAPACITY_PER_S * 20
+    assert counts["hot", Admission.REFUSED] > 0.5 * 280 * 40
+    assert counts["hot", "placed"] + counts["quiet", "placed"] > 0.9 * CAPACITY_PER_S * 40
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_tenants_just_below_the_level_are_not_taken_to_be_above_it(seed):
-    fleet, rates = Fleet(seed), {"hot": 200, **{f"quiet-{index}": 8 for index in range(10)}}
-    fleet.offer_load(rates, 3)
+@each_seed
+def test_quiet_tenant_loses_nothing_at_the_onset_and_no_search_fails(seed):
+    fleet = Fleet(seed)
+    fleet.offer_load({"hot": 20, "quiet": 20}, 10)
+    counts = fleet.offer_load({"hot": 130, "quiet": 20}, 20)
+    assert counts["quiet", "busy"] == 0
+    assert counts["hot", "busy"] == counts["hot", Admission.REFUSED] > 0
+
+
+@each_seed
+@each_bottleneck
+def test_tenants_just_below_the_level_are_not_taken_to_be_above_it(seed, bottleneck):
+    fleet = Fleet(seed, bottleneck)
+    rates = {"hot": 200, **{f"quiet-{index}": 7 for index in range(10)}}
+    fleet.offer_load(rates, 10)
     counts = fleet.offer_load(rates, 30)
     for tenant in rates.keys() - {"hot"}:
-        assert counts[tenant, Admission.REFUSED] == counts[tenant, Admission.ABOVE_SHARE] == 0
+        assert counts[tenant, Admission.REFUSED] == counts[tenant, Admission.SHORT_SEARCH] == 0
 
 
-def test_weights_divide_an_overloaded_fleet():
-    fleet, rates, weights = Fleet(1), {"large": 200, "small": 200}, {"large": 3.0}
+@each_bottleneck
+def test_weights_divide_an_overloaded_fleet(bottleneck):
+    fleet, rates, weights = Fleet(1, bottleneck), {"large": 200, "small": 200}, {"large": 3.0}
     fleet.offer_load(rates, 3, weights)
     counts = fleet.offer_load(rates, 20, weights)
     assert counts["large", "placed"] / counts["small", "placed"] == pytest.approx(3, rel=0.15)
 
 
 def test_new_weight_applies_to_a_tenant_that_is_already_sending():
-    fleet, rates, weights = Fleet(0), {"promoted": 80, "hot": 300}, {"promoted": 10.0}
+    fleet, rates, weights = Fleet(0), {"promoted": 60, "hot": 300}, {"promoted": 10.0}
     fleet.offer_load(rates, 3)
     fleet.offer_load(rates, 3, weights)
-    counts = fleet.offer_load(rates, 20, weights)
-    assert counts["promoted", Admission.ABOVE_SHARE] == counts["promoted", Admission.REFUSED] == 0
+    assert fleet.offer_load(rates, 20, weights)["promoted", "busy"] == 0
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_shedding_ends_within_two_seconds_of_the_overload(seed):
-    fleet = Fleet(seed)
+@each_seed
+@each_bottleneck
+def test_shedding_ends_within_two_seconds_of_the_overload(seed, bottleneck):
+    fleet = Fleet(seed, bottleneck)
     fleet.offer_load({"hot": 300}, 10)
     fleet.offer_load({"hot": 60}, 2)
     counts = fleet.offer_load({"hot": 60}, 5)
-    assert counts["hot", Admission.REFUSED] == counts["hot", Admission.ABOVE_SHARE] == 0
+    assert counts["hot", Admission.REFUSED] == counts["hot", Admission.SHORT_SEARCH] == 0
 
 
-def test_request_after_a_refused_burst_and_a_pause_is_admitted():
-    control = OverloadControl(0.0)
+@each_seed
+def test_load_that_rises_slowly_to_the_capacity_is_not_shed(seed):
+    fleet, counts = Fleet(seed, slot_count=1600), Counter()
+    for rate in range(100, 196, 2):
+        counts += fleet.offer_load({"a": rate, "b": rate}, 0.5)
+    assert counts["a", Admission.REFUSED] == counts["b", Admission.REFUSED] == 0
+
+
+@pytest.mark.parametrize(("slot_count", "tenants"), [(4, "ab"), (80, "ab"), (400, "a")])
+def test_burst_may_fill_a_small_fleet_or_that_of_a_single_tenant(slot_count, tenants):
+    fleet = Fleet(0, slot_count=slot_count)
+    for index in range(slot_count):
+        fleet.now += 0.5 / slot_count
+        assert fleet.submit_request(tenants[index % len(tenants)]) == (Admission.FULL_SEARCH, True)
+
+
+@pytest.mark.parametrize(("pause_s", "request_count"), [(0.6, 4), (0.1, 0)])
+def test_stale_reports_of_a_full_fleet_refuse_nothing(pause_s, request_count):
+    control = OverloadControl()
+    control.update_load(Load(1.0, 4, 4), 0.0)
     for _ in range(400):
-        control.admit("a", 1.0, 0.0)
+        control.admit_request("a", 1.0, 4, 0.0)
         control.record_placement(is_placed=False)
-    assert control.admit("a", 1.0, 1.0) is Admission.WITHIN_SHARE
+    control.update_load(Load(1.0, 4, request_count), pause_s)
+    assert control.admit_request("a", 1.0, request_count, pause_s) is not Admission.REFUSED
+
+
+def test_saturated_router_sheds_its_largest_tenant():
+    fleet, rates = Fleet(0), {"hot": 50, "quiet": 10}
+    fleet.offer_load(rates, 3)
+    fleet.lag_shed_share = 0.3
+    counts = fleet.offer_load(rates, 20)
+    assert counts["quiet", "busy"] == 0
+    assert counts["hot", "busy"] == pytest.approx(0.3 * 60 * 20, rel=0.15)
+
+
+def create_pool(local_slots, neighbour_slots=()):
+    def create_stratum(slot_pairs):
+        states = (GpuState(used, allowed, 0, 1, 1) for used, allowed in slot_pairs)
+        return SimpleNamespace(gpus=[SimpleNamespace(state=state) for state in states])
+
+    return SimpleNamespace(
+        primary=create_stratum(local_slots), neighbours=create_stratum(neighbour_slots)
+    )
+
+
+def test_occupancy_counts_each_powered_gpu_once_and_the_room_of_neighbours():
+    assert measure_occupancy(create_pool([(256, 256), (0, 4), (3, 0)])) == (0.5, 260)
+    assert measure_occupancy(create_pool([(4, 4), (6, 4)], [(1, 4), (3, 4), (0, 0)])) == (0.75, 8)
+
+
+def test_idle_tenant_is_forgotten():
+    shares = FairShares()
+    shares.admit_request("a", 1.0)
+    shares.update_level(0.5, 0.5, 60)
+    assert shares.count_tenants() == 0
 
 
 @settings(derandomize=True, max_examples=100)

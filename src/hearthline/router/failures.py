@@ -29,6 +29,9 @@ DRAINING = Failure(503, "router_draining", "This router is stopping. Use another
 NOT_READY = Failure(
     503, "not_ready", "The router is starting or draining, or has no journal session or no node."
 )
+ROUTER_STALLED = Failure(
+    503, "not_ready", "The router stalled, and cannot meet the request's deadline. Use another."
+)
 FLEET_BUSY = Failure(429, "fleet_busy", "No GPU can start this request within its deadline.")
 RATE_LIMITED = Failure(429, "rate_limit_exceeded", "The tenant is above its request rate limit.")
 

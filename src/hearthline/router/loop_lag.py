@@ -1,6 +1,7 @@
-"""Load shedding for a router whose own core is saturated, although the fleet has room."""
+"""How late a router's own event loop runs: lasting saturation of its core, and single stalls."""
 
 import asyncio
+import math
 
 from hearthline.runtime import Runtime
 
@@ -18,8 +19,15 @@ class LoopLag:
 
     def __init__(self) -> None:
         self._mean_lag_s = 0.0
+        self._last_lag_s = 0.0
+        self._due_at = math.inf
+
+    def get_stall_s(self, now: float) -> float:
+        """Return the length of a stall that has just ended, whether or not the timer has run."""
+        return max(self._last_lag_s, now - self._due_at)
 
     def record_lag(self, lag_s: float) -> None:
+        self._last_lag_s = lag_s
         self._mean_lag_s += _GAIN * (min(lag_s, _MAX_LAG_S) - self._mean_lag_s)
 
     def compute_shed_share(self, request_count: int) -> float:
@@ -30,6 +38,6 @@ class LoopLag:
 
     async def run(self, runtime: Runtime) -> None:
         while True:
-            due_at = runtime.get_time() + _INTERVAL_S
+            self._due_at = runtime.get_time() + _INTERVAL_S
             await asyncio.sleep(_INTERVAL_S)
-            self.record_lag(runtime.get_time() - due_at)
+            self.record_lag(runtime.get_time() - self._due_at)

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+from collections import defaultdict
 
 from hearthline.journal.records import Mode, Record, RequestInfo, Work
 from hearthline.journal.requests import DuplicateKeyError, VersionedRecord
@@ -10,10 +11,10 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Priority
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
 from hearthline.router import failures
-from hearthline.router.admission import Admission, OverloadControl
 from hearthline.router.context import RouterContext
-from hearthline.router.demand import Demand, compute_deadline_s
+from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand, compute_deadline_s
 from hearthline.router.lifecycle import OwnedRequest
+from hearthline.router.overload import Admission, Load, OverloadControl, measure_occupancy
 from hearthline.router.ownership import OwnedRequests
 from hearthline.router.pools import Pool
 from hearthline.router.reservations import Reservation
@@ -25,6 +26,8 @@ MAX_REQUEST_COUNT = 20_000
 
 _CERTAIN_OVERFLOW_RATIO = 2
 """A prompt estimated at this many contexts is refused at once. Below it, an engine decides."""
+_TOLERATED_LATENESS_S = 0.15
+"""Only a stall of the router makes a search end this much too late."""
 
 
 class SubmissionHandler:
@@ -32,7 +35,7 @@ class SubmissionHandler:
         self._context = context
         self._requests = requests
         self._tenants = tenants
-        self._overload_by_model: dict[str, OverloadControl] = {}
+        self._overload_by_model: defaultdict[str, OverloadControl] = defaultdict(OverloadControl)
         self._placing_count = 0
 
     async def submit(self, submission: Submission) -> RequestInfo | str:
@@ -100,32 +103,35 @@ class SubmissionHandler:
             raise RequestError(failures.describe_context_overflow(message))
         return pool
 
-    def _admit_request(self, submission: Submission) -> tuple[OverloadControl, Admission]:
+    def _admit_request(self, submission: Submission, pool: Pool) -> Admission:
         context, tenant = self._context, submission.tenant
         now = context.runtime.get_time()
         if not self._tenants.take_rate_token(tenant, len(context.membership.members), now):
             raise RequestError(failures.RATE_LIMITED)
-        overload = self._overload_by_model.get(submission.model)
-        if not overload:
-            overload = self._overload_by_model[submission.model] = OverloadControl(now)
-        admission = overload.admit(tenant, self._tenants.get_weight(tenant), now)
         request_count = len(self._requests) + self._placing_count
-        is_full = request_count >= MAX_REQUEST_COUNT
-        if is_full or (context.placer.sheds_load and admission is Admission.REFUSED):
+        if request_count >= MAX_REQUEST_COUNT:
             raise RequestError(failures.FLEET_BUSY)
-        shed_share = context.loop_lag.compute_shed_share(request_count)
-        if shed_share and context.runtime.rng.random() < shed_share:
-            # As a failure, it makes lasting saturation fall on the tenants above their share.
-            overload.record_placement(is_placed=False)
+        if not context.placer.sheds_load:
+            return Admission.FULL_SEARCH
+        overload = self._overload_by_model[submission.model]
+        if now >= overload.update_at:
+            lag_shed_share = context.loop_lag.compute_shed_share(request_count)
+            overload.update_load(Load(*measure_occupancy(pool), request_count, lag_shed_share), now)
+        weight = self._tenants.get_weight(tenant)
+        admission = overload.admit_request(tenant, weight, request_count, now)
+        if admission is Admission.REFUSED:
             raise RequestError(failures.FLEET_BUSY)
-        return overload, admission
+        return admission
 
     async def _place_request(self, submission: Submission) -> tuple[Reservation, float]:
+        context = self._context
         self._require_session()
         pool = self._find_pool(submission)
-        overload, admission = self._admit_request(submission)
         default_s = compute_deadline_s(pool, submission.prompt.token_count, submission.mode)
         deadline_s = submission.deadline_ms / 1000 if submission.deadline_ms else default_s
+        # The request may have waited in a socket for all of a stall, unseen by `received_at`.
+        if context.loop_lag.get_stall_s(submission.received_at) > max(deadline_s, default_s):
+            raise RequestError(failures.ROUTER_STALLED)
         demand = Demand(
             submission.model,
             submission.prompt,
@@ -133,19 +139,33 @@ class SubmissionHandler:
             submission.received_at + deadline_s,
             Priority.NEW,
             is_interactive=submission.mode is Mode.STREAMING,
-            is_above_share=admission is Admission.ABOVE_SHARE,
+            is_above_share=self._admit_request(submission, pool) is Admission.SHORT_SEARCH,
         )
+        offer = await self._find_timely_offer(demand)
+        # Neither a client's tight deadline nor a router that lacks its links is the fleet's load.
+        if offer or (deadline_s >= default_s and context.knows_fleet):
+            self._overload_by_model[submission.model].record_placement(is_placed=bool(offer))
+        if not offer:
+            raise RequestError(failures.FLEET_BUSY)
+        return offer, deadline_s
+
+    async def _find_timely_offer(self, demand: Demand) -> Reservation | None:
+        """Search, and drop an offer that a stall of the router has made too late."""
         self._placing_count += 1
         try:
             offer = await self._context.placer.find_offer(demand)
         finally:
             self._placing_count -= 1
-        # Neither a client's tight deadline nor a router that lacks its links is the fleet's load.
-        if offer or (deadline_s >= default_s and self._context.knows_fleet):
-            overload.record_placement(is_placed=bool(offer))
-        if not offer:
-            raise RequestError(failures.FLEET_BUSY)
-        return offer, deadline_s
+        if not self._context.placer.sheds_load:
+            return offer
+        now = self._context.runtime.get_time()
+        if offer and offer.predict_first_token(now) > demand.deadline_at + _TOLERATED_LATENESS_S:
+            offer.release()
+            offer = None
+        refuse_by = max(demand.deadline_at, demand.started_at + TARGET_FIRST_TOKEN_S)
+        if now > refuse_by + _TOLERATED_LATENESS_S:
+            raise RequestError(failures.ROUTER_STALLED)
+        return offer
 
     async def _accept_request(
         self, submission: Submission, offer: Reservation, deadline_s: float, idempotency_hash: bytes
@@ -179,6 +199,8 @@ class SubmissionHandler:
         except asyncio.CancelledError:
             self.abandon(request_id)
             raise
+        finally:
+            del committed  # Its exception's traceback holds this frame, and with it the prompt.
         context.metrics.accepted.inc()
         context.hedge_budget.record_acceptance()
         return info

@@ -1,0 +1,163 @@
+"""Refusal without probing: which share of new requests a router sheds.
+
+In an overload it holds the fleet's occupancy below a headroom, so that an admitted request almost
+always finds a slot, and a refused one waits for no search. All routers read the occupancy from the
+same reports, so they need no coordination. Outside an overload the fleet may fill completely.
+
+A fleet that runs out of prefill time has free slots. There the failed placements set the share.
+journal/faults.md has the effect of each constant.
+"""
+
+import enum
+import math
+from dataclasses import dataclass
+
+from hearthline.router.fair_shares import FairShares
+from hearthline.router.pools import Pool
+
+_UPDATE_INTERVAL_S = 0.05
+_LIGHT_LOAD_UPDATE_INTERVAL_S = 0.2
+_LIGHT_LOAD_OCCUPANCY = 0.6
+
+_MIN_HEADROOM = 0.06
+"""With a smaller share of free slots, searches begin to miss them."""
+_MAX_HEADROOM = 0.13
+_TREND_S = 0.7
+"""The occupancy is extrapolated this far, which makes up for the age of the reports."""
+_MIN_RAMP_SLOT_COUNT = 128
+"""In a smaller fleet, one burst that fits would look like the start of an overload."""
+
+_OVERLOAD_REFUSAL_SHARE = 0.1
+"""A smaller excess is left to fail in placement, because the headroom would cost as much."""
+_IGNORED_REFUSAL_COUNT = 3
+_OVERLOAD_HOLD_S = 1.5
+_MAX_PROBE_INTERVAL_S = 0.5
+
+_REFUSAL_MEMORY_S = 2.5
+_REFUSAL_GAIN = 0.8
+"""Below 1, so that routers which see the same occupancy converge on the same share."""
+_OCCUPANCY_GAIN = 6.0
+_FAILURE_MEMORY_S = 0.5
+_FAILURE_GAIN = 10.0
+_IGNORED_FAILURE_SHARE = 0.03
+
+
+class Admission(enum.Enum):
+    FULL_SEARCH = enum.auto()
+    SHORT_SEARCH = enum.auto()
+    REFUSED = enum.auto()
+
+
+@dataclass(frozen=True, slots=True)
+class Load:
+    """What a router sees of one model's fleet, and of itself."""
+
+    occupancy: float
+    slot_count: int
+    request_count: int
+    """The router's own requests in progress."""
+    lag_shed_share: float = 0.0
+    """The share to shed because the router's core is saturated."""
+
+
+@dataclass(slots=True)
+class _RecentRefusals:
+    """Exponentially decaying counts."""
+
+    memory_s: float
+    ignored_count: int = 0
+    request_count: float = 0.0
+    refusal_count: float = 0.0
+
+    def update_share(self, elapsed_s: float) -> float:
+        decay = math.exp(-elapsed_s / self.memory_s)
+        self.request_count *= decay
+        self.refusal_count *= decay
+        return max(0.0, self.refusal_count - self.ignored_count) / max(1.0, self.request_count)
+
+
+class OverloadControl:
+    """One router's control of one model's fleet. Call `update_load` once `update_at` is reached."""
+
+    def __init__(self) -> None:
+        self.update_at = -math.inf
+        self._shares = FairShares()
+        self._refusals = _RecentRefusals(_REFUSAL_MEMORY_S, _IGNORED_REFUSAL_COUNT)
+        """Of all requests, whether they were shed or failed in placement."""
+        self._failures = _RecentRefusals(_FAILURE_MEMORY_S)
+        """Of the requests that were given a search."""
+        self._mean_occupancy = 0.0
+        self._shortens_searches = False
+        self._updated_at = self._overloaded_at = self._searched_at = -math.inf
+        self._request_count_at_search = 0
+
+    def update_load(self, load: Load, now: float) -> None:
+        elapsed_s, self._updated_at = now - self._updated_at, now
+        refusal_share = self._refusals.update_share(elapsed_s)
+        failure_share = self._failures.update_share(elapsed_s)
+        excess_occupancy, is_ramp = self._predict_excess_occupancy(load, elapsed_s)
+        if is_ramp or refusal_share > _OVERLOAD_REFUSAL_SHARE:
+            self._overloaded_at = now
+        is_overloaded = now - self._overloaded_at < _OVERLOAD_HOLD_S
+        by_occupancy = by_failures = 0.0
+        # A router that has not searched lately asks the nodes instead of trusting their reports.
+        if is_overloaded and now - self._searched_at < _MAX_PROBE_INTERVAL_S:
+            by_occupancy = _REFUSAL_GAIN * refusal_share + _OCCUPANCY_GAIN * excess_occupancy
+            excess_failure_share = failure_share - _IGNORED_FAILURE_SHARE
+            by_failures = min(refusal_share, _FAILURE_GAIN * excess_failure_share)
+        self._shortens_searches = by_failures > max(by_occupancy, 0)
+        shed_share = max(by_occupancy, by_failures, load.lag_shed_share)
+        self._shares.update_level(shed_share, refusal_share, elapsed_s)
+        is_light = not (is_overloaded or shed_share) and load.occupancy < _LIGHT_LOAD_OCCUPANCY
+        self.update_at = now + (_LIGHT_LOAD_UPDATE_INTERVAL_S if is_light else _UPDATE_INTERVAL_S)
+
+    def admit_request(
+        self, tenant: str, weight: float, request_count: int, now: float
+    ) -> Admission:
+        self._refusals.request_count += 1
+        if not self._shares.admit_request(tenant, weight):
+            self._refusals.refusal_count += 1
+            return Admission.REFUSED
+        self._searched_at, self._request_count_at_search = now, request_count
+        if self._shortens_searches and self._shares.is_above_share(tenant):
+            return Admission.SHORT_SEARCH
+        return Admission.FULL_SEARCH
+
+    def record_placement(self, *, is_placed: bool) -> None:
+        self._failures.request_count += 1
+        self._failures.refusal_count += not is_placed
+        self._refusals.refusal_count += not is_placed
+
+    def _predict_excess_occupancy(self, load: Load, elapsed_s: float) -> tuple[float, bool]:
+        """Return how far the occupancy will be above its target, and whether a ramp causes that."""
+        # The occupancy of n slots fluctuates by about 1/sqrt(n).
+        headroom = min(_MIN_HEADROOM + 1 / math.sqrt(load.slot_count + 1), _MAX_HEADROOM)
+        gain = 1 - math.exp(-elapsed_s / _TREND_S)
+        self._mean_occupancy += gain * (load.occupancy - self._mean_occupancy)
+        trend = min(load.occupancy - self._mean_occupancy, headroom)
+        # Requests that ended since the last search freed slots that no report shows yet.
+        remaining_share = min(1.0, (load.request_count + 1) / (self._request_count_at_search + 1))
+        target = 1 - headroom
+        predicted = load.occupancy * remaining_share + trend
+        is_ramp = (
+            self._mean_occupancy < target < predicted
+            and trend > headroom / 2
+            and load.slot_count >= _MIN_RAMP_SLOT_COUNT
+            and self._shares.count_tenants() > 1  # Otherwise the headroom would protect nobody.
+        )
+        return predicted - target, is_ramp
+
+
+def measure_occupancy(pool: Pool) -> tuple[float, int]:
+    """Return the mean occupancy of the metro's GPUs, less the neighbours' room, and its slots.
+
+    Each GPU counts once, so that a home that claims many slots cannot cause refusals.
+    """
+    states = [state for gpu in pool.primary.gpus if (state := gpu.state).allowed_slots]
+    free_gpu_count = sum(max(0.0, 1 - s.used_slots / s.allowed_slots) for s in states)
+    for gpu in pool.neighbours.gpus:
+        # A neighbour's GPU keeps at least its last slot for its own metro.
+        if (free_slots := gpu.state.allowed_slots - gpu.state.used_slots - 1) > 0:
+            free_gpu_count += free_slots / gpu.state.allowed_slots
+    occupancy = max(0.0, 1 - free_gpu_count / max(1, len(states)))
+    return occupancy, sum(state.allowed_slots for state in states)

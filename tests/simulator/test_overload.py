@@ -1,0 +1,54 @@
+"""Admission on a simulated fleet: a hot tenant, and a router that stalls."""
+
+import asyncio
+from http import HTTPStatus
+
+import msgspec
+import pytest
+
+from hearthline.testbed.outcomes import get_status
+from hearthline.testbed.scenario import GpuClass, Metro
+from tests.support.simulator import METRO, create_cluster, create_request, run_requests
+
+UNIFORM_GPUS = (GpuClass("uniform", 1, 8, 8000, 40, 0.05, 50, 40),)
+
+
+def create_tenant_requests(tenant, rate_per_s, start_s, end_s):
+    requests = []
+    for index in range(rate_per_s * (end_s - start_s)):
+        request = create_request(f"{tenant}{index}", 1000 * (start_s + index / rate_per_s))
+        row = msgspec.structs.replace(request.row, tenant=tenant)
+        requests.append(msgspec.structs.replace(request, row=row))
+    return requests
+
+
+def test_hot_tenant_is_refused_at_once_and_costs_the_quiet_one_nothing():
+    metros = (Metro(METRO, nodes=30, routers=2),)
+    cluster = create_cluster(gpu_classes=UNIFORM_GPUS, metros=metros)
+    requests = create_tenant_requests("quiet", 15, 0, 14) + create_tenant_requests("hot", 90, 2, 12)
+    run = run_requests(cluster, sorted(requests, key=lambda request: request.row.arrival_ms))
+    assert (run.violations, run.leaks) == ([], {})
+    refused = [record for record in run.history.requests if get_status(record) != "completed"]
+    assert {record.tenant for record in refused} == {"hot"}
+    durations_s = sorted(record.calls[0].ended_at - record.sent_at for record in refused)
+    assert durations_s[int(0.99 * len(durations_s))] < 0.01
+
+
+@pytest.mark.parametrize("stall_s", [0.3, 0.7, 1.0, 1.5])
+def test_stalled_router_neither_accepts_nor_refuses_a_request_late(stall_s):
+    """The checker is not told of the stall, so it excuses nothing."""
+    metros = (Metro(METRO, nodes=10, routers=2),)
+    cluster = create_cluster(gpu_classes=UNIFORM_GPUS, metros=metros)
+    router_id = next(iter(cluster.routers))
+
+    async def stall_router():
+        await asyncio.sleep(2.01)
+        await cluster.pause("router", router_id)
+        await asyncio.sleep(stall_s)
+        await cluster.resume("router", router_id)
+
+    requests = [create_request(index, 20 * index, output_tokens=10) for index in range(250)]
+    run = run_requests(cluster, requests, stall_router)
+    assert (run.violations, run.leaks) == ([], {})
+    statuses = {record.calls[0].http_status for record in run.history.requests}
+    assert (HTTPStatus.SERVICE_UNAVAILABLE in statuses) == (stall_s > 0.8)
