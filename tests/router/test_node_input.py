@@ -8,7 +8,15 @@ import pytest
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.events import MAX_OUTPUT_BYTES, Chunk
 from hearthline.protocol.link import Identity, Role
-from hearthline.protocol.messages import PROTOCOL_VERSION, Cached, Events, GpuInfo, Hello, Prefix
+from hearthline.protocol.messages import (
+    PROTOCOL_VERSION,
+    Cached,
+    Events,
+    GpuInfo,
+    Grant,
+    Hello,
+    Prefix,
+)
 from hearthline.router.attempt import Attempt
 from hearthline.router.fleet import Fleet
 from hearthline.runtime import Runtime
@@ -18,11 +26,11 @@ MODEL = "model"
 PREFIX = Prefix(fingerprint=7, token_count=500)
 
 
-class NullLink:
+class RecordingLink:
     peer = Identity(Role.NODE, "home", "denver")
 
     def send(self, message):
-        pass
+        self.last_message = message
 
 
 @pytest.fixture
@@ -30,10 +38,11 @@ def fleet():
     return Fleet("denver", Runtime(), prefix_affinity=True)
 
 
-def connect_node(fleet, gpu_count=1):
-    node = fleet.accept_link(NullLink())
+def connect_node(fleet, gpu_count=1, **fields):
+    node = fleet.accept_link(RecordingLink())
     gpus = [GpuInfo(MODEL, 32_768, 8)] * gpu_count
-    node.handle_message(Hello(PROTOCOL_VERSION, PROTOCOL_VERSION, gpus, IDLE_STATES * gpu_count))
+    states = IDLE_STATES * gpu_count
+    node.handle_message(Hello(PROTOCOL_VERSION, PROTOCOL_VERSION, gpus, states, **fields))
     return node
 
 
@@ -44,6 +53,13 @@ async def test_output_limit_applies_to_chunks_as_reencoded(fleet):
     chunk = Chunk(b'{"choices":[],"numbers":[%b0]}' % (b"1e15," * (MAX_OUTPUT_BYTES // 10)))
     with pytest.raises(ProtocolError, match="output exceeds"):
         node.handle_message(Events(1, 0, [chunk]))
+
+
+@pytest.mark.parametrize("fields", [{}, {"accepts_compression": True}])
+def test_only_a_node_that_accepts_compression_gets_it(fleet, fields):
+    node = connect_node(fleet, **fields)
+    node.send_grant(Grant(1, "request", 1, bytes(100_000), is_streaming=True))
+    assert node.link.last_message.is_compressed == bool(fields)
 
 
 def test_prefix_index_does_not_retain_a_closed_link(fleet):

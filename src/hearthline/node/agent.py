@@ -112,7 +112,9 @@ class Agent:
     def handle_link_open(self, link: Link) -> None:
         gpus = [GpuInfo(e.model, e.context_tokens, e.slots) for e in self.config.engines]
         states = self.ledger.get_states(self._runtime.get_time())
-        link.send(Hello(MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, gpus, states))
+        link.send(
+            Hello(MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, gpus, states, accepts_compression=True)
+        )
 
     def handle_link_message(self, link: Link, message: Message) -> None:
         now = self._runtime.get_time()

@@ -14,6 +14,7 @@ from hearthline.node.interfaces import Engine, EngineCall, JsonObject
 from hearthline.node.ledger import Reservation, Route
 from hearthline.node.output import Output, OutputTooLargeError
 from hearthline.node.usage import build_usage
+from hearthline.protocol.grants import read_grant_body
 from hearthline.protocol.link import Link
 from hearthline.protocol.messages import (
     MIN_PREFIX_TOKENS,
@@ -54,7 +55,7 @@ class Attempt:
         runtime: Runtime,
         handle_change: Callable[["Attempt"], None],
     ) -> None:
-        now = runtime.get_time()
+        body, now = read_grant_body(grant), runtime.get_time()
         self.key = (grant.request_id, grant.attempt)
         self.gpu = gpu = reservation.gpu
         self.state = State.RUNNING
@@ -84,7 +85,7 @@ class Attempt:
         # While `gpu.started_count` has this value, the attempt has had the GPU to itself.
         self._exclusive_start_count = gpu.started_count if gpu.used_slots == 1 else 0
         gpu.predictor.start_prefill(self._prefill, now)
-        self._call: EngineCall | None = engine.start_call(grant.body, self)
+        self._call: EngineCall | None = engine.start_call(body, self)
 
     def is_charged(self) -> bool:
         return self._call is not None

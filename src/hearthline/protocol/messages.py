@@ -113,6 +113,8 @@ class Hello(_Fields, frozen=True, tag=1):
     max_version: int
     gpus: Annotated[list[GpuInfo], msgspec.Meta(max_length=MAX_GPU_COUNT)]
     states: _GpuStates
+    accepts_compression: bool = False
+    """Whether a `Grant` may have `is_compressed`."""
 
 
 class Welcome(_Fields, frozen=True, tag=2):
@@ -200,6 +202,8 @@ class Grant(_Fields, frozen=True, tag=11):
     """A Chat Completions request. The node adds only streaming options and its engine's extras."""
     is_streaming: bool
     """Whether a client is waiting for each token. Otherwise the node may coalesce more."""
+    is_compressed: bool = False
+    """Whether `body` is a zstd frame that states its content size."""
 
 
 class Events(_Fields, frozen=True, tag=12):

@@ -231,7 +231,7 @@ class OwnedRequest:
         now = self._context.runtime.get_time()
         attempt = self._start_attempt(node, offer.handle, offer.predict_first_token(now))
         body = self._work.prompt.body
-        node.link.send(
+        node.send_grant(
             Grant(offer.handle, info.request_id, self.record.attempt, body, is_streaming)
         )
         return attempt

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Protocol, TypeAlias
 
 from hearthline.protocol.errors import ProtocolError
+from hearthline.protocol.grants import compress_grant
 from hearthline.protocol.link import Link
 from hearthline.protocol.messages import (
     LINK_TIMEOUT_S,
@@ -15,6 +16,7 @@ from hearthline.protocol.messages import (
     Finish,
     GpuInfo,
     GpuState,
+    Grant,
     Hello,
     Message,
     Ping,
@@ -85,6 +87,7 @@ class NodeLink:
     """Passes each reply to the receiver of its handle. Replies for other handles are dropped."""
 
     __slots__ = (
+        "_accepts_compression",
         "_counted_since",
         "_fleet",
         "_get_time",
@@ -115,6 +118,7 @@ class NodeLink:
         self.receivers: dict[int, Receiver] = {}
         self.is_open = True
         self.silent_tick_count = 0
+        self._accepts_compression = False
         self._fleet = fleet
         self._get_time = get_time
         self._last_handle = 0
@@ -124,6 +128,9 @@ class NodeLink:
     def allocate_handle(self) -> int:
         self._last_handle += 1
         return self._last_handle
+
+    def send_grant(self, grant: Grant) -> None:
+        self.link.send(compress_grant(grant) if self._accepts_compression else grant)
 
     def handle_tick(self, now: float) -> None:
         self.silent_tick_count += 1
@@ -208,6 +215,7 @@ class NodeLink:
         if not hello.gpus or len(hello.gpus) != len(hello.states):
             raise ProtocolError("Hello needs at least one GPU, and one state for each")
         self.gpus = [Gpu(self, i, info, hello.states[i]) for i, info in enumerate(hello.gpus)]
+        self._accepts_compression = hello.accepts_compression
         self.link.send(Welcome(version))
         self._fleet.add_node(self)
         self.send_ping(self._get_time())
