@@ -8,7 +8,6 @@ import ssl
 from typing import cast
 from urllib.parse import urlsplit
 
-import aiofastnet
 import httptools
 
 from hearthline.journal.store import StoreFullError, StoreUnavailableError
@@ -138,8 +137,8 @@ class Endpoint:
 
     async def _open_connection(self) -> _Connection:
         try:
-            _, connection = await aiofastnet.create_connection(
-                asyncio.get_running_loop(),
+            # Not aiofastnet's, which mishandles a cancelled handshake; see journal/store.md.
+            _, connection = await asyncio.get_running_loop().create_connection(
                 lambda: _Connection(self.url, self._idle_connections),
                 self._parts.hostname or "",
                 self._parts.port or 0,
