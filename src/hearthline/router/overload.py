@@ -31,6 +31,8 @@ _OVERLOAD_REFUSAL_SHARE = 0.1
 """A smaller excess is left to fail in placement, because the headroom would cost as much."""
 _IGNORED_REFUSAL_COUNT = 3
 _OVERLOAD_HOLD_S = 1.5
+_HOLDING_SHED_SHARE = 0.2
+"""Shedding this much prolongs an overload, whose onset the mean refusal share shows too late."""
 _MAX_PROBE_INTERVAL_S = 0.5
 
 _REFUSAL_MEMORY_S = 2.5
@@ -103,6 +105,8 @@ class OverloadControl:
         # A router that has not searched lately asks the nodes instead of trusting their reports.
         if is_overloaded and now - self._searched_at < _MAX_PROBE_INTERVAL_S:
             by_occupancy = _REFUSAL_GAIN * refusal_share + _OCCUPANCY_GAIN * excess_occupancy
+            if by_occupancy > _HOLDING_SHED_SHARE:
+                self._overloaded_at = now
             excess_failure_share = failure_share - _IGNORED_FAILURE_SHARE
             by_failures = min(refusal_share, _FAILURE_GAIN * excess_failure_share)
         self._shortens_searches = by_failures > max(by_occupancy, 0)
