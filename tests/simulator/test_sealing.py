@@ -3,6 +3,7 @@
 import asyncio
 
 from hearthline.journal import keys
+from hearthline.journal.packs import get_pack_key
 from hearthline.journal.records import encode_value
 from hearthline.journal.sessions import Member
 from hearthline.journal.store import Transaction
@@ -26,7 +27,8 @@ def test_sealing_waits_until_a_pack_can_hold_its_long_requests_too():
     run = run_requests(cluster, create_pairs(25), lambda: asyncio.sleep(70))
     assert run.violations == []
     assert count_keys(cluster, keys.RECEIPT) == count_keys(cluster, keys.OUTCOME) == 0
-    assert 25 <= count_keys(cluster, keys.PACK) < 40
+    pack_keys = {get_pack_key(record.request_id) for record in run.history.requests}
+    assert count_keys(cluster, keys.PACK) == len(pack_keys) < len(run.history.requests)
 
 
 def test_nothing_is_packed_while_a_router_of_release_0_2_has_a_session():
