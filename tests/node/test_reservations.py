@@ -186,11 +186,35 @@ async def test_served_prefix_is_discounted_until_the_engine_stops_caching_it(hom
 
 
 @with_home()
+async def test_cache_size_is_learned_from_the_ages_of_hits_and_misses(home):
+    def is_expected_in_cache(fingerprint):
+        pull = home.router.reserve(1000, prefixes=[Prefix(fingerprint, 1000)], **NO_DEADLINE)
+        home.router.deliver(Release(pull.handle))
+        return pull.cached_tokens == 1000
+
+    for fingerprint in range(8):
+        await serve_request(home, 1.0, prefixes=[Prefix(fingerprint, 1000)])
+    await serve_request(home, 1.0, prefixes=[Prefix(4, 1000)])
+    assert [f for f in range(8) if is_expected_in_cache(f)] == [4, 5, 6, 7]
+    await serve_request(home, 0.01, cached_share=1.0, prefixes=[Prefix(2, 1000)])
+    assert [f for f in range(8) if is_expected_in_cache(f)] == [2, 3, 4, 5, 6, 7]
+
+
+@with_home()
 async def test_old_prefixes_are_evicted(home):
     for fingerprint in range(100):
         await serve_request(home, 1.0, prefixes=[Prefix(fingerprint, 1000)])
     pulls = [home.router.reserve(1000, prefixes=[Prefix(f, 1000)], **NO_DEADLINE) for f in (0, 99)]
     assert [pull.cached_tokens for pull in pulls] == [0, 1000]
+
+
+@with_home()
+async def test_no_pull_can_make_an_earlier_hold_miss_its_deadline(home):
+    hold = home.router.reserve(300, time_left_ms=600)
+    assert isinstance(home.router.reserve(500, **NO_DEADLINE), Decline)
+    assert isinstance(home.router.reserve(200, **NO_DEADLINE), Pull)
+    home.router.deliver(Release(hold.handle))
+    assert isinstance(home.router.reserve(500, **NO_DEADLINE), Pull)
 
 
 @with_home()

@@ -52,6 +52,24 @@ def test_long_prompts_find_the_few_fast_gpus():
     assert 0 < slowest["placement_ms"] < slowest["ttft_ms"] - 500
 
 
+def test_short_prompt_on_an_idle_fleet_reserves_on_two_gpus():
+    cluster = create_metro(40)
+    messages = []
+    cluster.fabric.observers.append(lambda link, message: messages.append(message))
+    run_requests(cluster, [create_request(i, 500 * i, prompt_tokens=100) for i in range(10)])
+    assert sum(isinstance(message, Reserve) for message in messages) == 20
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_long_prompts_of_a_burst_each_get_a_fast_gpu(seed):
+    cluster = create_metro(60, seed=seed)
+    requests = [
+        create_request(i, prompt_tokens=5000 if i % 8 == 7 else 400, output_tokens=5)
+        for i in range(40)
+    ]
+    assert max(map(get_ttft_ms, run_requests(cluster, requests).history.requests)) < 800
+
+
 def test_prompt_that_no_gpu_can_start_in_800_ms_is_served_and_not_busy():
     cluster = create_metro(4, (replace(SLOW, share=1.0),))
     (record,) = run_requests(cluster, [create_request(prompt_tokens=16_000)]).history.requests

@@ -31,7 +31,7 @@ _GRANT_TOLERANCE_S = 0.1
 """A rejection costs the router about this long, so a smaller overrun is accepted."""
 _CONTENTION_QUEUE_S = 0.1
 """A reservation that only holds are blocking waits this long, since most holds are released."""
-_SURPLUS_HEADROOM_SHARE = 0.25
+_SURPLUS_HEADROOM_SHARE = 0.1
 _SURPLUS_MAX_BACKLOG_S = 0.2
 
 Route: TypeAlias = tuple[Link, int]
@@ -184,9 +184,15 @@ class SlotLedger:
             gpu, free_slots, now
         ):
             return None
-        held_s = sum(hold.prefill.predicted_s for hold in self._holds if hold.gpu is gpu)
+        held_s, deadline_at = 0.0, reservation.deadline_at
+        for hold in self._holds:
+            if hold.gpu is gpu:
+                held_s += hold.prefill.predicted_s
+                # This grant may overtake that one, which must then still be on time.
+                if now + hold.prefill.predicted_s < hold.deadline_at:
+                    deadline_at = min(deadline_at, hold.deadline_at)
         first_token_s = gpu.predictor.predict_first_token_s(prefill, held_s, now)
-        if now + first_token_s > reservation.deadline_at:
+        if now + first_token_s > deadline_at:
             return None
         reservation.pulled_at = now
         reservation.expires_at = now + reservation.hold_s

@@ -4,6 +4,7 @@ The engine is modelled as running prefills one at a time, in order of arrival. R
 router's estimated tokens, so they also absorb the error of that estimate.
 """
 
+import math
 from collections import OrderedDict
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -19,7 +20,6 @@ _PREFILL_MEMORY_TOKENS = 8000
 _DECODE_MEMORY_TOKENS = 400
 _MAX_SAMPLE_RATIO = 3.0
 """Limits what one sample, taken across a pause for example, can do to a rate."""
-_CACHE_HIT_GAIN = 0.2
 _MIN_PREFIX_COST_TOKENS = 64
 
 
@@ -51,24 +51,29 @@ class PrefixTable:
 
     def __init__(self, capacity_tokens: int) -> None:
         self._free_tokens = capacity_tokens
-        self._cost_tokens: OrderedDict[int, int] = OrderedDict()
+        self._added_tokens = 0
+        # The tokens that each prefix adds to its predecessor, and `_added_tokens` at its last use.
+        self._entries: OrderedDict[int, tuple[int, int]] = OrderedDict()
 
-    def count_matched_tokens(self, prefixes: Sequence[Prefix]) -> int:
+    def find_match(self, prefixes: Sequence[Prefix]) -> tuple[int, int]:
+        """Return the longest known prefix's tokens, and its age: the tokens added since its use."""
         for prefix in reversed(prefixes):
-            if prefix.fingerprint in self._cost_tokens:
-                return prefix.token_count
-        return 0
+            if entry := self._entries.get(prefix.fingerprint):
+                return prefix.token_count, self._added_tokens - entry[1]
+        return 0, 0
 
     def add_prefixes(self, prefixes: Sequence[Prefix]) -> None:
         # Longest first, so that a prompt's tail is evicted before its head.
         for index in reversed(range(len(prefixes))):
             prefix = prefixes[index]
-            added_tokens = prefix.token_count - (prefixes[index - 1].token_count if index else 0)
-            cost_tokens = max(added_tokens, _MIN_PREFIX_COST_TOKENS)
-            self._free_tokens += self._cost_tokens.pop(prefix.fingerprint, 0) - cost_tokens
-            self._cost_tokens[prefix.fingerprint] = cost_tokens
+            own_tokens = prefix.token_count - (prefixes[index - 1].token_count if index else 0)
+            cost_tokens = max(own_tokens, _MIN_PREFIX_COST_TOKENS)
+            new_tokens = cost_tokens - self._entries.pop(prefix.fingerprint, (0, 0))[0]
+            self._free_tokens -= new_tokens
+            self._added_tokens += max(0, new_tokens)
+            self._entries[prefix.fingerprint] = cost_tokens, self._added_tokens
         while self._free_tokens < 0:
-            self._free_tokens += self._cost_tokens.popitem(last=False)[1]
+            self._free_tokens += self._entries.popitem(last=False)[1][0]
 
 
 @dataclass(slots=True, eq=False)
@@ -79,8 +84,10 @@ class Prefill:
     prefixes: Sequence[Prefix]
     matched_tokens: int
     """The longest prefix that this GPU has served."""
+    age_tokens: int
+    """How many other tokens the GPU has prefilled since."""
     cached_tokens: int
-    """The part of `matched_tokens` that the engine is expected to still hold."""
+    """`matched_tokens` if the engine is expected to still hold them, or else 0."""
     predicted_s: float
     measured_s: float = 0.0
 
@@ -94,13 +101,17 @@ class Predictor:
         self._prefill_started_at = 0.0
         self._backlog: list[Prefill] = []
         self._prefixes = PrefixTable(config.slots * config.context_tokens)
-        self._cache_hit_share = 1.0
+        self._eviction_age_tokens = math.inf
+        """The age at which the engine's cache loses a prefix, learned from hits and misses."""
 
     def estimate_prefill(self, prompt_tokens: int, prefixes: Sequence[Prefix]) -> Prefill:
-        matched_tokens = max(0, min(self._prefixes.count_matched_tokens(prefixes), prompt_tokens))
-        cached_tokens = int(matched_tokens * self._cache_hit_share)
+        matched_tokens, age_tokens = self._prefixes.find_match(prefixes)
+        matched_tokens = max(0, min(matched_tokens, prompt_tokens))
+        cached_tokens = matched_tokens if age_tokens < self._eviction_age_tokens else 0
         predicted_s = (prompt_tokens - cached_tokens) * self.prefill_rate.token_s
-        return Prefill(prompt_tokens, prefixes, matched_tokens, cached_tokens, predicted_s)
+        return Prefill(
+            prompt_tokens, prefixes, matched_tokens, age_tokens, cached_tokens, predicted_s
+        )
 
     def predict_backlog_s(self, now: float) -> float:
         """Return the time until the engine has finished the prefills that it was given."""
@@ -152,8 +163,10 @@ class Predictor:
         if cached_share is not None:
             cached_tokens = cached_share * prefill.prompt_tokens
             if prefill.matched_tokens >= _MIN_PREFILL_SAMPLE_TOKENS:
-                hit_share = min(1.0, cached_tokens / prefill.matched_tokens)
-                self._cache_hit_share += _CACHE_HIT_GAIN * (hit_share - self._cache_hit_share)
+                if 2 * cached_tokens < prefill.matched_tokens:
+                    self._eviction_age_tokens = min(self._eviction_age_tokens, prefill.age_tokens)
+                elif prefill.age_tokens >= self._eviction_age_tokens:
+                    self._eviction_age_tokens = prefill.age_tokens + 1
         computed_tokens = prefill.prompt_tokens - cached_tokens
         if prefill.measured_s and computed_tokens >= _MIN_PREFILL_SAMPLE_TOKENS:
             duration_s = prefill.measured_s - self.decode_rate.token_s

@@ -9,18 +9,19 @@ from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand
 from hearthline.router.fleet import Fleet
 from hearthline.router.node_link import Gpu
 from hearthline.router.pools import Pool
-from hearthline.router.ranking import choose_gpus, compute_cost, is_worth_another_round
+from hearthline.router.ranking import ROUND_COUNT, choose_gpus, compute_cost, is_worth_another_round
 from hearthline.router.reservations import Reservation, ReservationSet
 from hearthline.runtime import Runtime
 
-_ROUND_COUNT = 3
+_MAX_ROUND_COUNT = 6
+"""Rounds beyond `ROUND_COUNT` only try to improve an offer, so they never delay a refusal."""
 _ROUND_RTT_COUNT = 1.6
 _ROUND_SLACK_S = 0.01
 _COLLECT_S = 0.03
 """How long after the first pull a cheaper one may arrive."""
 _MIN_SAVING = 0.02
 """A reservation is waited for only if its estimated cost is lower than the offer's by this."""
-_HOLDER_WAIT_S = 0.2
+_HOLDER_WAIT_S = 0.45
 """How long a reservation may wait for a slot on the GPU that has its prefix."""
 _GRANT_MARGIN_S = 0.05
 _BUSY_AFTER_S = 0.13
@@ -54,10 +55,8 @@ class Placer:
         first_token_at = pull.predict_first_token(now)
         if first_token_at > demand.deadline_at:
             return math.inf
-        prefill_tokens = max(0, demand.prompt.token_count - pull.cached_tokens)
-        prefill_s = prefill_tokens / state.prefill_tokens_per_s
         return compute_cost(
-            pool, demand, pull.gpu, first_token_at, state.used_slots, prefill_s, now
+            pool, demand, pull.gpu, first_token_at, state.used_slots, pull.prefill_s, now
         )
 
 
@@ -94,10 +93,12 @@ class _Search:
 
     async def run(self) -> None:
         reservations = self._reservations
-        for round_number in range(1, _ROUND_COUNT + 1):
-            await self._run_round(round_number)
+        for round_number in range(1, _MAX_ROUND_COUNT + 1):
+            await self._run_round(min(round_number, ROUND_COUNT))
+            if self._is_satisfied():
+                break
             has_time = self._get_time() + self._pool.typical_rtt_s < self._search_timeout_at
-            if self._is_satisfied() or not has_time:
+            if not reservations.offer and (round_number >= ROUND_COUNT or not has_time):
                 break
         await reservations.wait_until(
             lambda: self._is_satisfied() or not (reservations.unanswered or reservations.queued),
@@ -118,16 +119,17 @@ class _Search:
 
     async def _run_round(self, round_number: int) -> None:
         reservations, cached_tokens, now = self._reservations, self._cached_tokens, self._get_time()
-        asked = reservations.by_gpu
+        excluded = reservations.list_excluded_gpus()
         costs = choose_gpus(
-            self._pool, self._demand, cached_tokens, asked, round_number, now, self._rng
+            self._pool, self._demand, cached_tokens, excluded, round_number, now, self._rng
         )
         for gpu, cost in costs.items():
             holder_wait_s = _HOLDER_WAIT_S if gpu in cached_tokens else 0.0
             reservations.reserve(gpu, cost, max(self._queue_s, holder_wait_s))
+        timeout_at = self._get_last_grant_time() if reservations.offer else self._search_timeout_at
         await reservations.wait_until(
-            lambda: reservations.offer or not reservations.unanswered,
-            min(now + self._round_s, self._search_timeout_at),
+            lambda: self._is_satisfied() or not reservations.unanswered,
+            min(now + self._round_s, timeout_at),
         )
         await self._wait_for_saving(reservations.unanswered.keys, self._get_time() + _COLLECT_S)
 
@@ -162,4 +164,4 @@ class _Search:
         limit_at = demand.deadline_at
         if demand.is_interactive and first_token_at < target_at:
             limit_at = min(limit_at, target_at)
-        return now + limit_at - first_token_at - _GRANT_MARGIN_S
+        return max(now, offer.needed_at) + limit_at - first_token_at - _GRANT_MARGIN_S

@@ -74,6 +74,8 @@ class Pool:
         self.typical_rtt_s = statistics.median([gpu.node.health.rtt_s for gpu in reference])
         for members in classes.values():
             _update_class_load(members)
+        self.full_share = sum([gpu.class_full_share for gpu in reference]) / len(reference)
+        """The share of the GPUs that have no free slot."""
 
 
 def _update_class_load(members: Sequence[Gpu]) -> None:

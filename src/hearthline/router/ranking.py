@@ -11,10 +11,15 @@ from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand
 from hearthline.router.node_link import Gpu
 from hearthline.router.pools import Pool
 
+ROUND_COUNT = 3
+"""Each round samples more widely. The last includes GPUs that meet only the deadline."""
+
 _SAMPLE_SIZE = 8
-_FAST_PREFILL_S = 0.42
-"""A second sample is drawn from the GPUs that prefill the prompt within this time."""
-_RESERVATION_COUNT = 5
+_MAX_RESERVATION_COUNT = 6
+_MAX_MISS_CHANCE = 0.1
+"""A first round reserves until the chance that no GPU makes a good offer is below this."""
+_MIN_BUSY_CHANCE = 0.05
+_MAX_BUSY_CHANCE = 0.7
 _REPORT_LIFETIME_S = 0.5
 """A GPU's own report fades into the mean of its class with this time constant."""
 _RANK_NOISE = 0.7
@@ -24,12 +29,15 @@ _SLOT_PRICE = 0.3
 _SLOT_SPEED_EXPONENT = 0.3
 _PREFILL_PRICE = 0.6
 _INTERFERENCE_PRICE = 0.3
-_SCARCITY_PRICE = 0.5
+_SCARCITY_PRICE = 1.0
 """Also applies to an idle GPU, so that a burst leaves some fast ones to its long prompts."""
-_FULL_PRICE = 0.3
+_FULL_PRICE = 0.6
 _NON_INTERACTIVE_URGENCY = 0.1
 
 _SATISFACTORY_WAIT_S = 0.55
+_MAX_SATISFACTORY_WAIT_S = 0.75
+_OVERHEAD_S = 0.13
+"""The part of a satisfactory wait that is not the prompt's own prefill."""
 _MIN_GAIN_S = 0.04
 
 
@@ -37,7 +45,7 @@ def choose_gpus(
     pool: Pool,
     demand: Demand,
     cached_tokens: Mapping[Gpu, int],
-    asked: Container[Gpu],
+    excluded: Container[Gpu],
     round_number: int,
     now: float,
     rng: random.Random,
@@ -52,13 +60,14 @@ def choose_gpus(
     avoids_gray = demand.is_interactive and not pool.is_mostly_gray
     costs: dict[Gpu, float] = {}
     ranks: dict[Gpu, float] = {}
+    miss_chances: dict[Gpu, float] = {}
     for gpu in (*cached_tokens, *_sample_gpus(pool, demand, round_number, now, rng)):
         state, health = gpu.state, gpu.node.health
         prefill_s = (prompt_tokens - cached_tokens.get(gpu, 0)) / state.prefill_tokens_per_s
         start_at = now + 2 * health.rtt_s
         if (
             start_at + prefill_s > demand.deadline_at
-            or gpu in asked
+            or gpu in excluded
             or gpu in costs
             or not state.allowed_slots
             or health.is_unresponsive
@@ -74,8 +83,18 @@ def choose_gpus(
         costs[gpu] = compute_cost(pool, demand, gpu, first_token_at, used_slots, prefill_s, now)
         noise = costs[gpu] * _RANK_NOISE * rng.random()
         ranks[gpu] = 0 if gpu in cached_tokens else costs[gpu] + noise + _FULL_PRICE * full_chance
-    chosen = sorted(ranks, key=ranks.__getitem__)[: _RESERVATION_COUNT * round_number]
-    return {gpu: costs[gpu] for gpu in chosen}
+        # The longer its own prefill, the less of another's a request can wait for.
+        busy_chance = min(_MIN_BUSY_CHANCE + prefill_s, _MAX_BUSY_CHANCE)
+        miss_chances[gpu] = 1 - (1 - full_chance) * (1 - busy_chance)
+    # Each pull holds a slot and inflates other predictions, so an easy request asks only two GPUs.
+    chosen: dict[Gpu, float] = {}
+    miss_chance = 1.0
+    for gpu in sorted(ranks, key=ranks.__getitem__)[: _MAX_RESERVATION_COUNT * round_number]:
+        chosen[gpu] = costs[gpu]
+        miss_chance *= miss_chances[gpu]
+        if len(chosen) > 1 and miss_chance < _MAX_MISS_CHANCE**round_number:
+            break
+    return chosen
 
 
 def compute_cost(
@@ -109,22 +128,35 @@ def is_worth_another_round(pool: Pool, demand: Demand, first_token_at: float, no
     fastest_s = 2 * pool.typical_rtt_s + demand.prompt.token_count / pool.best_prefill_rate
     return (
         demand.is_interactive
-        and first_token_at > demand.started_at + _SATISFACTORY_WAIT_S
+        and first_token_at > demand.started_at + _get_satisfactory_wait_s(pool)
         and first_token_at > now + fastest_s + _MIN_GAIN_S
     )
+
+
+def _get_satisfactory_wait_s(pool: Pool) -> float:
+    """On a full fleet, a search for the fastest GPU costs more throughput than it saves time."""
+    return min(_SATISFACTORY_WAIT_S + pool.full_share, _MAX_SATISFACTORY_WAIT_S)
 
 
 def _sample_gpus(
     pool: Pool, demand: Demand, round_number: int, now: float, rng: random.Random
 ) -> list[Gpu]:
     count, prompt_tokens = _SAMPLE_SIZE * round_number, demand.prompt.token_count
-    min_rate = prompt_tokens / max(demand.deadline_at - now - 2 * pool.typical_rtt_s, 0.001)
-    sample = list(pool.primary.sample_gpus(count, min_rate, rng))
+    start_at = now + 2 * pool.typical_rtt_s
+    min_rate = prompt_tokens / max(demand.deadline_at - start_at, 0.001)
     if demand.is_interactive:
-        fast_rate = max(min_rate, prompt_tokens / _FAST_PREFILL_S)
-        sample += pool.primary.sample_gpus(count, fast_rate, rng)
+        target_s = max(demand.started_at + TARGET_FIRST_TOKEN_S - start_at, 0.001)
+        target_rate = prompt_tokens / target_s if round_number < ROUND_COUNT else 0.0
+        fast_rate = prompt_tokens / (_get_satisfactory_wait_s(pool) - _OVERHEAD_S)
+        sample = [
+            *pool.primary.sample_gpus(count, max(min_rate, target_rate), rng),
+            *pool.primary.sample_gpus(count, max(min_rate, fast_rate), rng),
+        ]
     else:
-        sample += pool.gray.sample_gpus(count, min_rate, rng)
+        sample = [
+            *pool.primary.sample_gpus(count, min_rate, rng),
+            *pool.gray.sample_gpus(count, min_rate, rng),
+        ]
     if round_number > 1 or not pool.primary.gpus:
         sample += pool.neighbours.sample_gpus(count, min_rate, rng)
     return sample

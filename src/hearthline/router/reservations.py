@@ -23,20 +23,23 @@ _DEADLINE_MARGIN_S = 0.03
 class Reservation:
     """One reservation. Once it is pulled, it is an offer that can be granted or released."""
 
-    __slots__ = ("_owner", "cached_tokens", "cost", "first_token_s", "gpu", "handle")
+    __slots__ = ("_owner", "cost", "first_token_s", "gpu", "handle", "needed_at", "prefill_s")
 
     def __init__(self, owner: "ReservationSet", gpu: Gpu, cost: float) -> None:
         self.gpu = gpu
         self.handle = gpu.node.allocate_handle()
         self.cost = cost
         """Estimated until the pull arrives."""
+        self.needed_at = 0.0
+        """Until then a grant would only wait behind the GPU's backlog and its other holds."""
         self.first_token_s = 0.0
-        self.cached_tokens = 0
+        """Predicted time from `needed_at` to the first token, without the link's delay."""
+        self.prefill_s = 0.0
         self._owner = owner
 
     def predict_first_token(self, granted_at: float) -> float:
         """Return when the first token would reach the router."""
-        return granted_at + self.gpu.node.health.rtt_s + self.first_token_s
+        return max(granted_at, self.needed_at) + self.gpu.node.health.rtt_s + self.first_token_s
 
     def release(self) -> None:
         node = self.gpu.node
@@ -45,9 +48,7 @@ class Reservation:
 
     def handle_reply(self, reply: NodeReply) -> None:
         if isinstance(reply, Pull):
-            self.first_token_s = reply.first_token_ms / 1000
-            self.cached_tokens = reply.cached_tokens
-            self._owner.record_pull(self)
+            self._owner.record_pull(self, reply)
         elif isinstance(reply, Decline):
             if not reply.is_queued:
                 del self.gpu.node.receivers[self.handle]
@@ -109,6 +110,18 @@ class ReservationSet:
             )
         )
 
+    def list_excluded_gpus(self) -> list[Gpu]:
+        """Return the asked GPUs that are full, or whose reservation is still in force.
+
+        The others may be asked again, because the holds that spoiled their answers soon end.
+        """
+        return [
+            gpu
+            for gpu, reservation in self.by_gpu.items()
+            if reservation.handle in gpu.node.receivers
+            or gpu.state.used_slots >= gpu.state.allowed_slots
+        ]
+
     def is_settled(self) -> bool:
         """Return whether a pull has arrived, or none can arrive any more."""
         return bool(self.offer) or not (self.unanswered or self.queued)
@@ -119,7 +132,7 @@ class ReservationSet:
             gpu = offer.gpu
             del self.by_gpu[gpu]
             # The next request must not take the GPU to be as idle as its pull reported.
-            backlog_ms = int(1000 * (offer.first_token_s + gpu.node.health.rtt_s))
+            backlog_ms = int(1000 * (offer.predict_first_token(self._get_time()) - gpu.state_at))
             used_slots = gpu.state.used_slots + 1
             gpu.state = replace(gpu.state, used_slots=used_slots, backlog_ms=backlog_ms)
         return offer
@@ -136,11 +149,18 @@ class ReservationSet:
         finally:
             timer.cancel()
 
-    def record_pull(self, reservation: Reservation) -> None:
+    def record_pull(self, reservation: Reservation, pull: Pull) -> None:
         if reservation is self.offer:
             raise ProtocolError("a reservation was pulled twice")
         self.unanswered.pop(reservation, None)
         self.queued.pop(reservation, None)
+        gpu = reservation.gpu
+        prefill_tokens = max(0, self._demand.prompt.token_count - pull.cached_tokens)
+        reservation.prefill_s = prefill_tokens / gpu.state.prefill_tokens_per_s
+        own_s = reservation.prefill_s + 1 / gpu.state.decode_tokens_per_s
+        slack_s = max(0.0, pull.first_token_ms / 1000 - own_s - gpu.node.health.rtt_s)
+        reservation.needed_at = self._get_time() + slack_s
+        reservation.first_token_s = pull.first_token_ms / 1000 - slack_s
         reservation.cost = self._price_pull(reservation)
         loser: Reservation | None = reservation
         if reservation.cost < (self._price_pull(self.offer) if self.offer else math.inf):
