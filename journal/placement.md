@@ -20,14 +20,14 @@ treat differences under 60 ms in one run as ties. docs/benchmarks.md has the fig
 | | Within 800 ms, 1x | p99, 1x | Within 800 ms, 2x |
 |---|---|---|---|
 | 0.1.0 | 99.71% | 618 ms | 98.39% |
-| Now, seeds 1 to 4 (1x at full length) | 99.91 to 99.95% | 520 to 541 ms | 99.65, 99.60, 99.04, 98.67% |
+| 0.2.0, seeds 1 to 4 (1x at full length) | 99.91 to 99.95% | 520 to 541 ms | 99.65, 99.60, 99.04, 98.67% |
 
 The second row was measured just before the slot and prefill prices were lowered from 0.4 and 0.7 to 0.3
 and 0.6, between values that tied, and before the price on idle fast GPUs was added. On real processes at
 2x, the commit with that price had 99.09, 97.68 and 98.54% against 97.77, 97.41 and 98.42% for commit
 9c52850, in alternating runs. The older commit's runs also waited longer for the host's CPUs.
 
-## What worked, one change at a time
+## What worked in 0.2.0, one change at a time
 
 | Change | Without | With | Why |
 |---|---|---|---|
@@ -37,10 +37,57 @@ and 0.6, between values that tied, and before the price on idle fast GPUs was ad
 | Another round for an offer slower than 550 ms (seeds 1 to 3) | p99 609, 611, 624 ms | 538, 537, 629 ms | A round costs 30 ms, and waiting behind a long prefill 400 ms. |
 | The router adds its own grant to its view | p99 710 ms | 566 ms | The pull's state predates the grant. |
 | Prefill price scaled by occupancy (seeds 1 to 4, full length) | 0.14 to 0.21% of streams restarted, p50 227 to 244 ms | 0.12 to 0.15%, p50 207 to 216 ms | A fixed price pushed short prompts to slow GPUs even on an idle fleet, where their long answers were more often caught by the reclaim. |
-| A price on a fast GPU's prefill even when it is idle (seeds 1 to 3; 2x on seeds 1 and 3) | 17, 19, 13 of a burst of 400 late; 99.44, 98.43% at 2x | 9, 16, 10 late; 99.61, 98.97% | In a burst every GPU looks idle, and short prompts took the fast ones first. Four times this price left 7, 4 and 2 late, but raised p99 at 1x from 520-541 to 629-637 ms and p50 by 90 ms. So the goal of 99% of a burst is missed by choice. |
+| A price on a fast GPU's prefill even when it is idle (seeds 1 to 3; 2x on seeds 1 and 3) | 17, 19, 13 of a burst of 400 late; 99.44, 98.43% at 2x | 9, 16, 10 late; 99.61, 98.97% | In a burst every GPU looks idle, and short prompts took the fast ones first. Four times this price left 7, 4 and 2 late, but raised p99 at 1x from 520-541 to 629-637 ms and p50 by 90 ms. Fewer reservations later removed this conflict. |
 | 5 reservations instead of 4 (seeds 1 to 4) | 99.44, 99.56, 99.03, 98.69% at 2x | 99.65, 99.60, 99.04, 98.67% | Small, for three more frames a request. |
 | Releasing a losing pull at once, and waiting only for reservations that look cheaper | 95.6% at 2.1x when always waiting 30 ms | 96.8% | Near saturation, phantom holds take a third of the free slots. |
 | Queueing behind holds for 100 ms (seeds 1 to 4) | 99.54, 99.57, 97.85, 97.70% at 2x | 99.50, 99.63, 97.98, 98.03% | A tie at this size. It is there for small fleets, where a burst's own holds made an idle fleet look full. |
+
+## What worked in 0.3.0
+
+A breakdown of the late requests by prompt size and GPU showed what the means had hidden. At 1x most had
+been granted after 26 ms, behind another long prefill: the router thought that waiting would lose their
+800 ms, although the GPU could not have started them anyway. And in a burst, five holds for each request
+made every mid-range GPU look backlogged, which drove medium prompts to the fast ones.
+
+These figures are from a reduced, uncommitted simulator: the production placer, ledger and GPU model
+without HTTP, journal or admission. It is 3.5 times faster, and within 0.2 points of the full one on the
+five runs that both did. The reclaim is complete from the start, which is the reference's hardest state.
+"2x" is seed 3, the worst of four, over 20 s, and a burst is 400 requests at once, six times.
+Differences under 0.2 points are ties.
+
+| Change | Measured on | Without | With |
+|---|---|---|---|
+| Reserve by the chance of a miss (3%), search on while the offer's backlog drains, and ask free GPUs again | Burst | 97.12% | 98.96% |
+| | Over 550 ms at 1x | 0.82% | 0.32% |
+| | 2x, over 30 s | 97.95% | **97.64%** |
+| Of those, asking again alone | Burst | 98.71% | 98.96% |
+| A chance of 10% instead of 3% | Reservations at 1x (5.3 in 0.2.0) | 3.1 | 2.3 |
+| Twice the price on an idle fast GPU, affordable now | Burst | 99.00% | 99.67% |
+| | p50 and p99 at 1x | 226, 517 ms | 253, 510 ms |
+| A satisfactory wait that rises with the share of full GPUs | 2x | 97.49% | 98.42% |
+| Sample for 800 ms, and not for the deadline | 2x | 98.37% | 98.79% |
+| The second sample follows the satisfactory wait | 2x, with a fixed 0.6 s | 98.79% | 98.96% |
+| The wait behind holds drains too | Over 550 ms in a burst | 9.0% | 6.8% |
+| No pull may make an earlier hold late | 2x | 98.85% | 99.13% |
+| | Multi-turn at 2x, seed 1 | 97.84% | 99.11% |
+| A neighbour keeps a tenth of its slots, not a quarter | A 3x metro between two at 2x, full simulator | 82.6% | 86.6% |
+
+The relaxed wait gains throughput, not only fewer probes. By arithmetic a 4,100-token prompt displaces 1.19
+medium requests on an RTX 5090 and 0.94 on an RTX 4090, so a full fleet should give it to the slower GPU.
+The same arithmetic puts the fleet's limit after the reclaim at about 647 requests/s, or 2.16x.
+
+The price is the median, about 25 ms higher at 1x, because short prompts now leave fast GPUs alone.
+
+Workloads that no constant was tuned on, seed 1, before the last three rows:
+
+| Workload | 0.2.0 | 0.3.0 |
+|---|---|---|
+| Long prompts with short answers, 1.5x | 99.73% | 99.92% |
+| Short prompts with log-normal answers, 2.2x | 96.65% | 96.65% |
+| Half as many fast GPUs, 1x | 99.84% | 99.87% |
+| Engines 30% slower and varying by 20%, 1x | 98.36% | 98.89% |
+| 100 homes, 2x | 97.55% | 98.43% |
+| Bursts on top of 1x | 97.67% | 99.29% |
 
 ## What failed
 
@@ -55,6 +102,9 @@ and 0.6, between values that tied, and before the price on idle fast GPUs was ad
 - **A slot price proportional to the GPU's speed**, from the model: the exponent 2 gave 93.6% at 2.1x, 1 gave
   96.8% and 0 gave 97.0%. An exponent of -0.5 was worse again (98.8% against 99.4% at 2x). It is 0.3.
 - **A fourth round**: 99.25% against 99.43% at 2x.
+- **Refusing after 250 ms instead of 130 ms** gained 0.6 points at 2x, and would break the bound on a busy reply.
+- **Starting the next round once most nodes have declined**: 99.63% against 99.90% at 2x with seed 1.
+- **The fifth power of the wait instead of the third**: a tie at 2x, and 70 ms more at the median at 1x.
 
 ## Prefix affinity: 5%, not 20%
 
@@ -71,6 +121,12 @@ at most about a third of it, so perfect hits would add about 16%. The measured h
 for two reasons: near capacity the GPU with the prefix usually has no free slot, and an engine's 65,536-token
 cache turns over in about the time between two turns. Waiting 450 ms for that GPU instead of 150 ms raised
 the hits from 11% to 12% at 2.1x and changed nothing else. Keeping each GPU's last slot free lowered both.
+
+The longer wait began to pay in 0.3.0, once the pull that is held meanwhile could not be overtaken: in the
+reduced simulator at 2x, 15% of tokens came from a cache and 99.11% were on time, against 8% and 96.34% in
+0.2.0 and 95.53% without affinity. A wait of 600 ms added nothing. Nodes also predict a hit or a miss from
+the prefix's age, where they had discounted every prefix by the mean hit rate, which is wrong for both. That
+change was not measured by itself.
 
 ## Overload
 
