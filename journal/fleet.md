@@ -76,6 +76,26 @@ The first power-loss run had 194 late replies, which began when the first router
 router of a metro had lost power: it got the whole metro's new connections at once. The same faults
 gave none after this change.
 
+## Herding at full size
+
+150 routers and 400 homes had never started on one machine. On separate machines they started at the first
+try, with no change to the harness. The expected problems were smaller than feared:
+
+| Suspect | Measured |
+|---|---|
+| 60,000 handshakes | They saturate 80 cores for about 25 s. 42 to 60 sessions ended meanwhile, and all were renewed |
+| A ping on each link each second | 0.04 cores for a router, 0.02 for an agent |
+| 150 sessions | 1.3 to 1.6 cores of the etcd leader |
+| Commits in the burst | The slowest acknowledgement took 0.2 to 0.4 s, and no late request waited for one |
+| The load generator | 400 requests leave within 20 ms |
+
+| Commit | Of 400, within 800 ms | Late requests, mean: to the engine; own prefill; other prefills and the way back |
+|---|---|---|
+| 956b0ca, on 14 machines with 8 cores | 382, 386 | 230; 474; 219 ms |
+| b3447a1, with [the longer search for long prompts](placement.md), on 25 with 4 | 399, 392, 400 | 330; 491; 40 ms |
+
+So the long prompts no longer queue behind short ones, and the remaining misses are spent in the search.
+
 ## The full fleet
 
 It ran once, on 1,920 cores for 7 minutes, so the three loads are steps of one run.
