@@ -1,4 +1,4 @@
-"""Admission on a simulated fleet: a hot tenant, and a router that stalls."""
+"""Admission on a simulated fleet: a hot tenant, a router that stalls, and gray links."""
 
 import asyncio
 from http import HTTPStatus
@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from hearthline.testbed.outcomes import get_status
-from hearthline.testbed.scenario import GpuClass, Metro
+from hearthline.testbed.scenario import Event, GpuClass, Metro
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
 UNIFORM_GPUS = (GpuClass("uniform", 1, 8, 8000, 40, 0.05, 50, 40),)
@@ -52,3 +52,16 @@ def test_stalled_router_neither_accepts_nor_refuses_a_request_late(stall_s):
     assert (run.violations, run.leaks) == ([], {})
     statuses = {record.calls[0].http_status for record in run.history.requests}
     assert (HTTPStatus.SERVICE_UNAVAILABLE in statuses) == (stall_s > 0.8)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_links_that_all_turn_gray_cause_no_busy_reply(seed):
+    cluster = create_cluster(
+        seed=seed,
+        metros=(Metro(METRO, nodes=40, routers=2),),
+        events=(Event(2, "degrade_link", share=1, for_s=5),),
+    )
+    requests = [create_request(i, 30 * i, output_tokens=20, prompt_tokens=1500) for i in range(200)]
+    run = run_requests(cluster, requests)
+    assert (run.violations, run.leaks) == ([], {})
+    assert {get_status(record) for record in run.history.requests} == {"completed"}

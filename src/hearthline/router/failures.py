@@ -32,6 +32,7 @@ NOT_READY = Failure(
 ROUTER_STALLED = Failure(
     503, "not_ready", "The router stalled, and cannot meet the request's deadline. Use another."
 )
+LINKS_SLOW = Failure(503, "not_ready", "The links from this router to the homes are too slow.")
 FLEET_BUSY = Failure(429, "fleet_busy", "No GPU can start this request within its deadline.")
 RATE_LIMITED = Failure(429, "rate_limit_exceeded", "The tenant is above its request rate limit.")
 

@@ -33,7 +33,7 @@ class Placer:
     """Finds a GPU that holds a slot for a request. No prompt leaves the router here."""
 
     sheds_load = True
-    """Whether admission may refuse requests without asking any node."""
+    """Whether admission may refuse requests without asking any node, or despite an offer."""
 
     def __init__(self, fleet: Fleet, runtime: Runtime) -> None:
         self._fleet = fleet
@@ -93,7 +93,8 @@ class _Search:
 
     async def run(self) -> None:
         reservations = self._reservations
-        for round_number in range(1, _MAX_ROUND_COUNT + 1):
+        # Gray links leave time for only one round before the refusal, so it has to be wide.
+        for round_number in range(2 if self._pool.is_mostly_gray else 1, _MAX_ROUND_COUNT + 1):
             await self._run_round(min(round_number, ROUND_COUNT))
             if self._is_satisfied():
                 break
