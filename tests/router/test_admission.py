@@ -19,7 +19,7 @@ CAPACITY_PER_S = 100
 SERVICE_S = 4
 
 each_bottleneck = pytest.mark.parametrize("bottleneck", ["slots", "prefill"])
-each_seed = pytest.mark.parametrize("seed", range(3))
+each_seed = pytest.mark.parametrize("seed", range(5))
 
 
 class Fleet:
@@ -77,8 +77,10 @@ def test_only_the_tenant_above_its_share_is_shed_and_goodput_holds(seed, bottlen
     fleet.offer_load(rates, 3)
     counts = fleet.offer_load(rates, 40)
     assert counts["quiet", Admission.REFUSED] == 0
-    assert counts["hot", Admission.REFUSED] > 0.5 * 280 * 40
-    assert counts["hot", "placed"] + counts["quiet", "placed"] > 0.9 * CAPACITY_PER_S * 40
+    assert counts["hot", Admission.REFUSED] > 0.6 * 280 * 40
+    # The headroom leaves 14% of this model's slots free, which costs it 6% of its throughput.
+    min_share = 0.93 if bottleneck == "slots" else 0.95
+    assert counts["hot", "placed"] + counts["quiet", "placed"] > min_share * CAPACITY_PER_S * 40
 
 
 @each_seed
@@ -94,8 +96,8 @@ def test_quiet_tenant_loses_nothing_at_the_onset_and_no_search_fails(seed):
 @each_bottleneck
 def test_tenants_just_below_the_level_are_not_taken_to_be_above_it(seed, bottleneck):
     fleet = Fleet(seed, bottleneck)
-    rates = {"hot": 200, **{f"quiet-{index}": 7 for index in range(10)}}
-    fleet.offer_load(rates, 10)
+    rates = {"hot": 200, **{f"quiet-{index}": 8 for index in range(10)}}
+    fleet.offer_load(rates, 3)
     counts = fleet.offer_load(rates, 30)
     for tenant in rates.keys() - {"hot"}:
         assert counts[tenant, Admission.REFUSED] == counts[tenant, Admission.SHORT_SEARCH] == 0
@@ -110,7 +112,7 @@ def test_weights_divide_an_overloaded_fleet(bottleneck):
 
 
 def test_new_weight_applies_to_a_tenant_that_is_already_sending():
-    fleet, rates, weights = Fleet(0), {"promoted": 60, "hot": 300}, {"promoted": 10.0}
+    fleet, rates, weights = Fleet(0), {"promoted": 80, "hot": 300}, {"promoted": 10.0}
     fleet.offer_load(rates, 3)
     fleet.offer_load(rates, 3, weights)
     assert fleet.offer_load(rates, 20, weights)["promoted", "busy"] == 0

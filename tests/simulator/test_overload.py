@@ -1,7 +1,6 @@
 """Admission on a simulated fleet: a hot tenant, a router that stalls, and gray links."""
 
 import asyncio
-from http import HTTPStatus
 
 import msgspec
 import pytest
@@ -34,9 +33,9 @@ def test_hot_tenant_is_refused_at_once_and_costs_the_quiet_one_nothing():
     assert durations_s[int(0.99 * len(durations_s))] < 0.01
 
 
-@pytest.mark.parametrize("stall_s", [0.3, 0.7, 1.0, 1.5])
-def test_stalled_router_neither_accepts_nor_refuses_a_request_late(stall_s):
-    """The checker is not told of the stall, so it excuses nothing."""
+@pytest.mark.parametrize("stall_s", [0.3, 0.7, 0.9, 1.5])
+def test_stalled_router_starts_no_request_late(stall_s):
+    """The checker is not told of the stall, so it reports each refusal that the stall delays."""
     metros = (Metro(METRO, nodes=10, routers=2),)
     cluster = create_cluster(gpu_classes=UNIFORM_GPUS, metros=metros)
     router_id = next(iter(cluster.routers))
@@ -49,9 +48,11 @@ def test_stalled_router_neither_accepts_nor_refuses_a_request_late(stall_s):
 
     requests = [create_request(index, 20 * index, output_tokens=10) for index in range(250)]
     run = run_requests(cluster, requests, stall_router)
-    assert (run.violations, run.leaks) == ([], {})
-    statuses = {record.calls[0].http_status for record in run.history.requests}
-    assert (HTTPStatus.SERVICE_UNAVAILABLE in statuses) == (stall_s > 0.8)
+    kinds = {violation.partition(":")[0] for violation in run.violations}
+    assert (kinds, run.leaks) == ({"late_busy"} if stall_s > 1 else set(), {})
+    assert "failed" not in map(get_status, run.history.requests)
+    codes = {record.calls[0].error_code for record in run.history.requests}
+    assert ("router_stalled" in codes) == (stall_s > 0.8)
 
 
 @pytest.mark.parametrize("seed", [1, 2])

@@ -30,9 +30,9 @@ NOT_READY = Failure(
     503, "not_ready", "The router is starting or draining, or has no journal session or no node."
 )
 ROUTER_STALLED = Failure(
-    503, "not_ready", "The router stalled, and cannot meet the request's deadline. Use another."
+    503, "router_stalled", "The router stalled past the request's deadline. Use another router."
 )
-LINKS_SLOW = Failure(503, "not_ready", "The links from this router to the homes are too slow.")
+LINKS_SLOW = Failure(503, "links_slow", "The links from this router to the homes are too slow.")
 FLEET_BUSY = Failure(429, "fleet_busy", "No GPU can start this request within its deadline.")
 RATE_LIMITED = Failure(429, "rate_limit_exceeded", "The tenant is above its request rate limit.")
 
