@@ -114,8 +114,11 @@ async def test_watermark_exposes_a_stale_majority(start_group):
     group.start("b", "c")
     for name in "bc":
         await group.wait_for_phase(name, Phase.WAITING, "no reachable replica has the last write")
-    group.kill("b")
+    group.kill("b", "c")
     group.start("a")
+    await group.wait_for_phase("a", Phase.WAITING, "1 replicas with a log are reachable")
+    assert "has every acknowledged write" in (await run_command(group, "a", "status")).stdout
+    group.start("c")
     await assert_recovered(group, load)
 
 

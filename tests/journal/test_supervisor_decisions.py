@@ -142,6 +142,16 @@ def test_one_complete_log_restores_a_majority_of_the_voters(replica_count, visib
             assert len(voters) >= count_majority(len(voter_ids)), f"seed {seed}"
 
 
+@pytest.mark.parametrize(("member_id", "expected"), [(0, False), (3, False), (4, True)])
+def test_empty_start_needs_proof_that_the_other_log_is_a_former_members(member_id, expected):
+    others = [
+        DiskReport("a", WRITE_POSITION, has_marker=True, is_started=True, member_id=1),
+        DiskReport("c", LogPosition(3, 9), member_id=member_id),
+    ]
+    voter_ids = {"a": 1, "b": 2, "c": 3}
+    assert should_start_empty(DiskReport("b", None), others, voter_ids, 3) is expected
+
+
 def test_replica_does_not_start_from_disk_beside_a_running_majority():
     others = [DiskReport(name, LogPosition(1, 1), False, True, True) for name in "bc"]
     blocker = find_start_blocker(DiskReport("a", LogPosition(2, 9)), others, 3, False)

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from hearthline.journal import keys
 from hearthline.journal.packs import get_pack_key
 from hearthline.journal.records import encode_value
@@ -31,16 +33,21 @@ def test_sealing_waits_until_a_pack_can_hold_its_long_requests_too():
     assert count_keys(cluster, keys.PACK) == len(pack_keys) < len(run.history.requests)
 
 
-def test_nothing_is_packed_while_a_router_of_release_0_2_has_a_session():
+@pytest.mark.parametrize(("arrival_s", "pack_count"), [(0, 0), (20, 0), (50, 1)])
+def test_nothing_is_packed_while_a_router_of_release_0_2_may_return(
+    monkeypatch, arrival_s, pack_count
+):
+    monkeypatch.setattr("hearthline.router.journal_maintenance._OLD_ROUTER_TIMEOUT_S", 30.0)
     cluster = create_cluster()
     heartbeat = Transaction(puts=[(keys.SESSION + b"~old", encode_value(Member("~old", "")))])
 
-    async def send_heartbeats():
-        for _ in range(40):
+    async def send_heartbeats_for_10_s():
+        for _ in range(20):
             cluster.journals[METRO].database.apply_transaction(heartbeat)
             await asyncio.sleep(0.5)
+        await asyncio.sleep(50)
 
-    run = run_requests(cluster, create_pairs(3), send_heartbeats)
+    run = run_requests(cluster, [create_request(0, 1000 * arrival_s)], send_heartbeats_for_10_s)
     assert run.violations == []
-    assert count_keys(cluster, keys.RECEIPT) == count_keys(cluster, keys.PACK) == 0
-    assert count_keys(cluster, keys.OUTCOME) == 6
+    assert count_keys(cluster, keys.RECEIPT) == 0
+    assert count_keys(cluster, keys.PACK) == 1 - count_keys(cluster, keys.OUTCOME) == pack_count

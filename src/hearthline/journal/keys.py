@@ -30,5 +30,8 @@ EXPIRY_BATCH = b"expiry/"
 REGISTRY = b"registry"
 """One key: the metro's `Registry`."""
 
+OLD_ROUTER_SEEN = b"old-router-seen"
+"""One key: the wall time at which a router that cannot read packs last had a session."""
+
 NEXT_BATCH = b"next-batch"
 """One key: the number of the next batch."""

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from hearthline.journal import keys
+from hearthline.journal.records import decode_value, encode_value
 from hearthline.journal.retention import expire_batches, seal_receipts
 from hearthline.journal.scans import SLICE_DURATION_S, select_created, split_prefix
 from hearthline.journal.store import Store, StoreUnavailableError, Transaction
@@ -21,6 +22,8 @@ _INTERVAL_S = 1.0
 _OTHER_SLICES_PER_PASS = 2
 _MAX_CLOCK_SKEW_S = 60.0
 """A receipt from further in the future is sealed without waiting for its time."""
+_OLD_ROUTER_TIMEOUT_S = 900.0
+"""How long a router that cannot read packs may be paused, cut off or restarting."""
 _MIN_SEALING_DELAY_S = 1.0
 _MAX_SEALING_DELAY_S = 30.0
 """From a request's creation. Nearly every request has finished by then."""
@@ -41,7 +44,13 @@ class JournalMaintenance:
 
     async def run(self) -> None:
         """Each step has its own loop, because a compaction can take a minute."""
-        steps = (self._check_quota, self._seal_receipts, self._expire_outcomes, self._reclaim_space)
+        steps = (
+            self._check_quota,
+            self._record_old_routers,
+            self._seal_receipts,
+            self._expire_outcomes,
+            self._reclaim_space,
+        )
         async with asyncio.TaskGroup() as group:
             for step in steps:
                 group.create_task(self._repeat_step(step))
@@ -50,6 +59,10 @@ class JournalMaintenance:
     def _should_free_space(self) -> bool:
         """A full disk fails every heartbeat, so then any router may have to free the space."""
         return self._membership.is_first_member or not self._membership.is_journal_available
+
+    @property
+    def _has_old_router(self) -> bool:
+        return not all(member.can_read_packs for member in self._membership.members.values())
 
     async def _repeat_step(self, step: Callable[[], Awaitable[None]]) -> None:
         while True:
@@ -61,6 +74,17 @@ class JournalMaintenance:
         status = await self._store.get_status()
         limit_bytes = ADMISSION_QUOTA_SHARE * status.quota_bytes
         self._context.has_journal_space = status.used_bytes < limit_bytes
+
+    async def _record_old_routers(self) -> None:
+        if self._has_old_router:
+            put = keys.OLD_ROUTER_SEEN, encode_value(self._context.runtime.get_wall_time())
+            await self._store.transact(Transaction(puts=[put], is_quota_exempt=True))
+
+    async def _check_pack_support(self, now: float) -> bool:
+        """Return whether every router can read packs, including any that may yet return."""
+        entries = (await self._store.transact(Transaction(reads=[keys.OLD_ROUTER_SEEN]))).entries
+        seen_at = decode_value(entries[0].value, float) if entries else -math.inf
+        return not self._has_old_router and now - seen_at > _OLD_ROUTER_TIMEOUT_S
 
     async def _seal_receipts(self) -> None:
         """Seal the newest receipts that are due, and in rotation those of two other slices."""
@@ -76,7 +100,7 @@ class JournalMaintenance:
         key_ranges = [select_created(keys.RECEIPT, metro, start_at - SLICE_DURATION_S, due_at)]
         for _ in range(_OTHER_SLICES_PER_PASS):
             key_ranges.append(other_ranges[next(self._slice_counter) % len(other_ranges)])
-        should_pack = all(member.can_read_packs for member in self._membership.members.values())
+        should_pack = await self._check_pack_support(now)
         for key_range in key_ranges:
             await seal_receipts(self._store, key_range, should_pack=should_pack)
 

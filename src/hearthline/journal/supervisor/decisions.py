@@ -129,6 +129,8 @@ def should_start_empty(
     intact = [r for r in reports if r.position and r.member_id == voter_ids.get(r.name)]
     if own.has_marker or len(reports) < replica_count or not any(r.has_marker for r in intact):
         return False
+    if any(report.position not in (None, EMPTY_LOG) and not report.member_id for report in others):
+        return False  # A supervisor of release 0.2 reports no ID, and its log may be intact.
     lost_names = sorted(voter_ids.keys() - {report.name for report in intact})
     missing_count = max(0, count_majority(len(voter_ids)) - len(intact))
     stale_count = sum(
