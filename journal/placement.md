@@ -76,7 +76,29 @@ The relaxed wait gains throughput, not only fewer probes. By arithmetic a 4,100-
 medium requests on an RTX 5090 and 0.94 on an RTX 4090, so a full fleet should give it to the slower GPU.
 The same arithmetic puts the fleet's limit after the reclaim at about 647 requests/s, or 2.16x.
 
-The price is the median, about 25 ms higher at 1x, because short prompts now leave fast GPUs alone.
+On real machines that version had 99.25% of three bursts on time, and one at 98%: a burst also delays the
+routers and the grants. The reduced simulator therefore got up to 25 ms of jitter on each message of a
+burst, and 60 ms on a grant, which is harsher than what was measured.
+
+| With that jitter, seed 3 | Burst on time | Of which busy | p99 at 1x |
+|---|---|---|---|
+| A satisfactory wait of 500 ms instead of 550 | 97.50% | 0.67% | 511 ms instead of 517 |
+| No search beyond a safe offer once 550 ms is out of reach (seeds 1 and 2 gained 0.5 and 0.1) | 97.46% | 0.79% | 510 ms |
+| The price on an idle fast GPU at 1.5 instead of 1 | 97.04% | 2.46% | 524 ms |
+| At 1, and no refusal while only holds block most GPUs | 98.12% | 0 | |
+| **Both, and the price on an occupied GPU's prefill at 0.15 instead of 0.6** | 99.42% | 0 | 495 ms |
+
+Those busy replies were false: all short prompts had chosen the same GPU class, and blocked each other
+with holds. More noise in the ranking halved them, and a price on slow decoding, meant to save restarts,
+put p99 back at 540 ms. Neither was kept.
+
+A small test then found a livelock: a few long prompts that kept asking the same six fast GPUs each saw
+the others' holds on all of them. From the third round, a request with an offer now asks only two. That
+took 16 seeds from three failures to none, and tied on the full metro. Pricing a wait behind holds at half
+of one behind granted work changed nothing.
+
+The cost is that short prompts now leave fast GPUs alone. The median at 1x is about 35 ms higher, and
+streams last longer, so by an estimate from their durations a reclaim restarts 14% more of them.
 
 Workloads that no constant was tuned on, seed 1, before the last three rows:
 

@@ -1,6 +1,7 @@
 """Late binding: reserve on a few sampled GPUs, and pick the cheapest of those that pull."""
 
 import functools
+import itertools
 import math
 from collections.abc import Callable, Iterable, Mapping
 
@@ -14,7 +15,9 @@ from hearthline.router.reservations import Reservation, ReservationSet
 from hearthline.runtime import Runtime
 
 _MAX_ROUND_COUNT = 6
-"""Rounds beyond `ROUND_COUNT` only try to improve an offer, so they never delay a refusal."""
+"""Rounds beyond `ROUND_COUNT` improve an offer, or outlast the holds of a burst."""
+_RETRY_RESERVATION_COUNT = 2
+"""Late rounds with an offer ask this few, or the holds of rivals would spoil every answer."""
 _ROUND_RTT_COUNT = 1.6
 _ROUND_SLACK_S = 0.01
 _COLLECT_S = 0.03
@@ -27,6 +30,7 @@ _GRANT_MARGIN_S = 0.05
 _BUSY_AFTER_S = 0.13
 _ABOVE_SHARE_BUSY_AFTER_S = 0.04
 _ACCEPTED_QUEUE_S = 0.5
+_FREE_BACKLOG_MS = 300
 
 
 class Placer:
@@ -95,11 +99,17 @@ class _Search:
         reservations = self._reservations
         # Gray links leave time for only one round before the refusal, so it has to be wide.
         for round_number in range(2 if self._pool.is_mostly_gray else 1, _MAX_ROUND_COUNT + 1):
-            await self._run_round(min(round_number, ROUND_COUNT))
+            await self._run_round(round_number)
             if self._is_satisfied():
                 break
-            has_time = self._get_time() + self._pool.typical_rtt_s < self._search_timeout_at
-            if not reservations.offer and (round_number >= ROUND_COUNT or not has_time):
+            if reservations.offer:
+                continue
+            now, is_contended = self._get_time(), self._is_contended()
+            if is_contended:
+                extended_at = min(now + self._round_s, self._refuse_at)
+                self._search_timeout_at = max(self._search_timeout_at, extended_at)
+            has_time = now + self._pool.typical_rtt_s < self._search_timeout_at
+            if not has_time or (round_number >= ROUND_COUNT and not is_contended):
                 break
         await reservations.wait_until(
             lambda: self._is_satisfied() or not (reservations.unanswered or reservations.queued),
@@ -114,17 +124,32 @@ class _Search:
             )
         await self._wait_for_saving(self._list_pending_holders, self._started_at + _HOLDER_WAIT_S)
 
+    def _is_contended(self) -> bool:
+        """Return whether most asked GPUs have room, and only a burst's holds are in the way."""
+        reservations, demand = self._reservations, self._demand
+        if demand.priority is not Priority.NEW or demand.is_above_share:
+            return False
+        free_count = sum(
+            state.used_slots < state.allowed_slots and state.backlog_ms < _FREE_BACKLOG_MS
+            for state in (r.gpu.state for r in (*reservations.queued, *reservations.unanswered))
+        )
+        return 2 * free_count > len(reservations.by_gpu)
+
     def _list_pending_holders(self) -> list[Reservation]:
         pending = (*self._reservations.unanswered, *self._reservations.queued)
         return [reservation for reservation in pending if reservation.gpu in self._cached_tokens]
 
     async def _run_round(self, round_number: int) -> None:
         reservations, cached_tokens, now = self._reservations, self._cached_tokens, self._get_time()
+        sample_round = min(round_number, ROUND_COUNT)
         excluded = reservations.list_excluded_gpus()
         costs = choose_gpus(
-            self._pool, self._demand, cached_tokens, excluded, round_number, now, self._rng
+            self._pool, self._demand, cached_tokens, excluded, sample_round, now, self._rng
         )
-        for gpu, cost in costs.items():
+        is_retry = reservations.offer and round_number >= ROUND_COUNT
+        for gpu, cost in itertools.islice(
+            costs.items(), _RETRY_RESERVATION_COUNT if is_retry else None
+        ):
             holder_wait_s = _HOLDER_WAIT_S if gpu in cached_tokens else 0.0
             reservations.reserve(gpu, cost, max(self._queue_s, holder_wait_s))
         timeout_at = self._get_last_grant_time() if reservations.offer else self._search_timeout_at

@@ -27,18 +27,20 @@ _RANK_NOISE = 0.7
 
 _SLOT_PRICE = 0.3
 _SLOT_SPEED_EXPONENT = 0.3
-_PREFILL_PRICE = 0.6
+_PREFILL_PRICE = 0.15
 _INTERFERENCE_PRICE = 0.3
-_SCARCITY_PRICE = 1.0
+_SCARCITY_PRICE = 1.5
 """Also applies to an idle GPU, so that a burst leaves some fast ones to its long prompts."""
 _FULL_PRICE = 0.6
 _NON_INTERACTIVE_URGENCY = 0.1
 
-_SATISFACTORY_WAIT_S = 0.55
+_SATISFACTORY_WAIT_S = 0.5
 _MAX_SATISFACTORY_WAIT_S = 0.75
 _OVERHEAD_S = 0.13
 """The part of a satisfactory wait that is not the prompt's own prefill."""
 _MIN_GAIN_S = 0.04
+_GOAL_WAIT_S = 0.55
+"""An offer that is safely on time is put at risk only while this is within reach."""
 
 
 def choose_gpus(
@@ -125,11 +127,13 @@ def compute_cost(
 
 def is_worth_another_round(pool: Pool, demand: Demand, first_token_at: float, now: float) -> bool:
     """Return whether an offer is slow, and an idle fast GPU would beat it even a round later."""
-    fastest_s = 2 * pool.typical_rtt_s + demand.prompt.token_count / pool.best_prefill_rate
+    fastest_at = now + 2 * pool.typical_rtt_s + demand.prompt.token_count / pool.best_prefill_rate
+    wait_s = first_token_at - demand.started_at
     return (
         demand.is_interactive
-        and first_token_at > demand.started_at + _get_satisfactory_wait_s(pool)
-        and first_token_at > now + fastest_s + _MIN_GAIN_S
+        and wait_s > _get_satisfactory_wait_s(pool)
+        and first_token_at > fastest_at + _MIN_GAIN_S
+        and (wait_s > _MAX_SATISFACTORY_WAIT_S or fastest_at < demand.started_at + _GOAL_WAIT_S)
     )
 
 
