@@ -22,6 +22,10 @@ _LIGHT_LOAD_OCCUPANCY = 0.6
 _MIN_HEADROOM = 0.06
 """With a smaller share of free slots, searches begin to miss them."""
 _MAX_HEADROOM = 0.13
+_MAX_ADDED_HEADROOM = 0.04
+"""Added while searches fail. Slow links and lagging routers keep free slots held for longer."""
+_ADDED_HEADROOM_GAIN = 6.0
+_ADDED_HEADROOM_MEMORY_S = 4.0
 _TREND_S = 0.7
 """The occupancy is extrapolated this far, which makes up for the age of the reports."""
 _MIN_RAMP_SLOT_COUNT = 128
@@ -88,6 +92,7 @@ class OverloadControl:
         """Of all requests, whether they were shed or failed in placement."""
         self._failures = _RecentRefusals(_FAILURE_MEMORY_S)
         """Of the requests that were given a search."""
+        self._lasting_failures = _RecentRefusals(_ADDED_HEADROOM_MEMORY_S)
         self._mean_occupancy = 0.0
         self._shortens_searches = False
         self._updated_at = self._overloaded_at = self._searched_at = -math.inf
@@ -98,6 +103,10 @@ class OverloadControl:
         refusal_share = self._refusals.update_share(elapsed_s)
         failure_share = self._failures.update_share(elapsed_s)
         excess_occupancy, is_ramp = self._predict_excess_occupancy(load, elapsed_s)
+        added_headroom = _ADDED_HEADROOM_GAIN * self._lasting_failures.update_share(elapsed_s)
+        # A slight excess must not pay for all of it.
+        added_share = min(1.0, max(0.0, refusal_share / _OVERLOAD_REFUSAL_SHARE - 1))
+        excess_occupancy += added_share * min(added_headroom, _MAX_ADDED_HEADROOM)
         if is_ramp or refusal_share > _OVERLOAD_REFUSAL_SHARE:
             self._overloaded_at = now
         is_overloaded = now - self._overloaded_at < _OVERLOAD_HOLD_S
@@ -128,8 +137,9 @@ class OverloadControl:
         return Admission.FULL_SEARCH
 
     def record_placement(self, *, is_placed: bool) -> None:
-        self._failures.request_count += 1
-        self._failures.refusal_count += not is_placed
+        for failures in (self._failures, self._lasting_failures):
+            failures.request_count += 1
+            failures.refusal_count += not is_placed
         self._refusals.refusal_count += not is_placed
 
     def _predict_excess_occupancy(self, load: Load, elapsed_s: float) -> tuple[float, bool]:
