@@ -26,7 +26,7 @@ def test_garbage_is_collected_only_beyond_what_requests_explain(
     manual_collection, request_count, is_collected
 ):
     reference = weakref.ref(Cycle())
-    for _ in range(150_000):
+    for _ in range(250_000):
         Cycle()
     collect_excess_garbage(request_count)
     assert (reference() is None) == is_collected

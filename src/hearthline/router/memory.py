@@ -13,7 +13,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 _INTERVAL_S = 4.0
-_MIN_OBJECT_COUNT = 100_000
+_MIN_OBJECT_COUNT = 200_000
+"""Also covers the links and a full prefix index."""
 _OBJECTS_PER_REQUEST = 250
 """Twice the tracked objects of a streaming request and its connection."""
 _MADV_COLLAPSE = 25
@@ -25,9 +26,12 @@ _logger = logging.getLogger(__name__)
 async def manage_memory(count_requests: Callable[[], int]) -> None:
     """Replace the automatic garbage collection, and keep the growing heap on huge pages."""
     gc.disable()
+    # Idle connections outlive their requests, so a falling load must not lower the limit.
+    peak_request_count = 0
     while True:
         await asyncio.sleep(_INTERVAL_S)
-        collect_excess_garbage(count_requests())
+        peak_request_count = max(peak_request_count, count_requests())
+        collect_excess_garbage(peak_request_count)
         await asyncio.to_thread(collapse_heap_pages)
 
 
