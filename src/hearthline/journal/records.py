@@ -18,8 +18,8 @@ FORMAT_VERSION = 1
 MAX_ABANDONED_ATTEMPTS = 8
 
 _COMPRESSED_FLAG = 0x80
-_MIN_COMPRESSED_BYTES = 16 << 10
-"""Most prompts and outcomes are smaller, and last only until their outcome or their pack."""
+_MIN_COMPRESSED_BYTES = 512
+"""Without compression, one router's serial batches fall behind below 300 requests/s."""
 _compressor = zstandard.ZstdCompressor(level=1)
 _decompressor = zstandard.ZstdDecompressor()
 _T = TypeVar("_T")
