@@ -38,7 +38,9 @@ With these changes the same burst had no 503. What remains: on those 3 saturated
 
 ## Overload
 
-Simulator, 3x from 20 Zipf tenants, after the first 3 s of refusals. Tenants 4 to 7 are the largest that
+### The first controller: failed placements
+
+It was replaced by the [second](#the-second-controller-occupancy), and is in commit d8246fc. Simulator, 3x from 20 Zipf tenants, after the first 3 s of refusals. Tenants 4 to 7 are the largest that
 are within their fair share.
 
 | Controller | Size | Tenants 4 to 7 served | Goodput | Routers' admitted shares |
@@ -64,9 +66,91 @@ What failed, on 100 homes:
 | Keep each GPU's last slot from tenants above their share | Others at 100%, but goodput fell from 172 to 159/s |
 | Cut the level to 70-90% when a protected request fails | No gain at the onset |
 
-The onset is not solved. The only signal is a failed placement, so the fleet is already full when
-shedding starts, and every tenant loses about a tenth for 3 s. A signal from the fleet's occupancy would
-come earlier, and is untried.
+It could not solve the onset. Its only signal was a failed placement, so the fleet was already full when
+shedding started, and every tenant lost about a tenth for 3 s.
+
+### The second controller: occupancy
+
+All figures are from the simulator, on `quarter/overload.toml`, unless marked. Three measurements shaped it:
+
+| Occupancy | 90% | 92% | 94% | 96% | 98% |
+|---|---|---|---|---|---|
+| Full searches that fail, prompts up to 3,000 tokens | 0 | 0 | 0.2% | 2% | 17% |
+| Searches of 40 ms that fail | 10% | 16% | 29% | 46% | 79% |
+
+- Goodput hardly depends on the occupancy above 88%, because a GPU's streams share it. A headroom of a tenth costs about 2%.
+- A router's view, up to a second old, is within 0.03 of the true occupancy even in the onset.
+- The reference metro at 2x runs at 95 to 97% after its reclaim. So no fixed threshold can serve both: the headroom must exist only in a real overload.
+
+"Kept" is the share that tenants within their share got on time in the first 9 s of the overload by all tenants, and then in the
+remaining 11 s. It is the range of two seeds or the mean of four or eight.
+
+| Controller | Kept, onset | Kept, sustained | Notes |
+|---|---|---|---|
+| The first | 96.4% | 99.4% | The worst 3 s kept 90% |
+| Steer by the share of reservations that pull | 95 to 96% | 91 to 94% | It needs no model of the fleet, but is noisy and oscillated. Higher gains gave 88% |
+| Steer by occupancy; shed the tenants with the most recent service first | 98.5 to 99.1% | 98.3 to 98.9% | Busy p99 fell from 40 ms to 0: admitted requests stop failing, so the short search is not needed |
+| Instead, thin each tenant by its excess over a fair level | 99.1% | 98.8% | Tenants near the level were hit by each peak |
+| Instead, require an accumulated excess, as the first controller did | 97.9% | 98.0% | The level moves too much for that |
+| Thin by excess; average refusals over 2.5 s instead of 1.5 s, weighted 0.8; a headroom of 10% instead of 8% | 100% | 99.9% | But the reference at 2x fell from 99.47 and 99.05% to 99.08 and 98.07% |
+| **The same, only in an explicit overload state** | 99.98% | 99.9% | The reference at 2x is identical to the first controller's, with no request shed |
+
+Later changes, each by itself:
+
+| Change | Without | With |
+|---|---|---|
+| Thin by the exact level, limited to twice the excess over a slower level, instead of scaling each excess | Weights of 3 to 1 got 3.75 or 1.6 to 1 in the unit test's model | Within 15% of 3. With a limit of three times, the worst of 8 seeds kept 98.3% instead of 99.9% |
+| Stay in overload while more than a fifth is shed. Found on real processes | 98.1% kept in the onset on 50 homes | 99.65% |
+| Widen the headroom by up to 4 points while searches fail | Sustained busy p99 above 50 ms in 4 of 6 phases, with round trips of 35 to 80 ms | In none |
+| Apply that only as refusals rise from 10% to 20% | A metro of 100 homes at about 3% above its capacity lost 1.0 point to it | 0.1 points |
+| Count the neighbours' free slots, and give shed tenants a full search | A hot metro at 3x beside two at 2x served 82.6% | 85.6% |
+
+The wider headroom comes from real processes at full size. With routers at 0.85 of a core, 4% of the admitted requests
+failed at 92% occupancy and about 0.5% at 88%, at the same goodput. The simulator's routers never lag.
+
+Not adopted:
+
+| Idea | Result |
+|---|---|
+| Learn the occupancy at which searches fail, for workloads that run out of prefill time | 79% kept in sustained overload, against 99% with failures as the signal and a short search |
+| Refuse the costliest requests first | Not built. The trace's longest prompts have short answers, so the prompt does not give the cost |
+| Start the overload state with a fifth of the requests counted as refused | 99.77% against 99.65% on 50 homes: a tie |
+
+What it does not solve, on the placement of commit d8246fc:
+
+| Workload | First controller: kept in the onset | Second |
+|---|---|---|
+| Prompts of 2,000 to 5,000 tokens, which run out of prefill time at half of the slots | 94 to 96% | 91 to 95%. Sustained, both keep 99% or more |
+| 20 homes | 93 to 94% | 95 to 98% |
+| 8x from all tenants, on 60 homes | 74% | About 88% |
+
+A metro that stays a few percent above its capacity loses up to 1.5 points to the headroom, against no shedding at all:
+95.4 to 96.1% against 96.9% on the one such seed of 100 homes. The first controller had 95.9% there.
+
+## A stalled router
+
+The checker's `late_start` came from two places. A request that waited in a socket during a stall got its
+whole deadline afterwards, and an offer was checked when it was pulled and not when it was granted. The
+router now knows its loop's last stall, and refuses both.
+
+On real processes, one of three routers was stopped twice each for 0.5, 1 and 1.5 s, without telling the checker. Commit
+d8246fc had 10 late starts. Now there are none, and 21 late refusals, whose requests completed on a retry.
+So the count of violations did not fall: a stopped process cannot answer. At first these refusals were 503 `not_ready`,
+which the checker does not time, and the violations seemed gone. They now have their own code, and are timed like a 429.
+
+## Every link gray
+
+`quarter/gray-links.toml`, shortened to that event: busy replies among about 770 requests.
+
+| Router | Simulator, seeds 1 to 4 | Real processes, seed 1 |
+|---|---|---|
+| Commit d8246fc | 17 to 58 | 79, in the full scenario |
+| A second search with a longer deadline, within the same 800 ms | 23 to 32, with the new placement | |
+| And a wide first round when most homes are gray | 3 to 18 | 67 |
+| **The second search gets its own 800 ms** | | 0, and 5 replies of 503 that completed on a retry |
+
+The simulator hid most of the problem. On real TCP, all 67 searches were still waiting for replies when their 800 ms
+ended. The price is a refusal of up to 1.6 s, only where the fleet has room and the links are gray.
 
 ## Herding
 
@@ -84,9 +168,13 @@ A mock with a real credential, the best possible state and instant pulls failed 
 | Attack | Before | Now |
 |---|---|---|
 | Disconnect, garble a frame, or claim a reclaim after each grant | No loss of rank, so it won the request's next attempt too | The first loss is free. A loss of work granted after it is a fault |
-| Call every request invalid | The same | A fault, once two tenants are refused with no completion between |
+| Call every request invalid | The same | A fault at the third change of tenant with no completion between, unless a working home has refused that tenant too |
 | Open many silent links | The router concluded that it was cut off, and gave up its session | Each home counts once, and nothing is accepted before `Hello` |
 | Flood | Unlimited | 10,000 messages a second, then a ban of 30 s |
+
+The first rule for invalid requests penalized at the first change of tenant. Invalid requests end at once and
+valid ones take seconds, so two tenants with a bad client penalized every healthy home that they reached. A
+second attempt on another home would prove a refusal wrong, but would send every invalid prompt to two homes.
 
 Penalizing every lost attempt would be simpler. But one honest reclaim loses up to 24, which by
 arithmetic keeps the home out of use for most of a minute after its power returns. The flood limit was
