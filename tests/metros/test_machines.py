@@ -117,7 +117,9 @@ def test_report_has_each_machine_and_window(finished_run):
         ["journal", "router"],
         ["homes", "load"],
     ]
-    assert list(report["machines"].values())[1]["cpu_s"]["agent"] > 0
+    home_machine = list(report["machines"].values())[1]
+    assert home_machine["cpu_s"]["agent"] > 0
+    assert 0 <= home_machine["stolen_cores"] < home_machine["core_count"]
     (window,) = report["per_window"]
     assert window["offered"] == sum(second["offered"] for second in report["per_second"][:3])
 

@@ -45,6 +45,8 @@ class ResourceUsage:
     """Everything on the machine, other programs included."""
     machine_saturated_share: float
     """The share of seconds in which the machine was at least `_SATURATED_LOAD` busy."""
+    machine_stolen_cores: float = 0.0
+    """The part of `machine_busy_cores` in which a hypervisor withheld a runnable core."""
 
     @property
     def invalid_reason(self) -> str | None:
@@ -71,6 +73,7 @@ async def measure_resources(table: ProcessTable, start_at: float, end_at: float)
     await asyncio.sleep(start_at - time.time())
     sampler = _Sampler(table)
     await asyncio.to_thread(sampler.sample_all, is_baseline=True)
+    initial_steal_s = _read_steal_time()
     loads, *_ = await asyncio.gather(
         _sample_machine_loads(end_at),
         _repeat_until(end_at, _ROUTER_SAMPLE_INTERVAL_S, sampler.sample_routers),
@@ -82,6 +85,7 @@ async def measure_resources(table: ProcessTable, start_at: float, end_at: float)
         machine_core_count=core_count,
         machine_busy_cores=round(statistics.fmean(loads) * core_count, 2),
         machine_saturated_share=statistics.fmean(load >= _SATURATED_LOAD for load in loads),
+        machine_stolen_cores=round((_read_steal_time() - initial_steal_s) / (end_at - start_at), 2),
     )
 
 
@@ -158,6 +162,12 @@ def _summarize_usages(usages: list[_ProcessUsage], duration_s: float) -> RoleUsa
         peak_process_rss_mb=round(max(usage.peak_rss_bytes for usage in usages) / 1e6, 1),
         longest_run_queue_share=round(max(usage.run_queue_s for usage in usages) / duration_s, 3),
     )
+
+
+def _read_steal_time() -> float:
+    """Return the sum over the cores that this process may use."""
+    core_times = psutil.cpu_times(percpu=True)
+    return sum(core_times[core].steal for core in os.sched_getaffinity(0))
 
 
 def _read_run_queue_time(pid: int) -> float:

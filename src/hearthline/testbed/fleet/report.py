@@ -113,12 +113,14 @@ def _describe_machines(parts: dict[Machine, MachineRecords], window: Window) -> 
 
 
 def _summarize_usages(usages: Sequence[Usage]) -> dict[str, Any]:
-    measured_s = busy_core_s = 0.0
+    measured_s = busy_core_s = stolen_core_s = 0.0
     cpu_s: defaultdict[str, float] = defaultdict(float)
     busiest_cores: defaultdict[str, float] = defaultdict(float)
     for usage in usages:
-        measured_s += usage.end_s - usage.start_s
-        busy_core_s += usage.resources.machine_busy_cores * (usage.end_s - usage.start_s)
+        duration_s = usage.end_s - usage.start_s
+        measured_s += duration_s
+        busy_core_s += usage.resources.machine_busy_cores * duration_s
+        stolen_core_s += usage.resources.machine_stolen_cores * duration_s
         for role, role_usage in usage.resources.roles.items():
             cpu_s[role] = round(cpu_s[role] + role_usage.cpu_s, 2)
             busiest_cores[role] = max(busiest_cores[role], role_usage.busiest_process_cores)
@@ -126,6 +128,7 @@ def _summarize_usages(usages: Sequence[Usage]) -> dict[str, Any]:
         "measured_s": measured_s,
         "core_count": usages[0].resources.machine_core_count if usages else None,
         "busy_cores": divide(busy_core_s, measured_s),
+        "stolen_cores": divide(stolen_core_s, measured_s),
         "cpu_s": dict(cpu_s),
         "busiest_process_cores": dict(busiest_cores),
         "link_lateness_p99_ms": max(
