@@ -107,9 +107,46 @@ were at twice theirs. Without the hot metro the step has 98.90%.
 A wrong guess: a metro's links to its neighbours' homes, 560 for each router instead of 400, were expected
 to raise the CPU per request by more than a tenth. The difference is within that between machines.
 
-Open: a router accepts requests from its first moment, while it still shakes hands with every home, and
-one such request started late. Answering 503 until it knows the fleet would close that, and delay the
-recovery of a metro whose routers all restart.
-
 The simulator needs 31 minutes for 30 s of the fleet at 9,000/s. Runs at twice and three times that load
 were stopped after 33 minutes, about half done, because the real run had overtaken them.
+
+## Why that run missed, and a second run with 17 metros
+
+| Miss | Cause | Change | With 17 metros |
+|---|---|---|---|
+| Invalid | Delay lines waited for a core | [Real-time priority](link-emulation.md#priority) | Their wait fell from 23% of the time to at most 4%. One machine was still late, by steal time |
+| 13 violations of P4 | On one router, half of the connections stalled for 1.2 s in both directions while the others were answered in 30 to 200 ms, refusals included. So neither its loop nor the journal stalled | Two load machines for each metro, to halve the traffic in each tunnel | No such stall |
+| The hot metro at 74% | Spilling left room unused, see below | A smaller headroom, and shedding that counts the neighbours' room | 84% |
+| About 120 late requests for each power loss | Streams that waited for the client's timeout, busy replies of the survivors, and a restarted router's 560 handshakes | None of its own | 74 and 32 |
+
+Spilling, **simulated** at commit 956b0ca with three metros of 100 homes, two at 2x and one at 3x, for 20 s
+with one seed:
+
+| Rule | Hot metro | Worse neighbour |
+|---|---|---|
+| No spilling | 76.8% | 99.83% |
+| A GPU keeps a quarter of its slots | 82.6% | 99.80% |
+| **A tenth** | 86.6% | 99.60% |
+| A tenth, and no limit on the prefill backlog | 85.6% | 99.83% |
+| None | 88.7% | 99.13% |
+| A quarter, and tenants above their share also ask neighbours | 85.3% | 99.76% |
+| A tenth, and the same | 91.8% | 99.56% |
+
+Their short search ended before the round that samples neighbours. The new overload control gives admitted
+requests a full search instead. No rule reaches 99%, because the three metros together are offered more
+than they can serve. Beside neighbours at 1x, a metro at 4x had 99.6%. Reaching the goal at 2x would need
+links to more than two neighbours.
+
+What went wrong in the second run:
+
+- One server machine lost 65% of its busy time to the hypervisor. The report showed only a busy machine with
+  idle processes, and the cause had to be read from `/proc/stat`. Reports now have `stolen_cores`. It does
+  not make a run invalid, because one run is too little to set a limit.
+- Starting and preparing 153 machines took 160 s, against 55 s for 18. That used the reserve for a retry,
+  and the final fetches of three metros were cut off 70 s after the load.
+- A trial with two metros had one request that got no reply for 3.8 s on an undisturbed router. The cause is
+  unproven. That commit could close a socket of the etcd client under its transport, and a reused descriptor
+  would have this effect. It did not recur in the 1.2 million requests after that bug was fixed.
+
+Open: a restarted router does its handshakes back to back, so for 2 s its replies take up to 2 s, 503s
+included. Accepting only a few links in each iteration of the loop is untried.
