@@ -192,6 +192,16 @@ async def test_disk_lost_during_a_rejoin_needs_no_operator(start_group, disk, ki
     await assert_recovered(group, load)
 
 
+async def test_learner_stops_without_a_leader_and_rejoins_later(start_group):
+    group, load = await start_group(has_watermark=True)
+    await restart_until_learner(group, "c")
+    group.kill("b")
+    group.erase_disk("b")
+    await group.wait_for_phase("c", Phase.WAITING, "no leader")
+    group.start("b")
+    await assert_recovered(group, load)
+
+
 async def test_last_log_is_not_trusted_without_the_last_write(start_group):
     group, load = await start_group(has_watermark=True)
     await lose_majority_with_stale_disks(group, load, "empty")

@@ -12,6 +12,7 @@ from hearthline.journal.supervisor.decisions import (
     LogPosition,
     Member,
     count_majority,
+    discount_removed_member,
     find_rejoin_blocker,
     find_start_blocker,
     should_start_empty,
@@ -150,6 +151,16 @@ def test_empty_start_needs_proof_that_the_other_log_is_a_former_members(member_i
     ]
     voter_ids = {"a": 1, "b": 2, "c": 3}
     assert should_start_empty(DiskReport("b", None), others, voter_ids, 3) is expected
+
+
+def test_voter_does_not_wait_for_the_more_advanced_log_of_a_removed_member():
+    members = [Member(member_id, []) for member_id in (1, 2, 3)]
+    own = DiskReport("b", LogPosition(1, 2), member_id=2)
+    source = DiskReport("a", WRITE_POSITION, has_marker=True, is_started=True, member_id=1)
+    for is_started in (False, True):
+        removed = DiskReport("c", LogPosition(3, 9), is_started=is_started, member_id=4)
+        others = [discount_removed_member(report, members) for report in (source, removed)]
+        assert bool(find_start_blocker(own, others, 3, has_watermark=True)) == is_started
 
 
 def test_replica_does_not_start_from_disk_beside_a_running_majority():

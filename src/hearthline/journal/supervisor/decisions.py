@@ -115,6 +115,17 @@ def _check_ranking(
     return "this replica is the least advanced of the stopped ones, and will rejoin as a learner"
 
 
+def discount_removed_member(report: DiskReport, members: Sequence[Member]) -> DiskReport:
+    """Return `report` without a position if its log is of no use, so that nobody waits for it.
+
+    `members` is from a replica that has the marker. A started log still counts, for the invariant.
+    """
+    is_removed = report.member_id and all(item.member_id != report.member_id for item in members)
+    if is_removed and not (report.is_started or report.has_marker):
+        return msgspec.structs.replace(report, position=None)
+    return report
+
+
 def should_start_empty(
     own: DiskReport, others: Sequence[DiskReport], voter_ids: Mapping[str, int], replica_count: int
 ) -> bool:

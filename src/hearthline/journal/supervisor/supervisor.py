@@ -17,6 +17,7 @@ from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.decisions import (
     EMPTY_LOG,
     DiskReport,
+    discount_removed_member,
     find_start_blocker,
     should_start_empty,
 )
@@ -30,6 +31,9 @@ _logger = logging.getLogger(__name__)
 _RETRY_INTERVAL_S = 0.2
 _POLL_INTERVAL_S = 0.05
 _RESTART_BACKOFF_S = 1.0
+_LEARNER_TIMEOUT_S = 3.0
+"""A learner stops after this long without a leader. A voter that starts empty could otherwise take
+the membership from it, as of some point in its replay, and etcd would refuse to start."""
 _STOP_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT)
 
 
@@ -57,6 +61,7 @@ class Supervisor:
                 continue
             exit_code = await self._run_member(flags)
             if exit_code is None:
+                self._set_phase(Phase.WAITING, "stopped etcd, because there is no leader")
                 continue
             if -exit_code in _STOP_SIGNALS:
                 return
@@ -182,18 +187,28 @@ class Supervisor:
                 if replica.name != self._config.name
             )
         )
-        own, others = await asyncio.gather(own_report, other_reports)
-        return own, list(filter(None, others))
+        own, responses = await asyncio.gather(own_report, other_reports)
+        others = list(filter(None, responses))
+        for source in others:
+            if source.has_marker and (members := await self._group.fetch_members(source.name)):
+                own, *others = (discount_removed_member(item, members) for item in (own, *others))
+                break
+        return own, others
 
     async def _run_member(self, flags: list[str]) -> int | None:
-        """Run etcd and return its exit code, or None if a forced recovery interrupts it."""
+        """Run etcd and return its exit code, or None if this supervisor stops it."""
         async with run_etcd(self._config, self._disk.etcd_directory, flags) as process:
             self._etcd_pid = process.pid
+            leader_seen_at = self._runtime.get_time()
             try:
                 while process.returncode is None and not self._is_recovery_forced:
                     is_voter = self._phase is Phase.VOTER
                     if not is_voter:
                         await self._advance_to_voter()
+                    if self._phase is not Phase.LEARNER or await self._group.find_leader():
+                        leader_seen_at = self._runtime.get_time()
+                    elif self._runtime.get_time() - leader_seen_at > _LEARNER_TIMEOUT_S:
+                        break
                     with contextlib.suppress(TimeoutError):
                         interval_s = _RETRY_INTERVAL_S if is_voter else _POLL_INTERVAL_S
                         await asyncio.wait_for(process.wait(), self._runtime.add_jitter(interval_s))
