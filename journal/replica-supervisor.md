@@ -61,6 +61,36 @@ disk.
 - `--force-new-cluster` drops the entries after the stored commit index, which lags. The override
   therefore first appends a record that commits the whole log.
 
+## A disk lost during a rejoin
+
+In a group of three, a rejoin leaves two voters. If one of them then loses its disk, one log remains
+and no majority can form. The same holds if the disk is old enough to carry an earlier member ID.
+Random fault runs found this state, and it used to need the operator.
+
+| Option | Result |
+|---|---|
+| Run `--force-new-cluster` once the watermark proves the log complete | Rejected on paper. The lone voter acknowledges writes from one disk until a learner is promoted, unless the routers are kept out by some further mechanism. |
+| Copy the surviving data directory to the other voter | Rejected on paper. It needs a file transfer, and a rewrite of the member ID and of every checksum in the log. |
+| Start the lost voter with an empty log under its listed member ID | Chosen. etcd does this by itself for an empty directory and the state `existing`. |
+
+An empty log is only the oldest possible disk, which the watermark rule already admits as long as the
+started logs that lack a write are a minority. The empty voter can vote for the complete log and
+cannot win. The membership is unchanged, so Raft itself commits nothing until both hold the log.
+
+`should_start_empty` adds three conditions. Every supervisor must respond. The voters' intact logs
+must be too few, so a disk that could still help is never replaced. A log that has the marker is never
+replaced, because the membership comes from the peer port of a replica that may still be replaying
+old changes.
+
+An independent check under load found two ways in which this never finished, with no write lost. etcd
+takes a new member's view from the first peer that answers, which could be a half-replayed learner, and
+then refused to start; a learner now stops after 3 s without a leader. And voters waited for the more
+advanced logs of removed members, which can never run; those now count as no log.
+
+Without a watermark we still wait. One log beside an empty disk and a learner looks the same whether
+that log is current or a copy from an earlier rejoin, so only the assumption of a single bad disk
+would justify a start, and it would then fail silently with no second log to compare.
+
 ## Which process stands for the replica
 
 Stopping the supervisor would leave etcd serving, so `cluster.json` gives etcd's PID. The supervisor
@@ -79,9 +109,6 @@ docs/journal.md has the timings and the random fault runs. With three replicas o
 that was then filled, all three etcd processes exited; writes resumed, with none lost, once the space
 was freed.
 
-- A random run found one state that needs the operator: in a group of three, a disk is lost while
-  another replica is a learner. One voter's log is left, so no majority can form. Forcing recovery
-  automatically would acknowledge writes from a single disk, so the supervisor waits instead.
 - A replica that dies while rejoining holds the only vacancy until it, or a replacement, returns.
 - A voter that is running but unreachable is invisible to the watermark rule; docs/journal.md states
   the condition. The rule also assumes that the last acknowledged entry was committed in its own term.

@@ -19,7 +19,7 @@ compare-and-swap, and writes two values under the counter's number.
 | Value | Content | Deleted |
 |---|---|---|
 | Usage batch | The usage records | When an exporter acknowledges a later number |
-| Expiry batch | The keys of the outcomes and idempotency claims, and the latest finish time | With those keys, once that time is `retention_s` old |
+| Expiry batch | The keys of the outcomes or their packs, and of the idempotency claims, and the latest finish time | With those keys, once that time is `retention_s` old |
 
 Numbers are consecutive and commit in order, so a number is an exact cursor. Expiry only deletes, so
 it works on a full store, and it never reads an outcome. Each step is conditional, so two routers that
@@ -30,8 +30,8 @@ over old IDs, which would count retention from the request's start and miss the 
 
 ## What the first run at full size found
 
-`scripts/soak` fills the store and then applies the load; docs/journal.md has the method and the
-result. All runs below shared a 32-core machine with other work, at load averages of 30 to 90. None
+This section predates packs, which compaction.md explains; every outcome had its own key.
+`scripts/soak` fills the store and then applies the load. All runs below shared a 32-core machine with other work, at load averages of 30 to 90. None
 is a controlled comparison, and the changes were not timed one by one.
 
 ### A range read costs every key in the range
@@ -75,13 +75,13 @@ prose that compresses like English, and then compacted.
 
 etcd stores values in commit order, so deleting the prompts leaves the outcomes' pages partly empty.
 Our first fill wrote only outcomes, which packed to 1,310 bytes and understated the store by a
-quarter. The fill now pads each by 300 bytes.
+quarter.
 
 An hour at 900 requests/s then peaked at 6.76 GB. Under the former quota of 8 GiB that is 79%: above
 the alert and the threshold of frequent compaction, and 0.1 GB from refusing requests. The default is
 now 12 GiB, and etcd's own limit 16 GiB.
 
-### Compaction is the remaining weak point
+### A compaction of millions of keys
 
 A compaction of 3.24 million keys has two phases. Measured with CPU time to spare:
 
@@ -100,9 +100,6 @@ In the second phase etcd sleeps 10 ms between batches. Its default of 1,000 keys
 19-33 ms and left commits too little of the time, and settled on 2,000, at 11-13 ms. The supervisor
 also selects the `map` free list, which is the default from etcd 3.5 on; we did not measure its gain.
 
-Not tried: compacting less often, suspending sealing and expiry during the first phase, and storing a
-batch's outcomes under one key. The last would remove the cost, but needs an index from ID to batch.
-
 ### Router memory
 
 One router at 130 requests/s stayed at 72-73 MB for 50 s. A forced collection found no garbage
@@ -110,13 +107,16 @@ from completed requests. The growth that remained was one tuple for each request
 index, which holds at most 60,000 entries.
 
 Routers that had been through journal timeouts reached 246 MB, and 289 MB in the first run, and kept
-that memory afterwards. We did not find out how much of it is the allocator's high-water mark and how
-much is uncollected exception cycles.
+that memory afterwards. We reproduced it later with one router at 150 requests/s, by pausing all
+replicas for 1.3 s in every 2 s, for 44 s. RSS rose from 75 MB to 138-162 MB in three runs. A signal
+handler then ran the garbage collector and `malloc_trim`, and counted objects.
 
-### The first compaction in the reference metro
+| Cause | Evidence | Change |
+|---|---|---|
+| Waiting clients open more connections, and keep them | 135 descriptors before and 877 after; 19 MB more in `malloc`, after a collection | None: it follows the peak of open connections |
+| Each refused request was a cycle of a future, its exception and a frame, which held the prompt | 2,020 such requests; a collection freed 11 MB of `malloc` and 60,000 objects | The frame drops the future |
+| A failed batch was such a cycle too, and so was a closed etcd connection with its TLS buffers | 1,704 transactions in one run, and 179 connections after a start without a journal | The queue drops the traceback, and the connection its parser |
+| The allocator keeps what was freed | No collection lowered RSS; `malloc_trim` then released 11-32 MB | None: the router reuses it |
 
-Both full-length runs near 2x on a shared machine had their worst second at the first compaction, two
-minutes after the routers started. At 2x commits stalled for under a second, and only 29% of that
-second's streams were on time. At 1.9x, with homes waiting for a CPU 40% of the time, the journal was
-unavailable for the last 6 s of the run. Compacting a small store more often would hide this in a
-two-minute benchmark and do nothing for a store that holds an hour, so we did not.
+The cycles mattered because the collector runs only after 50,000 more objects, and does not count the
+bytes that they hold. None of this was a leak.

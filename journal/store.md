@@ -59,6 +59,50 @@ In one run at 300 requests/s, before the delay existed, `GOMAXPROCS=2` took etcd
 per request, and `GOMAXPROCS=1` to 5.0 ms. We set neither, because one large request or a compaction
 would then compete with Raft's heartbeats.
 
+### A second pass
+
+Inside a router, where its code and data are seldom in the CPU's caches, a profile gave the client
+0.75 ms of each request's 7.7 ms, and zstd 0.21 ms of that. We ran the variants as routers of one
+metro, side by side at 60 requests/s each, for 14 s. Two routers with the same code differ by up to
+0.3 ms.
+
+| Variant | Router CPU per request | Kept |
+|---|---|---|
+| Unchanged | 7.27 and 7.79 ms | |
+| No compression below 16 KB; small outcomes are compressed with their pack | 7.29 ms | No, see below |
+| aiofastnet's TLS, and msgspec structs for two per-request objects | 7.52 ms | The structs |
+| A batch delay of 50 ms | 7.52 ms | No |
+| All three, beside the two unchanged runs | 6.99 and 7.32 ms | |
+
+Only the combination was run twice, so the single changes are indications. In the end this pass gained
+nothing that we can measure, because both library-level changes were committed and then reverted.
+
+Uncompressed values (commit 87091a9) move the cost to etcd's gateway, and a router commits one batch at
+a time. At 60 requests/s that is invisible. One router at 300 requests/s outran its batches and
+refused 1,002 requests in a run in which it refused none with compression.
+
+With aiofastnet, one router of an overloaded run died without a message.
+If `aiofastnet.create_connection` (1.2.0) is cancelled during the handshake, as our tries often are,
+the socket is closed while its transport still uses the descriptor. A loop of such cancellations made
+the process abort within seconds, and the event loop's own `create_connection` survived it.
+
+### What the gateway costs etcd
+
+One replica of 3.4.23, one call at a time, median of 40:
+
+| Call | Time |
+|---|---|
+| Empty | 3 ms |
+| 500 deletes | 25 ms |
+| 250 conditions | 13 ms |
+| 250 reads of 850 bytes; the same as one range | 25 ms; 12 ms |
+| One put of 200 KB; its read | 28 ms; 6 ms |
+
+So an operation costs about 45 us and a written KB 120 us, and a sealing transaction about 100 ms.
+At first the router's creates queued behind those, and their p99 rose from 60 to 130 ms.
+`Transaction.is_bulk` now selects a second queue. `GOGC=400` changed the leader's CPU time by 2% and
+doubled its memory.
+
 ## Retries
 
 A proposal forwarded to a dead leader hangs for over 5 s, so a try gets 100 ms before the next member

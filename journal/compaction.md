@@ -1,0 +1,95 @@
+# Compaction, and why outcomes are packed
+
+## Problem
+
+etcd keeps every revision until a compaction, which we ran every 120 s. In the reference metro at 2x,
+commits then stalled for about 0.7 s, and 29% of that second's streams were on time. On a starved
+machine the journal was unavailable for 6 s. With an hour of outcomes at 900 requests/s, the first
+phase of a compaction took 10 s (retention.md).
+
+## Mechanism
+
+From the source of etcd 3.4.23 (`mvcc/index.go` and `mvcc/kvstore_compaction.go`), a compaction has two
+phases, which run on every replica at once:
+
+1. One goroutine visits every key of the in-memory index, live or deleted since the last compaction.
+   It takes the index's write lock for each key and never pauses. Every condition, put and delete of
+   the apply loop needs that lock, about 15 times for each request.
+2. It then scans the file in batches, with a commit and a 10 ms pause after each.
+
+Our first guess, that one long hold of the lock causes the stall, was wrong. By our reading, each of
+the apply loop's acquisitions has to be won from a goroutine that retakes the lock at once, so its
+cost depends on how soon a woken thread gets a core. The measurements below agree: the same phase is
+harmless on spare cores and a full stall on contended ones. The phase takes 2-4 us for each key, and its
+duration is the only bound on the stall.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Pace the compaction | No setting affects the first phase. For the second, a batch of 500 keys instead of 2,000 took 1.8 times as long in all, with no visible gain in a noisy run. |
+| Suspend range reads during the first phase | Not built: the requests' own writes need the lock too |
+| Only compact more often | Not built: it removes the deleted keys, but an hour of live ones is visited every time |
+| Pack outcomes by batch, in order of completion | Not built: a fetch would need an index from ID to batch |
+| Pack by creation time, and compact often | Chosen |
+
+A pack's key is a function of the request ID, so a fetch needs no index and no range. Sealing writes the
+packs, and their expiry batch lists them, so outcomes and idempotency keys still expire together.
+
+- **When to seal.** An outcome that commits after its pack keeps its own key, so sealing waits until
+  30 s after creation, or 5% of the retention if that is less. It waits only 1 s if no request of
+  that period is unfinished. An outcome may thus expire up to 30 s late, and never early.
+- **A delayed create** was fenced by the outcome's key, which packing deletes. It now also requires the
+  pack's absence. If the pack exists without the ID, a second try requires its presence. No clock is
+  involved.
+- **A delete** rewrites the pack by compare-and-swap. Sealing is conditional on each outcome's
+  revision, so it cannot restore erased text.
+- **Release 0.2** cannot read packs. Checking the live sessions was not enough: an old router that was
+  paused for 6 s came back and answered 404. The time at which one was last seen is now stored.
+- **Sealing's round trips.** With four for each page, it managed about 620 outcomes/s on a starved
+  machine, against 900 arriving. It now takes two.
+
+## Results
+
+The gain is clear on a full store. These are two runs of `scripts/soak`, and only the second had its
+cores to itself, so the first column has only its five best minutes:
+
+| 900 requests/s, an hour stored | One key for each outcome | Packs |
+|---|---|---|
+| Keys | 3.24 million | 47,000 |
+| First phase | about 10 s | 130 ms on average, under 256 ms |
+| Commit p99, by minute | 80-368 ms | 19-32 ms |
+| Space in use | 6.6 GB | 2.9 GB |
+| A replica's memory, without its mapped file | 2.4-2.8 GB | 0.45-0.60 GB |
+
+For a small store we shortened the first phase, but could not show a lower latency. The runs are of
+`scripts/journal-benchmark compaction --duration-s 130`, at 600 requests/s on six cores, old and new
+alternately. The first 10 s, in which the clients connect, are left out.
+
+| | Before | After |
+|---|---|---|
+| First phase | 674-793 ms, once | 110-122 ms, 20 times |
+| Slowest create | 183 and 132 ms | 187 and 155 ms |
+| Creates over 100 ms, of 72,000 | 223 and 23 | 211 and 202 |
+| Slowest create, with three busy loops on those cores | 520 and 463 ms | 557 and 239 ms |
+| Disk writes of the three replicas | 36-41 MB/s | 54-63 MB/s |
+
+The second column predates the return to compressing small values (store.md), which accounts for part
+of its disk writes. The stall appeared in only one run of the old code, on cores that other work also
+used: the first phase took 1,142 ms, and the slowest create 922 ms. With the busy loops, the old code's
+worst seconds came before its compaction, so those runs show mostly noise. In runs side by side on
+three and four cores each, with one disk, both versions fell seconds behind.
+
+## Costs
+
+One client and three replicas on a busy machine, with packs of 42 KB:
+
+| | Own key | In a pack |
+|---|---|---|
+| Fetch, one at a time | 11 ms | 24 ms |
+| Fetches per second, 64 at a time | 1,829 | 486 |
+| Fetches and deletes per second, 64 at a time | not measured | 138 |
+
+Under load, usage is exportable after 30 s instead of 2 s. Idempotency keys still take a key each;
+docs/journal.md has the effect of a million. Packing them would make every keyed create read and
+rewrite a shared value.
