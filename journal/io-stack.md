@@ -75,9 +75,75 @@ Version 1.2.0 needed three workarounds, which is a high price for 5%:
 
 To return to uvloop's transports, call `loop.connect_accepted_socket` in the listener.
 
+## Second attempt: the cost is cache misses
+
+A request made 1,300 Python calls and 1,500 calls of built-ins, at about 2.5 µs of interpreter time for
+each Python call. `perf annotate` put about a third of the evaluation loop's samples on attribute
+loads. A stream is touched once in 55 ms, and by then its objects, its TLS state and its sockets have
+probably left the core's cache. So the cost follows the objects and system calls of a path, not its
+number of calls.
+
+**Method.** Three routers with 400 links and 60 requests/s each ran different variants in one run, and
+swapped cores every 0.5 s. Requests had equal lengths and went round robin. Each router timed itself
+over 14 s. Equal code then agrees within about 2%, although whole runs drift by 15% with the host's
+other tenants. Compare only within a pair.
+
+| Change | ms per request, before → after | Result |
+|---|---|---|
+| A frame goes from its attempt straight to the streams, without a buffer copy; slots on its path | 7.72 → 7.36 | **Kept**: 5% |
+| The heap on huge pages (`MADV_COLLAPSE`), with 17 KiB TLS buffers | 7.40 → 7.09, 7.14 → 6.93 | **Kept**: 4%, for 9 MB |
+| No timer for a read or write that cannot block; structs for frozen dataclasses | 7.09 → 6.87, 6.93 → 6.84 | **Kept**: 2% |
+| The last chunk in one write with the end of the body, and a cheaper prefix index | 6.40 → 6.63, 7.33 → 7.14 | No measurable gain. The first part was kept, because it also saves a resume its second journal read |
+| Three reservations in the first round instead of five | 7.61 → 7.14 | 6%. [Placement](placement.md) now adapts the number |
+| `Release` waits for the link's next message | 7.61 → 7.25 | 5%, but slots stay held for up to a second. Not kept |
+| Journal values uncompressed below 16 KB, aiofastnet for etcd, longer batches | 7.27 → 6.99, 7.79 → 7.32 | 5%. The first two were **reverted**; see below and [store.md](store.md) |
+| zstd level -5 | 6.47 → 6.52 | No gain |
+| A shared read buffer, and small TLS buffers alone | 7.36 → 7.33, 6.52 → 6.52 | No gain |
+| Pings every 2.2 s | 6.47 → 6.45 | No gain |
+| Each router prefers a fifth or a third of the homes, so that frames share reads | 6.57 → 6.22 and 6.61, 6.53 → 6.72 and 6.62 | No reliable gain |
+| The whole frame path in one function, without validation (an upper bound) | 7.66 → 7.75, 7.37 → 7.30, 6.87 → 6.91 | No gain |
+| No aiohttp routing, keep-alive timer or histogram, and cached hashes (an upper bound) | 7.66 → 7.65, 7.37 → 7.29, 6.87 → 6.80 | 1% |
+| Collapse pages on the event loop, so that the process has one thread | 6.63 → 6.46, 7.14 → 7.07 | 2%, but one call took about 25 ms |
+| Debian's Python 3.11 (built with PGO) instead of pyenv's | 7.39 → 6.97 | 6%. It is the operator's choice |
+
+The two upper bounds ran while the host was stealing CPU time, which delayed the load generator.
+Building a pool in one pass takes 0.67 ms instead of 0.92 ms for 500 GPUs, in a loop with warm caches.
+
+**Uncompressed values failed at saturation.** They looked like a free gain at 60 requests/s. With one
+router at 300 requests/s, 35-43% of first tokens were on time instead of 72-82%, and one run of three
+failed 641 requests. A router has one batch in flight, and larger batches took longer than they took to
+fill. In a local repeat, compression alone took `journal_unavailable` from 1,002 requests to none.
+
+## Garbage collection
+
+The threshold of 50,000 did not remove pauses, it postponed them: every router paused for 43-90 ms once
+its load had risen. In steady state every live object is in the youngest generation, so that collection
+is a full one, at 1-1.5 µs for each object and about 130 objects for each stream. By that rate 1,000
+streams pause a router for 0.2 s, which may explain the stall of the first fleet run.
+
+With overload, reclaims, partitions and a new connection for each request, the only large cycle was
+a failed reader's exception and its future. It is now broken. So `router/memory.py` collects only when
+there are more objects than the peak number of requests explains, and logs the pause. The pause itself
+is not bounded, only rare. Frequent young collections would cost about 2% by the same rate, and would
+still need a full one for old cycles.
+
+The first version used the current number of requests. It collected whenever load fell, for 125-220 ms
+and under 2,000 objects, because idle connections outlive their requests.
+
+## Compressed grants
+
+After an idle period TCP sends ten segments and waits, so a prompt above about 3,400 tokens needs a
+second round trip. Those prompts set the p99. Grants from 12 KB up are therefore compressed, if the
+node's `Hello` allows it. For prompts of 4,000 tokens the median time from arrival to the engine fell
+from 78, 81 and 73 ms to 67, 70 and 63 ms, in three simultaneous pairs of runs with 100 homes. Raising
+`initcwnd` would do the same, but needs root on every router. It was not tried.
+
 ## What would reach the goals
 
-Half of sglang-router's cost is 5.6 ms, so about half of the time outside the kernel and OpenSSL would
-have to go. No single function offers that. Compiling the request path might, and was not tried. At 300
-requests/s a core has 3.3 ms for each, of which the kernel alone takes 1.4-1.6 ms at saturation. Until
-then the remedy is more routers, which share nothing but the journal.
+Half of a router's time is the event loop, TLS and the kernel, for a number of frames that the 50 ms
+limit fixes. Of the rest, aiohttp has about 9% of the samples. A server of our own on httptools would
+save most of that, and was not built because we would have to maintain it. A longer `coalesce_ms`
+removes frames in proportion. Otherwise the remedy is more routers, which share nothing but the journal.
+
+Open: a restarted router spends about 2 s on the TLS handshakes of all its homes, and answers slowly
+meanwhile. Accepting only a few links in each iteration of the loop may fix that.
