@@ -127,6 +127,10 @@ What it does not solve, on the placement of commit d8246fc:
 A metro that stays a few percent above its capacity loses up to 1.5 points to the headroom, against no shedding at all:
 95.4 to 96.1% against 96.9% on the one such seed of 100 homes. The first controller had 95.9% there.
 
+[docs/promises.md](../docs/promises.md#overload) has the figures from real processes. One onset there kept only 96.2%: the
+routers shed 22 and 39 requests in two seconds that needed about 70. The cause was not traced. The next thing to try
+is a protected level that falls faster than half of the shed share; 0.7 of it was slightly worse in the simulator on 50 homes (99.2% against 99.65%).
+
 ## A stalled router
 
 The checker's `late_start` came from two places. A request that waited in a socket during a stall got its
@@ -151,6 +155,8 @@ which the checker does not time, and the violations seemed gone. They now have t
 
 The simulator hid most of the problem. On real TCP, all 67 searches were still waiting for replies when their 800 ms
 ended. The price is a refusal of up to 1.6 s, only where the fleet has room and the links are gray.
+In the full scenario the share within 800 ms during that event was 14%, against 39% before. The two runs differ in
+seed and placement too, and the cause was not isolated.
 
 ## Herding
 
