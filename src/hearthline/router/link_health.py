@@ -47,6 +47,11 @@ class LinkHealth:
         self.last_sample_s = math.inf
         self._opposing_sample_count = 0
 
+    def is_slow(self, now: float) -> bool:
+        """Return whether the latest round trip, or the one in progress, is that of a gray link."""
+        is_overdue = self.probe_handle is not None and now - self._probe_sent_at > GRAY_RTT_S
+        return is_overdue or self.last_sample_s > GRAY_RTT_S
+
     def start_probe(self, handle: int, now: float) -> None:
         if self.probe_handle is None:
             self.probe_handle, self._probe_sent_at = handle, now

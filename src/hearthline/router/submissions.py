@@ -164,6 +164,8 @@ class SubmissionHandler:
         now, started_at = self._context.runtime.get_time(), submission.received_at
         if now - started_at < GRAY_RTT_S or pool.full_share > _MAX_RETRY_FULL_SHARE:
             return None
+        if not self._context.fleet.has_mostly_slow_links(now):
+            return None
         answered = [gpu for gpu in pool.primary.gpus if gpu.state_at > started_at]
         rtt_s = statistics.median([gpu.node.health.last_sample_s for gpu in answered] or [0.0])
         if rtt_s - self._context.loop_lag.get_stall_s(now) < GRAY_RTT_S:
