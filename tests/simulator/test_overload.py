@@ -1,4 +1,4 @@
-"""Admission on a simulated fleet: a hot tenant, a router that stalls, and gray links."""
+"""Admission on a simulated fleet: a hot tenant, and a router that stalls."""
 
 import asyncio
 
@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from hearthline.testbed.outcomes import get_status
-from hearthline.testbed.scenario import Event, GpuClass, Metro
+from hearthline.testbed.scenario import GpuClass, Metro
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
 UNIFORM_GPUS = (GpuClass("uniform", 1, 8, 8000, 40, 0.05, 50, 40),)
@@ -53,16 +53,3 @@ def test_stalled_router_starts_no_request_late(stall_s):
     assert "failed" not in map(get_status, run.history.requests)
     codes = {record.calls[0].error_code for record in run.history.requests}
     assert ("router_stalled" in codes) == (stall_s > 0.8)
-
-
-@pytest.mark.parametrize("seed", [1, 2])
-def test_links_that_all_turn_gray_cause_no_busy_reply(seed):
-    cluster = create_cluster(
-        seed=seed,
-        metros=(Metro(METRO, nodes=40, routers=2),),
-        events=(Event(2, "degrade_link", share=1, for_s=5),),
-    )
-    requests = [create_request(i, 30 * i, output_tokens=20, prompt_tokens=1500) for i in range(200)]
-    run = run_requests(cluster, requests)
-    assert (run.violations, run.leaks) == ([], {})
-    assert {get_status(record) for record in run.history.requests} == {"completed"}

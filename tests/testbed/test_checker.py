@@ -214,23 +214,11 @@ def test_busy_reply_must_come_before_the_deadline():
     assert find_kinds(create_refusal(ended_at=12.1), faults=ROUTER_PAUSE) == []
 
 
-ALL_GRAY = [(5, "degrade_link", "node", f"m-node-{index}") for index in range(4)]
-
-
-@pytest.mark.parametrize(
-    ("code", "ended_at", "faults", "is_late"),
-    [
-        ("router_stalled", 10.5, [], False),
-        ("router_stalled", 11.6, ALL_GRAY, True),
-        ("links_slow", 11.6, ALL_GRAY, False),
-        ("links_slow", 11.6, ALL_GRAY[:2], True),
-        ("links_slow", 12.0, ALL_GRAY, True),
-    ],
-)
-def test_503_in_place_of_a_busy_reply_is_timed_like_one(code, ended_at, faults, is_late):
-    call = create_error("submit", 503, code, ended_at=ended_at)
+@pytest.mark.parametrize(("ended_at", "is_late"), [(10.5, False), (11.6, True)])
+def test_503_in_place_of_a_busy_reply_is_timed_like_one(ended_at, is_late):
+    call = create_error("submit", 503, "router_stalled", ended_at=ended_at)
     record = create_record(call, request_id=None, acknowledged_at=None)
-    assert find_kinds(record, faults=faults) == ["P4 late_busy"] * is_late
+    assert find_kinds(record) == ["P4 late_busy"] * is_late
 
 
 def test_refused_request_must_not_run():

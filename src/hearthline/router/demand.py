@@ -31,14 +31,12 @@ class Demand:
     """The least context that is worth trying, if an engine has already found its own too small."""
 
 
-def compute_deadline_s(
-    pool: Pool | None, prompt_tokens: int, mode: Mode, min_rtt_s: float = 0.0
-) -> float:
+def compute_deadline_s(pool: Pool | None, prompt_tokens: int, mode: Mode) -> float:
     """Return the default first-token deadline. It follows hardware and links, never load."""
     floor_s = _BACKGROUND_DEADLINE_S if mode is Mode.BACKGROUND else TARGET_FIRST_TOKEN_S
     rate: float = _DEADLINE_TOKENS_PER_S
     link_delay_s = 0.0
     if pool:
         rate = min(rate, pool.best_prefill_rate / _PREFILL_SLACK)
-        link_delay_s = 3 * max(0.0, max(pool.typical_rtt_s, min_rtt_s) - _HEALTHY_RTT_S)
+        link_delay_s = 3 * max(0.0, pool.typical_rtt_s - _HEALTHY_RTT_S)
     return max(floor_s, _DEADLINE_OVERHEAD_S + prompt_tokens / rate) + link_delay_s

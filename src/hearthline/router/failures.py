@@ -32,7 +32,6 @@ NOT_READY = Failure(
 ROUTER_STALLED = Failure(
     503, "router_stalled", "The router stalled past the request's deadline. Use another router."
 )
-LINKS_SLOW = Failure(503, "links_slow", "The links from this router to the homes are too slow.")
 FLEET_BUSY = Failure(429, "fleet_busy", "No GPU can start this request within its deadline.")
 RATE_LIMITED = Failure(429, "rate_limit_exceeded", "The tenant is above its request rate limit.")
 

@@ -80,11 +80,6 @@ class Fleet:
         gpu = node.gpus[gpu_index]
         return {gpu: token_count} if gpu.info.model == model else {}
 
-    def has_mostly_slow_links(self, now: float) -> bool:
-        """Return whether more than half of this metro's linked homes are slow to answer."""
-        local = [node for node in self.nodes.values() if node.link.peer.metro == self._metro]
-        return 2 * sum(node.health.is_slow(now) for node in local) > len(local)
-
     def list_models(self) -> list[str]:
         """Return each model that a node has offered. One whose nodes are gone is merely busy."""
         return sorted(self._known_models)

@@ -26,11 +26,11 @@ class LinkHealth:
     """Round-trip times of one link. A probe is a ping or a reservation; one is timed at a time."""
 
     __slots__ = (
+        "_last_sample_s",
         "_opposing_sample_count",
         "_probe_sent_at",
         "is_gray",
         "is_unresponsive",
-        "last_sample_s",
         "next_probe_at",
         "probe_handle",
         "rtt_s",
@@ -44,13 +44,8 @@ class LinkHealth:
         self.probe_handle: int | None = None
         self.next_probe_at = -math.inf
         self._probe_sent_at = 0.0
-        self.last_sample_s = math.inf
+        self._last_sample_s = math.inf
         self._opposing_sample_count = 0
-
-    def is_slow(self, now: float) -> bool:
-        """Return whether the latest round trip, or the one in progress, is that of a gray link."""
-        is_overdue = self.probe_handle is not None and now - self._probe_sent_at > GRAY_RTT_S
-        return is_overdue or self.last_sample_s > GRAY_RTT_S
 
     def start_probe(self, handle: int, now: float) -> None:
         if self.probe_handle is None:
@@ -62,10 +57,10 @@ class LinkHealth:
 
     def finish_probe(self, now: float) -> None:
         sample_s = now - self._probe_sent_at
-        is_first = self.last_sample_s == math.inf
+        is_first = self._last_sample_s == math.inf
         # The lower of two samples ignores a single retransmission or scheduling delay.
-        filtered_s = min(sample_s, self.last_sample_s)
-        self.last_sample_s = sample_s
+        filtered_s = min(sample_s, self._last_sample_s)
+        self._last_sample_s = sample_s
         self.probe_handle, self.is_unresponsive = None, False
         is_opposing = (sample_s > GRAY_RTT_S) != self.is_gray
         self._opposing_sample_count = self._opposing_sample_count + 1 if is_opposing else 0

@@ -2,7 +2,6 @@
 
 import asyncio
 import hashlib
-import statistics
 from collections import defaultdict
 
 from hearthline.journal.records import Mode, Record, RequestInfo, Work
@@ -15,7 +14,6 @@ from hearthline.router import failures
 from hearthline.router.context import RouterContext
 from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand, compute_deadline_s
 from hearthline.router.lifecycle import OwnedRequest
-from hearthline.router.link_health import GRAY_RTT_S
 from hearthline.router.overload import Admission, Load, OverloadControl, measure_occupancy
 from hearthline.router.ownership import OwnedRequests
 from hearthline.router.pools import Pool
@@ -28,8 +26,6 @@ MAX_REQUEST_COUNT = 20_000
 
 _CERTAIN_OVERFLOW_RATIO = 2
 """A prompt estimated at this many contexts is refused at once. Below it, an engine decides."""
-_MAX_RETRY_FULL_SHARE = 0.3
-"""With a larger share of full GPUs, a search fails because of load, whatever the links."""
 _TOLERATED_LATENESS_S = 0.15
 """Only a stall of the router makes a search end this much too late."""
 
@@ -145,37 +141,13 @@ class SubmissionHandler:
             is_interactive=submission.mode is Mode.STREAMING,
             is_above_share=self._admit_request(submission, pool) is Admission.SHORT_SEARCH,
         )
-        offer, failure = await self._find_timely_offer(demand), failures.FLEET_BUSY
-        if not (offer or submission.deadline_ms) and (retry := self._plan_retry(submission, pool)):
-            offer, failure = await self._find_timely_offer(retry), failures.LINKS_SLOW
-            deadline_s = retry.deadline_at - submission.received_at
+        offer = await self._find_timely_offer(demand)
         # Neither a client's tight deadline nor a router that lacks its links is the fleet's load.
         if offer or (deadline_s >= default_s and context.knows_fleet):
             self._overload_by_model[submission.model].record_placement(is_placed=bool(offer))
         if not offer:
-            raise RequestError(failure)
+            raise RequestError(failures.FLEET_BUSY)
         return offer, deadline_s
-
-    def _plan_retry(self, submission: Submission, pool: Pool) -> Demand | None:
-        """Return a second search with a fresh deadline, if the first failed over gray links.
-
-        It goes by the latest round trips, which the pool's median follows only a second later.
-        """
-        now, started_at = self._context.runtime.get_time(), submission.received_at
-        if now - started_at < GRAY_RTT_S or pool.full_share > _MAX_RETRY_FULL_SHARE:
-            return None
-        if not self._context.fleet.has_mostly_slow_links(now):
-            return None
-        answered = [gpu for gpu in pool.primary.gpus if gpu.state_at > started_at]
-        rtt_s = statistics.median([gpu.node.health.last_sample_s for gpu in answered] or [0.0])
-        if rtt_s - self._context.loop_lag.get_stall_s(now) < GRAY_RTT_S:
-            return None
-        prompt = submission.prompt
-        deadline_at = now + compute_deadline_s(pool, prompt.token_count, submission.mode, rtt_s)
-        # Only a non-interactive search asks the homes that are already marked gray.
-        return Demand(
-            submission.model, prompt, now, deadline_at, Priority.NEW, is_interactive=False
-        )
 
     async def _find_timely_offer(self, demand: Demand) -> Reservation | None:
         """Search, and drop an offer that a stall of the router has made too late."""

@@ -6,16 +6,15 @@ from http import HTTPStatus
 from hearthline.testbed.checker.outages import Outages
 from hearthline.testbed.checker.violation import Violation, create_violation
 from hearthline.testbed.history import Call, EngineRun, RequestRecord
-from hearthline.testbed.outcomes import TTFT_TARGET_MS, compute_deadline_ms
+from hearthline.testbed.outcomes import compute_deadline_ms
 from hearthline.testbed.plan import Plan
 
 _SLACK_S = 0.25
 """For the time that the client's and the engine's own processes add."""
 _UPLOAD_ROUND_TRIPS = 4
 _RECOVERY_S = 1.0
-_REFUSAL_CODES = ("router_stalled", "links_slow")
-"""503s that take the place of a busy reply, and are timed like one."""
-_GRAY_RTT_MS = 150
+_STALL_CODE = "router_stalled"
+"""A 503 that takes the place of a busy reply, and is timed like one."""
 _MIN_UNANSWERED_S = 3.0
 """Beyond the deadline. A journal election may delay an acknowledgement, but not by this much."""
 
@@ -31,14 +30,11 @@ def check_admission(
         start, end = call.started_at - _RECOVERY_S, call.ended_at
         is_excused = outages.is_disturbed(call.router_id, start, end)
         is_busy = call.http_status == HTTPStatus.TOO_MANY_REQUESTS
-        if is_busy or call.error_code in _REFUSAL_CODES:
+        if is_busy or call.error_code == _STALL_CODE:
             if is_busy and (record.request_id is not None or (runs and len(record.calls) == 1)):
                 finding = "was refused as busy, but the request has an ID or reached an engine"
                 yield create_violation("P4", "busy_but_accepted", record, call, finding)
-            limit_s = deadline_s + _SLACK_S
-            if call.error_code == "links_slow" and _is_mostly_gray(record, call, plan, outages):
-                limit_s += TTFT_TARGET_MS / 1000  # The second search.
-            if duration_s > limit_s and not is_excused:
+            if duration_s > deadline_s + _SLACK_S and not is_excused:
                 finding = f"was refused after {duration_s:.3f} s, its deadline is {deadline_s:g} s"
                 yield create_violation("P4", "late_busy", record, call, finding)
         elif is_excused:
@@ -61,16 +57,6 @@ def check_admission(
                     f"its deadline is {deadline_s:g} s"
                 )
                 yield create_violation("P4", "late_start", record, call, finding)
-
-
-def _is_mostly_gray(record: RequestRecord, call: Call, plan: Plan, outages: Outages) -> bool:
-    homes = plan.metros[record.metro].homes
-    start, end = call.started_at - _RECOVERY_S, call.ended_at
-    gray_count = sum(
-        home.link.rtt_ms > _GRAY_RTT_MS or outages.is_disturbed(home.node_id, start, end)
-        for home in homes
-    )
-    return 2 * gray_count > len(homes)
 
 
 def _find_first_attempt(
