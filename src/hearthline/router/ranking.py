@@ -148,7 +148,8 @@ def _sample_gpus(
     count, prompt_tokens = _SAMPLE_SIZE * round_number, demand.prompt.token_count
     start_at = now + 2 * pool.typical_rtt_s
     min_rate = prompt_tokens / max(demand.deadline_at - start_at, 0.001)
-    if demand.is_interactive:
+    # Over gray links the target would narrow every sample to the same few GPUs.
+    if demand.is_interactive and not pool.is_mostly_gray:
         target_s = max(demand.started_at + TARGET_FIRST_TOKEN_S - start_at, 0.001)
         target_rate = prompt_tokens / target_s if round_number < ROUND_COUNT else 0.0
         fast_rate = prompt_tokens / (_get_satisfactory_wait_s(pool) - _OVERHEAD_S)

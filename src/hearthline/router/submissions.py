@@ -26,6 +26,8 @@ MAX_REQUEST_COUNT = 20_000
 
 _CERTAIN_OVERFLOW_RATIO = 2
 """A prompt estimated at this many contexts is refused at once. Below it, an engine decides."""
+_MAX_LOAD_REFUSAL_S = 0.5
+"""A search that fails later than this has waited for slow links, which shedding cannot help."""
 _TOLERATED_LATENESS_S = 0.15
 """Only a stall of the router makes a search end this much too late."""
 
@@ -142,8 +144,9 @@ class SubmissionHandler:
             is_above_share=self._admit_request(submission, pool) is Admission.SHORT_SEARCH,
         )
         offer = await self._find_timely_offer(demand)
-        # Neither a client's tight deadline nor a router that lacks its links is the fleet's load.
-        if offer or (deadline_s >= default_s and context.knows_fleet):
+        # Tight deadlines, missing links and slow links are not the fleet's load.
+        is_prompt = context.runtime.get_time() - submission.received_at < _MAX_LOAD_REFUSAL_S
+        if offer or (deadline_s >= default_s and context.knows_fleet and is_prompt):
             self._overload_by_model[submission.model].record_placement(is_placed=bool(offer))
         if not offer:
             raise RequestError(failures.FLEET_BUSY)
