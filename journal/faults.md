@@ -151,12 +151,22 @@ which the checker does not time, and the violations seemed gone. They now have t
 | Commit d8246fc | 17 to 58 | 79, in the full scenario |
 | A second search with a longer deadline, within the same 800 ms | 23 to 32, with the new placement | |
 | And a wide first round when most homes are gray | 3 to 18 | 67 |
-| **The second search gets its own 800 ms** | | 0, and 5 replies of 503 that completed on a retry |
+| The second search gets its own 800 ms | | 0, and 5 replies of 503 that completed on a retry |
 
 The simulator hid most of the problem. On real TCP, all 67 searches were still waiting for replies when their 800 ms
-ended. The price is a refusal of up to 1.6 s, only where the fleet has room and the links are gray.
+ended. The price was a refusal of up to 1.6 s, and an allowance for it in the checker.
 In the full scenario the share within 800 ms during that event was 14%, against 39% before. The two runs differ in
 seed and placement too, and the cause was not isolated.
+
+**The second search was removed** (commit d783682 has it), and only the wide first round was kept. Four of the
+first 5,740 seeds of random faults got that late refusal while most homes were healthy. Requiring a majority
+of slow homes left one seed in 10,000, most likely because TCP's backoff outlasts the fault. A prompt busy reply
+that a client retries is a smaller harm than a condition on P4.
+
+Removing it showed what it had hidden: 280 busy replies of 777 on real processes. The first failed searches
+started load shedding, whose short searches then failed too. A search that fails after 0.5 s no longer counts
+as load, which left 105 and 117. With samples that ignore the 800 ms target when most homes are gray, 94 and 88
+remained. Those four runs shared their cores and are invalid, and the simulator shows neither effect.
 
 ## Herding
 

@@ -85,10 +85,8 @@ term. It needs a reachable log with the routers' last write, and only as many vo
 majority lacks. That majority therefore includes every intact voter, and with it every vote and entry that
 survives. This is an argument and a test, not a proof.
 
-The second search over gray links weakens P4: a refusal can take 1.6 s, and an accepted request gets a
-later deadline, which the project's checker takes from the response. It applies only when most homes are
-slow, the fleet has room and the client set no deadline. The report's `on_time_share` still uses the
-fixed deadline. This check did not exercise it.
+The review also found that a second search over gray links weakened P4. It was
+[removed](faults.md#every-link-gray).
 
 ## Findings in release 0.2
 
