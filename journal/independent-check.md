@@ -70,6 +70,9 @@ One rule of the checker was corrected after it failed. It reported a late first 
 home the recorder had failed just after the submission. Moved work has another deadline, so such a
 request is now exempt. A move without an injected fault is still a violation.
 
+The whole check was repeated at commit ed463f8 with another seed, and passed with 17,844 requests. Its fault
+run passed again after the last fix, at commit 6d4e0f9, with 3,960.
+
 ## Findings in release 0.3
 
 | Finding | Cause | Fix |
