@@ -23,21 +23,9 @@ from tests.support.records import (
     build_work,
     finish_request,
     list_keys,
-    open_store_with_sessions,
 )
 
 NOW = 1_800_000_000.0
-
-
-@pytest.fixture
-async def store(tmp_path):
-    async with open_store_with_sessions(tmp_path) as store:
-        yield store
-
-
-@pytest.fixture
-def journal(store):
-    return RequestJournal(store)
 
 
 def build_id(index):

@@ -21,19 +21,7 @@ from tests.support.records import (
     build_work,
     finish_request,
     list_keys,
-    open_store_with_sessions,
 )
-
-
-@pytest.fixture
-async def store(tmp_path):
-    async with open_store_with_sessions(tmp_path) as store:
-        yield store
-
-
-@pytest.fixture
-def journal(store):
-    return RequestJournal(store)
 
 
 async def end_session(store, name):

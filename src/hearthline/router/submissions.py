@@ -145,8 +145,8 @@ class SubmissionHandler:
         )
         offer = await self._find_timely_offer(demand)
         # Tight deadlines, missing links and slow links are not the fleet's load.
-        is_prompt = context.runtime.get_time() - submission.received_at < _MAX_LOAD_REFUSAL_S
-        if offer or (deadline_s >= default_s and context.knows_fleet and is_prompt):
+        is_timely = context.runtime.get_time() - submission.received_at < _MAX_LOAD_REFUSAL_S
+        if offer or (deadline_s >= default_s and context.knows_fleet and is_timely):
             self._overload_by_model[submission.model].record_placement(is_placed=bool(offer))
         if not offer:
             raise RequestError(failures.FLEET_BUSY)
