@@ -27,6 +27,8 @@ class Demand:
     is_interactive: bool
     is_above_share: bool = False
     """Its tenant is above its share of an overloaded fleet, so the search is kept short."""
+    expects_room: bool = False
+    """Shedding is keeping slots free for it, so its search outlasts other requests' holds."""
     min_context_tokens: int = 0
     """The least context that is worth trying, if an engine has already found its own too small."""
 

@@ -125,7 +125,7 @@ class _Search:
         await self._wait_for_saving(self._list_pending_holders, self._started_at + _HOLDER_WAIT_S)
 
     def _is_contended(self) -> bool:
-        """Return whether most asked GPUs have room, and only a burst's holds are in the way."""
+        """Return whether the fleet has room, and only other requests' holds are in the way."""
         reservations, demand = self._reservations, self._demand
         if demand.priority is not Priority.NEW or demand.is_above_share:
             return False
@@ -133,7 +133,7 @@ class _Search:
             state.used_slots < state.allowed_slots and state.backlog_ms < _FREE_BACKLOG_MS
             for state in (r.gpu.state for r in (*reservations.queued, *reservations.unanswered))
         )
-        return 2 * free_count > len(reservations.by_gpu)
+        return demand.expects_room or 2 * free_count > len(reservations.by_gpu)
 
     def _list_pending_holders(self) -> list[Reservation]:
         pending = (*self._reservations.unanswered, *self._reservations.queued)
