@@ -15,6 +15,8 @@ from hearthline.testbed.cluster.processes import ProcessSpec
 
 _HOME_ROLES = ("agent", "watchdog", "engine")
 _HOME_CORE_SHARE = 0.6
+_PACKED_HOME_CORE_SHARE = 0.47
+"""Homes that share processes need less, and in an overload etcd needs the difference."""
 _MIN_SERVER_CORES_PER_ROUTER = 2
 """With fewer, the routers need the homes' idle time more than they need isolation."""
 
@@ -22,7 +24,8 @@ _MIN_SERVER_CORES_PER_ROUTER = 2
 def isolate_cores(cluster: Cluster) -> int:
     """Pin this process's descendants. Return the homes' core count, or 0 if nothing is pinned."""
     cores, routers = sorted(os.sched_getaffinity(0)), cluster.layout.routers
-    home_core_count = int(len(cores) * _HOME_CORE_SHARE)
+    is_packed = cluster.settings.homes_per_process > 1
+    home_core_count = int(len(cores) * (_PACKED_HOME_CORE_SHARE if is_packed else _HOME_CORE_SHARE))
     home_cores, server_cores = cores[:home_core_count], cores[home_core_count:]
     if len(server_cores) < _MIN_SERVER_CORES_PER_ROUTER * (len(routers) + 1):
         return 0
