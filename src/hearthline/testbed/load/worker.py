@@ -90,6 +90,9 @@ async def _run_job(lines: asyncio.Queue[bytes]) -> None:
         while not replay.done():
             await asyncio.wait([replay], timeout=_UPDATE_INTERVAL_S)
             _send_update(Update(counts, is_phase_done=replay.done() and not replay.exception()))
+            # Records only accumulate. A collection that visited them would pause for 100 ms.
+            gc.collect()
+            gc.freeze()
     records = replay.result()
 
     await lines.get()
