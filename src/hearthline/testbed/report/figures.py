@@ -15,6 +15,7 @@ from hearthline.testbed.checker.outages import Outages
 from hearthline.testbed.grouping import group_by
 from hearthline.testbed.history import History
 from hearthline.testbed.plan import Plan
+from hearthline.testbed.report.bursts import measure_bursts
 from hearthline.testbed.report.events import measure_events
 from hearthline.testbed.report.samples import (
     EngineWork,
@@ -90,6 +91,7 @@ def build_report(
         "per_tenant": _summarize_groups(samples, lambda sample: sample.tenant, scored_s),
         "per_metro": _summarize_groups(samples, lambda sample: sample.metro, scored_s),
         "per_event": measure_events(plan, history, samples),
+        "per_burst": measure_bursts(scenario.workload.bursts if scenario.workload else (), samples),
         "per_window": [_summarize_window(samples, window) for window in windows],
         "slowest_percent": summarize_slowest(plan, history, scenario.warmup_s),
         "per_second": [
