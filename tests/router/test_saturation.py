@@ -8,7 +8,7 @@ import pytest
 import uvloop
 
 from hearthline.protocol.listener import Listener
-from hearthline.router.loop_lag import LoopLag
+from hearthline.router.saturation import LoopLag
 
 CONNECTION_COUNT = 200
 

@@ -7,9 +7,9 @@ from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
 from hearthline.router.admission import HedgeBudget
 from hearthline.router.fleet import Fleet
-from hearthline.router.loop_lag import LoopLag
 from hearthline.router.metrics import Metrics
 from hearthline.router.placement import Placer
+from hearthline.router.saturation import LoopLag
 from hearthline.runtime import Runtime
 
 _REDIAL_S = 2.0

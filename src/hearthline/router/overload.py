@@ -22,10 +22,11 @@ _LIGHT_LOAD_OCCUPANCY = 0.6
 _MIN_HEADROOM = 0.06
 """With a smaller share of free slots, searches begin to miss them."""
 _MAX_HEADROOM = 0.13
-_MAX_ADDED_HEADROOM = 0.04
-"""Added while searches fail. Slow links and lagging routers keep free slots held for longer."""
-_ADDED_HEADROOM_GAIN = 6.0
-_ADDED_HEADROOM_MEMORY_S = 4.0
+_LAG_HEADROOM_PER_S = 4.0
+"""Added for a router's loop lag, which keeps free slots held and delays its refusals."""
+_MAX_LAG_HEADROOM = 0.05
+_TARGET_TOLERANCE = 0.7
+"""Within this share of the headroom from its target, the occupancy is under control."""
 _TREND_S = 0.7
 """The occupancy is extrapolated this far, which makes up for the age of the reports."""
 _MIN_RAMP_SLOT_COUNT = 128
@@ -49,6 +50,7 @@ _IGNORED_FAILURE_SHARE = 0.03
 
 
 class Admission(enum.Enum):
+    LONG_SEARCH = enum.auto()
     FULL_SEARCH = enum.auto()
     SHORT_SEARCH = enum.auto()
     REFUSED = enum.auto()
@@ -63,7 +65,13 @@ class Load:
     request_count: int
     """The router's own requests in progress."""
     lag_shed_share: float = 0.0
-    """The share to shed because the router's core is saturated."""
+    """The share to shed because the router's core or the journal is saturated."""
+    loop_lag_s: float = 0.0
+
+    @property
+    def headroom(self) -> float:
+        """The share of slots to keep free. The occupancy of n slots fluctuates by 1/sqrt(n)."""
+        return min(_MIN_HEADROOM + 1 / math.sqrt(self.slot_count + 1), _MAX_HEADROOM)
 
 
 @dataclass(slots=True)
@@ -92,9 +100,8 @@ class OverloadControl:
         """Of all requests, whether they were shed or failed in placement."""
         self._failures = _RecentRefusals(_FAILURE_MEMORY_S)
         """Of the requests that were given a search."""
-        self._lasting_failures = _RecentRefusals(_ADDED_HEADROOM_MEMORY_S)
         self._mean_occupancy = 0.0
-        self._shortens_searches = False
+        self._shortens_searches = self._has_room = False
         self._updated_at = self._overloaded_at = self._searched_at = -math.inf
         self._request_count_at_search = 0
 
@@ -103,10 +110,10 @@ class OverloadControl:
         refusal_share = self._refusals.update_share(elapsed_s)
         failure_share = self._failures.update_share(elapsed_s)
         excess_occupancy, is_ramp = self._predict_excess_occupancy(load, elapsed_s)
-        added_headroom = _ADDED_HEADROOM_GAIN * self._lasting_failures.update_share(elapsed_s)
+        lag_headroom = min(_LAG_HEADROOM_PER_S * load.loop_lag_s, _MAX_LAG_HEADROOM)
         # A slight excess must not pay for all of it.
         added_share = min(1.0, max(0.0, refusal_share / _OVERLOAD_REFUSAL_SHARE - 1))
-        excess_occupancy += added_share * min(added_headroom, _MAX_ADDED_HEADROOM)
+        excess_occupancy += added_share * lag_headroom
         if is_ramp or refusal_share > _OVERLOAD_REFUSAL_SHARE:
             self._overloaded_at = now
         is_overloaded = now - self._overloaded_at < _OVERLOAD_HOLD_S
@@ -119,6 +126,11 @@ class OverloadControl:
             excess_failure_share = failure_share - _IGNORED_FAILURE_SHARE
             by_failures = min(refusal_share, _FAILURE_GAIN * excess_failure_share)
         self._shortens_searches = by_failures > max(by_occupancy, 0)
+        self._has_room = (
+            is_overloaded
+            and abs(1 - load.occupancy - load.headroom) < _TARGET_TOLERANCE * load.headroom
+            and failure_share < _IGNORED_FAILURE_SHARE
+        )
         shed_share = max(by_occupancy, by_failures, load.lag_shed_share)
         self._shares.update_level(shed_share, refusal_share, elapsed_s)
         is_light = not (is_overloaded or shed_share) and load.occupancy < _LIGHT_LOAD_OCCUPANCY
@@ -134,18 +146,16 @@ class OverloadControl:
         self._searched_at, self._request_count_at_search = now, request_count
         if self._shortens_searches and self._shares.is_above_share(tenant):
             return Admission.SHORT_SEARCH
-        return Admission.FULL_SEARCH
+        return Admission.LONG_SEARCH if self._has_room else Admission.FULL_SEARCH
 
     def record_placement(self, *, is_placed: bool) -> None:
-        for failures in (self._failures, self._lasting_failures):
-            failures.request_count += 1
-            failures.refusal_count += not is_placed
+        self._failures.request_count += 1
+        self._failures.refusal_count += not is_placed
         self._refusals.refusal_count += not is_placed
 
     def _predict_excess_occupancy(self, load: Load, elapsed_s: float) -> tuple[float, bool]:
         """Return how far the occupancy will be above its target, and whether a ramp causes that."""
-        # The occupancy of n slots fluctuates by about 1/sqrt(n).
-        headroom = min(_MIN_HEADROOM + 1 / math.sqrt(load.slot_count + 1), _MAX_HEADROOM)
+        headroom = load.headroom
         gain = 1 - math.exp(-elapsed_s / _TREND_S)
         self._mean_occupancy += gain * (load.occupancy - self._mean_occupancy)
         trend = min(load.occupancy - self._mean_occupancy, headroom)

@@ -18,6 +18,7 @@ from hearthline.router.overload import Admission, Load, OverloadControl, measure
 from hearthline.router.ownership import OwnedRequests
 from hearthline.router.pools import Pool
 from hearthline.router.reservations import Reservation
+from hearthline.router.saturation import CommitLag
 from hearthline.router.service import Submission
 from hearthline.router.tenants import Tenants
 
@@ -39,6 +40,7 @@ class SubmissionHandler:
         self._tenants = tenants
         self._overload_by_model: defaultdict[str, OverloadControl] = defaultdict(OverloadControl)
         self._placing_count = 0
+        self._commit_lag = CommitLag(context.runtime)
 
     async def submit(self, submission: Submission) -> RequestInfo | str:
         """Return the accepted request, or the ID of the first one with its idempotency key."""
@@ -117,13 +119,20 @@ class SubmissionHandler:
             return Admission.FULL_SEARCH
         overload = self._overload_by_model[submission.model]
         if now >= overload.update_at:
-            lag_shed_share = context.loop_lag.compute_shed_share(request_count)
-            overload.update_load(Load(*measure_occupancy(pool), request_count, lag_shed_share), now)
+            overload.update_load(self._measure_load(pool, request_count), now)
         weight = self._tenants.get_weight(tenant)
         admission = overload.admit_request(tenant, weight, request_count, now)
         if admission is Admission.REFUSED:
             raise RequestError(failures.FLEET_BUSY)
         return admission
+
+    def _measure_load(self, pool: Pool, request_count: int) -> Load:
+        loop_lag = self._context.loop_lag
+        self._commit_lag.sample_lag()
+        shed_share = max(
+            lag.compute_shed_share(request_count) for lag in (loop_lag, self._commit_lag)
+        )
+        return Load(*measure_occupancy(pool), request_count, shed_share, loop_lag.mean_lag_s)
 
     async def _place_request(self, submission: Submission) -> tuple[Reservation, float]:
         context = self._context
@@ -134,6 +143,7 @@ class SubmissionHandler:
         # The request may have waited in a socket for all of a stall, unseen by `received_at`.
         if context.loop_lag.get_stall_s(submission.received_at) > max(deadline_s, default_s):
             raise RequestError(failures.ROUTER_STALLED)
+        admission = self._admit_request(submission, pool)
         demand = Demand(
             submission.model,
             submission.prompt,
@@ -141,7 +151,8 @@ class SubmissionHandler:
             submission.received_at + deadline_s,
             Priority.NEW,
             is_interactive=submission.mode is Mode.STREAMING,
-            is_above_share=self._admit_request(submission, pool) is Admission.SHORT_SEARCH,
+            is_above_share=admission is Admission.SHORT_SEARCH,
+            expects_room=admission is Admission.LONG_SEARCH,
         )
         offer = await self._find_timely_offer(demand)
         # Tight deadlines, missing links and slow links are not the fleet's load.
@@ -198,7 +209,8 @@ class SubmissionHandler:
         lifecycle = request.run_new(offer, submission.body_hash, submission.received_at, committed)
         self._requests.start_request(request, lifecycle)
         try:
-            await committed
+            with self._commit_lag.time_commit(request_id):
+                await committed
         except asyncio.CancelledError:
             self.abandon(request_id)
             raise
