@@ -38,6 +38,9 @@ class Listener:
         self._tasks: set[asyncio.Task[None]] = set()
         family, *_, socket_address = socket.getaddrinfo(*split_address(address))[0]
         self._socket = socket.create_server(socket_address, family=family, backlog=_BACKLOG)
+        # Accepted sockets inherit this. Transports set it only if `proto` is `IPPROTO_TCP`, and
+        # here it is 0. Without it, a small frame waits up to a round trip for the previous one.
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         self._socket.setblocking(False)
         self._resume_accepting()
 
