@@ -166,7 +166,10 @@ class _Search:
 
         def is_done() -> bool:
             offer = self._reservations.offer
-            return not offer or all(r.cost + _MIN_SAVING >= offer.cost for r in list_candidates())
+            return not offer or all(
+                r.cost + (0.0 if r.gpu in self._cached_tokens else _MIN_SAVING) >= offer.cost
+                for r in list_candidates()
+            )
 
         await self._reservations.wait_until(is_done, min(timeout_at, self._get_last_grant_time()))
 
