@@ -29,7 +29,7 @@ class Fleet:
         self.control = OverloadControl()
         self.slot_count = slot_count if bottleneck == "slots" else 3 * slot_count
         self.prefills = TokenBucket() if bottleneck == "prefill" else None
-        self.lag_shed_share = 0.0
+        self.lag_shed_share = self.loop_lag_s = 0.0
         self.end_times = []
         self.rng = random.Random(seed)
         self.now = 0.0
@@ -52,7 +52,7 @@ class Fleet:
         if self.now >= self.control.update_at:
             # Like a real fleet's, this occupancy is a little ahead of the failures.
             occupancy = min(1.0, 1.04 * count / self.slot_count)
-            load = Load(occupancy, self.slot_count, count, self.lag_shed_share)
+            load = Load(occupancy, self.slot_count, count, self.lag_shed_share, self.loop_lag_s)
             self.control.update_load(load, self.now)
         admission = self.control.admit_request(tenant, weight, count, self.now)
         if admission is Admission.REFUSED:
@@ -78,7 +78,7 @@ def test_only_the_tenant_above_its_share_is_shed_and_goodput_holds(seed, bottlen
     counts = fleet.offer_load(rates, 40)
     assert counts["quiet", Admission.REFUSED] == 0
     assert counts["hot", Admission.REFUSED] > 0.6 * 280 * 40
-    # The headroom leaves 14% of this model's slots free, which costs it 6% of its throughput.
+    # This model loses 6% to the headroom. tests/simulator/test_overload.py checks real goodput.
     min_share = 0.93 if bottleneck == "slots" else 0.95
     assert counts["hot", "placed"] + counts["quiet", "placed"] > min_share * CAPACITY_PER_S * 40
 
@@ -101,6 +101,14 @@ def test_tenants_just_below_the_level_are_not_taken_to_be_above_it(seed, bottlen
     counts = fleet.offer_load(rates, 30)
     for tenant in rates.keys() - {"hot"}:
         assert counts[tenant, Admission.REFUSED] == counts[tenant, Admission.SHORT_SEARCH] == 0
+
+
+@each_seed
+def test_many_equal_tenants_are_shed_before_the_fleet_fills(seed):
+    fleet, rates = Fleet(seed), {f"tenant-{index}": 1.5 for index in range(100)}
+    fleet.offer_load(rates, 10)
+    counts = fleet.offer_load(rates, 10)
+    assert sum(counts[tenant, "busy"] - counts[tenant, Admission.REFUSED] for tenant in rates) == 0
 
 
 @each_bottleneck
@@ -144,15 +152,39 @@ def test_burst_may_fill_a_small_fleet_or_that_of_a_single_tenant(slot_count, ten
         assert fleet.submit_request(tenants[index % len(tenants)]) == (Admission.FULL_SEARCH, True)
 
 
-@pytest.mark.parametrize(("pause_s", "request_count"), [(0.6, 4), (0.1, 0)])
-def test_stale_reports_of_a_full_fleet_refuse_nothing(pause_s, request_count):
+@pytest.mark.parametrize(
+    ("pause_s", "request_count", "expected"),
+    [(0.6, 4, Admission.FULL_SEARCH), (0.1, 0, Admission.SHORT_SEARCH)],
+)
+def test_stale_reports_of_a_full_fleet_refuse_nothing(pause_s, request_count, expected):
     control = OverloadControl()
     control.update_load(Load(1.0, 4, 4), 0.0)
     for _ in range(400):
         control.admit_request("a", 1.0, 4, 0.0)
         control.record_placement(is_placed=False)
     control.update_load(Load(1.0, 4, request_count), pause_s)
-    assert control.admit_request("a", 1.0, request_count, pause_s) is not Admission.REFUSED
+    assert control.admit_request("a", 1.0, request_count, pause_s) is expected
+
+
+@pytest.mark.parametrize(
+    ("bottleneck", "rate_per_s", "is_long"),
+    [("slots", 150, True), ("slots", 80, False), ("prefill", 150, False)],
+)
+def test_search_is_long_only_while_shedding_keeps_slots_free(bottleneck, rate_per_s, is_long):
+    fleet = Fleet(0, bottleneck)
+    fleet.offer_load({"a": rate_per_s}, 10)
+    counts = fleet.offer_load({"a": rate_per_s}, 10)
+    assert (counts["a", Admission.LONG_SEARCH] > counts["a", "placed"] / 2) == is_long
+
+
+def test_lagging_router_keeps_more_slots_free_but_only_in_an_overload():
+    def count_placed(rate_per_s, loop_lag_s):
+        fleet = Fleet(0)
+        fleet.loop_lag_s = loop_lag_s
+        return fleet.offer_load({"a": rate_per_s}, 60)["a", "placed"]
+
+    assert count_placed(80, 0.015) == count_placed(80, 0)
+    assert 0.95 < count_placed(150, 0.015) / count_placed(150, 0) < 1
 
 
 def test_saturated_router_sheds_its_largest_tenant():
@@ -182,7 +214,7 @@ def test_occupancy_counts_each_powered_gpu_once_and_the_room_of_neighbours():
 def test_idle_tenant_is_forgotten():
     shares = FairShares()
     shares.admit_request("a", 1.0)
-    shares.update_level(0.5, 0.5, 60)
+    shares.update_level(0.5, 0.5, 60, may_shed_less=False)
     assert shares.count_tenants() == 0
 
 

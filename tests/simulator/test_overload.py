@@ -1,12 +1,16 @@
 """Admission on a simulated fleet: a hot tenant, and a router that stalls."""
 
 import asyncio
+from pathlib import Path
 
 import msgspec
 import pytest
 
+from hearthline.router.placement import Placer
 from hearthline.testbed.outcomes import get_status
-from hearthline.testbed.scenario import GpuClass, Metro
+from hearthline.testbed.scenario import Burst, GpuClass, Metro, Workload, load_scenario
+from hearthline.testbed.simulator.configs import SimulationSettings
+from hearthline.testbed.simulator.runner import simulate_scenario
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
 UNIFORM_GPUS = (GpuClass("uniform", 1, 8, 8000, 40, 0.05, 50, 40),)
@@ -31,6 +35,33 @@ def test_hot_tenant_is_refused_at_once_and_costs_the_quiet_one_nothing():
     assert {record.tenant for record in refused} == {"hot"}
     durations_s = sorted(record.calls[0].ended_at - record.sent_at for record in refused)
     assert durations_s[int(0.99 * len(durations_s))] < 0.01
+
+
+def simulate_overload():
+    """Return the figures of three times the peak load on 60 homes with slow links."""
+    scenario = load_scenario(Path(__file__).parents[2] / "scenarios/quarter/overload.toml", 1)
+    scenario = msgspec.structs.replace(
+        scenario,
+        duration_s=24,
+        metros=(msgspec.structs.replace(scenario.metros[0], nodes=60),),
+        links=msgspec.structs.replace(scenario.links, rtt_ms=(35, 80)),
+        workload=Workload(requests_per_s=45, bursts=(Burst(at_s=3, count=1620, over_s=18),)),
+    )
+    report = simulate_scenario(scenario, SimulationSettings(token_interval_s=2.0))
+    assert report["violations"] == []
+    return report["per_burst"][0]
+
+
+def test_sustained_overload_keeps_goodput_deadlines_and_fair_shares(monkeypatch):
+    figures = simulate_overload()
+    monkeypatch.setattr(Placer, "sheds_load", False)
+    peak_per_s = simulate_overload()["sustained"]["goodput_per_s"]
+    sustained = figures["sustained"]
+    assert sustained["goodput_per_s"] >= 0.95 * peak_per_s
+    assert sustained["busy_p99_ms"] <= 50
+    assert sustained["accepted_on_time_share"] >= 0.99
+    assert sustained["within_share_on_time_share"] >= 0.99
+    assert figures["recovery_s"] <= 2
 
 
 @pytest.mark.parametrize("stall_s", [0.3, 0.7, 0.9, 1.5])

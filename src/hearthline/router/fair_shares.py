@@ -17,6 +17,8 @@ _FORGOTTEN_RATE_PER_S = 0.01
 _MAX_EXCESS_MULTIPLE = 2.0
 """A tenant loses at most this multiple of its excess over the protected level."""
 _MAX_UNPROTECTED_SHARE = 0.95
+_TOLERATED_ERROR_COUNT = 2
+"""Standard errors of a rate by which a tenant may exceed the protected level."""
 _MAX_CREDIT_COUNT = 5
 """Refusals that a tenant is spared after time below the level, as its rate is only an estimate."""
 
@@ -52,8 +54,10 @@ class FairShares:
     def count_tenants(self) -> int:
         return len(self._loads)
 
-    def update_level(self, shed_share: float, mean_shed_share: float, elapsed_s: float) -> None:
-        """Aim to refuse `shed_share` of the next requests."""
+    def update_level(
+        self, shed_share: float, mean_shed_share: float, elapsed_s: float, *, may_shed_less: bool
+    ) -> None:
+        """Aim to refuse `shed_share` of the next requests. Shedding less spares doubtful cases."""
         short_decay = math.exp(-elapsed_s / _SHORT_MEMORY_S)
         long_decay = math.exp(-elapsed_s / _LONG_MEMORY_S)
         for tenant, load in list(self._loads.items()):
@@ -69,6 +73,8 @@ class FairShares:
             unprotected_share = min(max(mean_shed_share, shed_share / 2), _MAX_UNPROTECTED_SHARE)
             protected_per_s = (1 - unprotected_share) * offered_per_s
             self._protected_level = compute_fair_level(demands, protected_per_s)
+            if may_shed_less:
+                self._add_error_margin(unprotected_share * offered_per_s)
 
     def admit_request(self, tenant: str, weight: float) -> bool:
         load = self._loads.get(tenant) or self._loads.setdefault(tenant, _TenantLoad(weight))
@@ -90,6 +96,18 @@ class FairShares:
         """Judge a tenant whose request has just been admitted."""
         load = self._loads[tenant]
         return load.refusal_debt > -1 and load.rate_per_s > self._protected_level * load.weight
+
+    def _add_error_margin(self, shed_per_s: float) -> None:
+        """Raise the protected level, if the tenants clearly above it can lose `shed_per_s`."""
+        error_per_s = math.sqrt(self._protected_level / (2 * _LONG_MEMORY_S))
+        level = self._protected_level + _TOLERATED_ERROR_COUNT * error_per_s
+        sheddable_per_s = sum(
+            min(load.rate_per_s, _MAX_EXCESS_MULTIPLE * excess_per_s)
+            for load in self._loads.values()
+            if (excess_per_s := load.rate_per_s - level * load.weight) > 0
+        )
+        if sheddable_per_s >= shed_per_s:
+            self._protected_level = level
 
 
 def compute_fair_level(demands: Iterable[tuple[float, float]], capacity: float) -> float:

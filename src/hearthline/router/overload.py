@@ -25,7 +25,9 @@ _MAX_HEADROOM = 0.13
 _LAG_HEADROOM_PER_S = 4.0
 """Added for a router's loop lag, which keeps free slots held and delays its refusals."""
 _MAX_LAG_HEADROOM = 0.05
-_TARGET_TOLERANCE = 0.7
+_ONSET_HEADROOM_GAIN = 0.1
+"""Adds a pulse of headroom after a ramp, while the mean refusal share is still too low."""
+_TARGET_TOLERANCE = 0.8
 """Within this share of the headroom from its target, the occupancy is under control."""
 _TREND_S = 0.7
 """The occupancy is extrapolated this far, which makes up for the age of the reports."""
@@ -102,7 +104,7 @@ class OverloadControl:
         """Of the requests that were given a search."""
         self._mean_occupancy = 0.0
         self._shortens_searches = self._has_room = False
-        self._updated_at = self._overloaded_at = self._searched_at = -math.inf
+        self._updated_at = self._overloaded_at = self._searched_at = self._ramp_at = -math.inf
         self._request_count_at_search = 0
 
     def update_load(self, load: Load, now: float) -> None:
@@ -110,10 +112,9 @@ class OverloadControl:
         refusal_share = self._refusals.update_share(elapsed_s)
         failure_share = self._failures.update_share(elapsed_s)
         excess_occupancy, is_ramp = self._predict_excess_occupancy(load, elapsed_s)
-        lag_headroom = min(_LAG_HEADROOM_PER_S * load.loop_lag_s, _MAX_LAG_HEADROOM)
-        # A slight excess must not pay for all of it.
-        added_share = min(1.0, max(0.0, refusal_share / _OVERLOAD_REFUSAL_SHARE - 1))
-        excess_occupancy += added_share * lag_headroom
+        if is_ramp and now - self._overloaded_at > _OVERLOAD_HOLD_S:
+            self._ramp_at = now
+        excess_occupancy += self._compute_added_headroom(load, refusal_share, now)
         if is_ramp or refusal_share > _OVERLOAD_REFUSAL_SHARE:
             self._overloaded_at = now
         is_overloaded = now - self._overloaded_at < _OVERLOAD_HOLD_S
@@ -132,7 +133,8 @@ class OverloadControl:
             and failure_share < _IGNORED_FAILURE_SHARE
         )
         shed_share = max(by_occupancy, by_failures, load.lag_shed_share)
-        self._shares.update_level(shed_share, refusal_share, elapsed_s)
+        may_shed_less = self._has_room and not load.lag_shed_share
+        self._shares.update_level(shed_share, refusal_share, elapsed_s, may_shed_less=may_shed_less)
         is_light = not (is_overloaded or shed_share) and load.occupancy < _LIGHT_LOAD_OCCUPANCY
         self.update_at = now + (_LIGHT_LOAD_UPDATE_INTERVAL_S if is_light else _UPDATE_INTERVAL_S)
 
@@ -152,6 +154,14 @@ class OverloadControl:
         self._failures.request_count += 1
         self._failures.refusal_count += not is_placed
         self._refusals.refusal_count += not is_placed
+
+    def _compute_added_headroom(self, load: Load, refusal_share: float, now: float) -> float:
+        lag_headroom = min(_LAG_HEADROOM_PER_S * load.loop_lag_s, _MAX_LAG_HEADROOM)
+        # A slight excess must not pay for all of it.
+        lag_weight = min(1.0, max(0.0, refusal_share / _OVERLOAD_REFUSAL_SHARE - 1))
+        ramp_age = (now - self._ramp_at) / _REFUSAL_MEMORY_S
+        pulse = ramp_age * math.exp(-ramp_age) if ramp_age < math.inf else 0.0
+        return lag_weight * lag_headroom + _ONSET_HEADROOM_GAIN * pulse
 
     def _predict_excess_occupancy(self, load: Load, elapsed_s: float) -> tuple[float, bool]:
         """Return how far the occupancy will be above its target, and whether a ramp causes that."""
