@@ -113,6 +113,23 @@ async def test_queued_reservation_does_not_pull_after_its_queue_time(home):
     assert not home.router.get_messages(queued.handle, Pull)
 
 
+@pytest.mark.parametrize("is_granted", [True, False])
+@with_home()
+async def test_reservation_behind_a_hold_is_answered_when_the_hold_ends(home, is_granted):
+    for _ in range(3):
+        home.router.start_attempt()
+    hold = home.router.reserve(time_left_ms=10**6, hold_ms=2000)
+    queued = home.other_router.reserve(time_left_ms=10**6)
+    await sleep(0.5)
+    if is_granted:
+        home.router.grant(hold.handle)
+    else:
+        home.router.deliver(Release(hold.handle))
+    replies = home.other_router.get_messages(queued.handle, (Pull, Decline))
+    assert [type(reply) for reply in replies] == [Decline, Decline if is_granted else Pull]
+    assert home.agent.count_resources()["queued_reservations"] == 0
+
+
 @with_home()
 async def test_closed_link_frees_its_holds(home):
     for _ in range(4):

@@ -29,8 +29,6 @@ LATE_GRANT_S = 10.0
 
 _GRANT_TOLERANCE_S = 0.1
 """A rejection costs the router about this long, so a smaller overrun is accepted."""
-_CONTENTION_QUEUE_S = 0.1
-"""A reservation that only holds are blocking waits this long, since most holds are released."""
 _SURPLUS_HEADROOM_SHARE = 0.1
 _SURPLUS_MAX_BACKLOG_S = 0.2
 
@@ -49,6 +47,8 @@ class Reservation:
     expires_at: float
     """The end of its time in the queue or, once it has pulled, of its hold."""
     pulled_at: float | None = None
+    is_behind_holds: bool = False
+    """Then it stays queued beyond `expires_at`, since most holds are released."""
 
 
 class SlotLedger:
@@ -108,24 +108,28 @@ class SlotLedger:
             return pull
         states = self.get_states(now)
         allowed_slots = states[gpu.index].allowed_slots
-        if gpu.used_slots < allowed_slots and any(hold.gpu is gpu for hold in self._holds):
-            reservation.expires_at = max(reservation.expires_at, now + _CONTENTION_QUEUE_S)
+        reservation.is_behind_holds = self._is_contended(gpu, allowed_slots)
         is_queued = allowed_slots > 0 and self._try_enqueue(reservation, now)
         return Decline(message.handle, is_queued, states)
 
-    def pull_queued(self, now: float) -> list[tuple[Link, Pull]]:
-        """Hold slots for the queued reservations that now fit, and return their pulls."""
+    def pull_queued(self, now: float) -> list[tuple[Link, Pull | Decline]]:
+        """Return the pulls of queued reservations that fit, and declines of those that ended."""
         if not self._queue:
             return []
         self._expire_holds(now)
-        pulls = []
+        allowed_slots = self.get_allowed_slots(now)
+        replies: list[tuple[Link, Pull | Decline]] = []
         for reservation in list(self._queue):
+            (link, handle), gpu = reservation.route, reservation.gpu
+            if _can_wait(reservation, now) and (pull := self._try_pull(reservation, now)):
+                self._queue.remove(reservation)
+                replies.append((link, pull))
+                continue
+            reservation.is_behind_holds = self._is_contended(gpu, allowed_slots[gpu.index])
             if not _can_wait(reservation, now):
                 self._remove_reservation(reservation)
-            elif pull := self._try_pull(reservation, now):
-                self._queue.remove(reservation)
-                pulls.append((reservation.route[0], pull))
-        return pulls
+                replies.append((link, Decline(handle, False, self.get_states(now))))
+        return replies
 
     def get_next_pull_time(self) -> float:
         """Return when a hold's expiry could let a queued reservation pull, or infinity."""
@@ -215,6 +219,9 @@ class SlotLedger:
         self._reservations[reservation.route] = reservation
         return True
 
+    def _is_contended(self, gpu: Gpu, allowed_slots: int) -> bool:
+        return gpu.used_slots < allowed_slots and any(hold.gpu is gpu for hold in self._holds)
+
     def _count_free_slots(self, gpu: Gpu, now: float) -> int:
         if not (self.has_buffer_space and gpu.is_available(now)):
             return 0
@@ -248,7 +255,7 @@ class SlotLedger:
 
 def _can_wait(reservation: Reservation, now: float) -> bool:
     latest_start_at = reservation.deadline_at - reservation.prefill.predicted_s
-    return now < min(reservation.expires_at, latest_start_at)
+    return now < latest_start_at and (reservation.is_behind_holds or now < reservation.expires_at)
 
 
 def _convert_to_ms(duration_s: float) -> int:
