@@ -146,3 +146,28 @@ def test_hot_prefix_spreads_instead_of_overloading_its_gpu():
     assert run.violations == []
     assert max(map(get_ttft_ms, run.history.requests)) < 800
     assert len({engine_run.node_id for engine_run in run.history.engine_runs}) >= 8
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("request_count", [16, 24])
+def test_burst_fills_every_slot_although_a_lagging_router_keeps_its_holds(seed, request_count):
+    gpu_classes = (replace(FAST, share=1.0, slots=8),)
+    metros = (Metro(METRO, nodes=2, routers=2),)
+    cluster = create_cluster(seed=seed, metros=metros, gpu_classes=gpu_classes)
+    lagging_routers = []
+
+    def pause_first_sender(link, message):
+        if isinstance(message, Reserve) and not lagging_routers:
+            lagging_routers.append(cluster.routers[link.peer.name])
+            lagging_routers[0].pause()
+
+    async def resume_router():
+        await asyncio.sleep(0.2)
+        lagging_routers[0].resume()
+
+    cluster.fabric.observers.append(pause_first_sender)
+    requests = [create_request(i, prompt_tokens=50) for i in range(request_count)]
+    records = run_requests(cluster, requests, resume_router).history.requests
+    assert Counter(map(get_status, records)) == Counter(completed=16, busy=request_count - 16)
+    refusals = [record.calls[0] for record in records if get_status(record) == "busy"]
+    assert all(call.ended_at - call.started_at < 0.4 for call in refusals)

@@ -15,7 +15,7 @@ _PREFILL_SLACK = 1.25
 _HEALTHY_RTT_S = 0.06
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Demand:
     """Its times are monotonic."""
 
@@ -29,6 +29,8 @@ class Demand:
     """Its tenant is above its share of an overloaded fleet, so the search is kept short."""
     expects_room: bool = False
     """Shedding is keeping slots free for it, so its search outlasts other requests' holds."""
+    is_deadline_default: bool = False
+    """The client set no deadline, so the search may stretch it for links that turn gray."""
     min_context_tokens: int = 0
     """The least context that is worth trying, if an engine has already found its own too small."""
 
@@ -40,5 +42,10 @@ def compute_deadline_s(pool: Pool | None, prompt_tokens: int, mode: Mode) -> flo
     link_delay_s = 0.0
     if pool:
         rate = min(rate, pool.best_prefill_rate / _PREFILL_SLACK)
-        link_delay_s = 3 * max(0.0, pool.typical_rtt_s - _HEALTHY_RTT_S)
+        link_delay_s = compute_link_delay_s(pool.typical_rtt_s)
     return max(floor_s, _DEADLINE_OVERHEAD_S + prompt_tokens / rate) + link_delay_s
+
+
+def compute_link_delay_s(rtt_s: float) -> float:
+    """Return how much slow links add to a default deadline."""
+    return 3 * max(0.0, rtt_s - _HEALTHY_RTT_S)

@@ -51,8 +51,14 @@ class LinkHealth:
         if self.probe_handle is None:
             self.probe_handle, self._probe_sent_at = handle, now
 
+    def get_overdue_s(self, now: float) -> float:
+        """Return by how much the unanswered probe has exceeded the usual round trip, or 0."""
+        if self.probe_handle is None:
+            return 0.0
+        return max(0.0, now - self._probe_sent_at - self.rtt_s)
+
     def check_probe(self, now: float) -> None:
-        if now - self._probe_sent_at > self.rtt_s + UNRESPONSIVE_AFTER_S:
+        if self.get_overdue_s(now) > UNRESPONSIVE_AFTER_S:
             self.is_unresponsive = True
 
     def finish_probe(self, now: float) -> None:

@@ -229,6 +229,8 @@ class NodeLink:
             health.finish_probe(now)
             if was_unresponsive or was_gray != health.is_gray:
                 self._fleet.invalidate_pools()
+            if now >= health.next_probe_at:
+                self.send_ping(now)  # The sample needs a confirmation.
         for gpu in self.gpus:
             state = states[gpu.index]
             if state.allowed_slots and not gpu.state.allowed_slots:

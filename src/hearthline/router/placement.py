@@ -1,25 +1,29 @@
 """Late binding: reserve on a few sampled GPUs, and pick the cheapest of those that pull."""
 
-import functools
-import itertools
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 
 from hearthline.protocol.messages import Priority
-from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand
+from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand, compute_link_delay_s
 from hearthline.router.fleet import Fleet
-from hearthline.router.node_link import Gpu
+from hearthline.router.link_health import GRAY_RTT_S
 from hearthline.router.pools import Pool
-from hearthline.router.ranking import ROUND_COUNT, choose_gpus, compute_cost, is_worth_another_round
+from hearthline.router.ranking import (
+    ROUND_COUNT,
+    Round,
+    choose_gpus,
+    compute_cost,
+    is_worth_another_round,
+)
 from hearthline.router.reservations import Reservation, ReservationSet
 from hearthline.runtime import Runtime
 
 _MAX_ROUND_COUNT = 6
-"""Rounds beyond `ROUND_COUNT` improve an offer, or outlast the holds of a burst."""
-_RETRY_RESERVATION_COUNT = 2
-"""Late rounds with an offer ask this few, or the holds of rivals would spoil every answer."""
+"""Rounds beyond `ROUND_COUNT` improve an offer, outlast holds, or make up for unanswered ones."""
 _ROUND_RTT_COUNT = 1.6
 _ROUND_SLACK_S = 0.01
+_MIN_ROUND_RTT_COUNT = 1.25
+"""The shortest round that most nodes can answer."""
 _COLLECT_S = 0.03
 """How long after the first pull a cheaper one may arrive."""
 _MIN_SAVING = 0.02
@@ -44,120 +48,167 @@ class Placer:
         self._runtime = runtime
 
     async def find_offer(self, demand: Demand) -> Reservation | None:
-        """Return a pull that meets the deadline. The caller must grant or release it."""
-        pool = self._fleet.get_pool(demand.model)
-        if not pool:
-            return None
-        price_pull = functools.partial(self._price_pull, pool, demand)
-        cached_tokens = self._fleet.find_prefix_holder(demand.model, demand.prompt.prefixes)
-        with ReservationSet(demand, self._runtime, price_pull) as reservations:
-            await _Search(pool, demand, cached_tokens, reservations, self._runtime).run()
-            return reservations.take_offer()
+        """Return a pull that meets the deadline. The caller must grant or release it.
 
-    def _price_pull(self, pool: Pool, demand: Demand, pull: Reservation) -> float:
-        now, state = self._runtime.get_time(), pull.gpu.state
-        first_token_at = pull.predict_first_token(now)
-        if first_token_at > demand.deadline_at:
-            return math.inf
-        return compute_cost(
-            pool, demand, pull.gpu, first_token_at, state.used_slots, pull.prefill_s, now
-        )
+        Links that turn gray during the search may move a default `demand.deadline_at` later.
+        """
+        pool = self._fleet.get_pool(demand.model)
+        return await _Search(self._fleet, pool, demand, self._runtime).run() if pool else None
 
 
 class _Search:
-    """The rounds of one placement. It ends with the best offer, if any, in `reservations`."""
+    """The rounds of one placement."""
 
-    def __init__(
-        self,
-        pool: Pool,
-        demand: Demand,
-        cached_tokens: Mapping[Gpu, int],
-        reservations: ReservationSet,
-        runtime: Runtime,
-    ) -> None:
+    def __init__(self, fleet: Fleet, pool: Pool, demand: Demand, runtime: Runtime) -> None:
+        self._fleet = fleet
         self._pool = pool
         self._demand = demand
-        self._cached_tokens = cached_tokens
-        self._reservations = reservations
+        self._cached_tokens = fleet.find_prefix_holder(demand.model, demand.prompt.prefixes)
+        self._reservations = ReservationSet(demand, runtime, self._price_pull)
         self._get_time = runtime.get_time
         self._rng = runtime.rng
-        self._round_s = _ROUND_RTT_COUNT * pool.typical_rtt_s + _ROUND_SLACK_S
+        self._link_delay_s = compute_link_delay_s(pool.typical_rtt_s)
         self._queue_s = _ACCEPTED_QUEUE_S if demand.priority is Priority.ACCEPTED else 0.0
-        # Each limit stretches only when the links themselves are slower.
-        if demand.is_above_share:
-            limit_s = max(_ABOVE_SHARE_BUSY_AFTER_S, 1.25 * pool.typical_rtt_s)
-        else:
-            limit_s = max(_BUSY_AFTER_S, 2 * self._round_s) + self._queue_s
         self._started_at = self._get_time()
         self._refuse_at = demand.deadline_at
         if demand.priority is not Priority.ACCEPTED:
             # Slow links or GPUs stretch a deadline, but never delay a refusal.
             self._refuse_at = min(self._refuse_at, demand.started_at + TARGET_FIRST_TOKEN_S)
-        self._search_timeout_at = min(self._started_at + limit_s, self._refuse_at)
+        self._rtt_s = self._round_s = 0.0
+        self._search_timeout_at = -math.inf
+        self._update_timeouts()
 
-    async def run(self) -> None:
-        reservations = self._reservations
-        # Gray links leave time for only one round before the refusal, so it has to be wide.
-        for round_number in range(2 if self._pool.is_mostly_gray else 1, _MAX_ROUND_COUNT + 1):
+    async def run(self) -> Reservation | None:
+        with self._reservations as reservations:
+            await self._run_rounds()
+            await self._wait_for_replies()
+            return reservations.take_offer()
+
+    async def _run_rounds(self) -> None:
+        for round_number in range(1, _MAX_ROUND_COUNT + 1):
             await self._run_round(round_number)
+            self._update_timeouts()
+            self._stretch_deadline()
             if self._is_satisfied():
                 break
-            if reservations.offer:
+            if self._reservations.offer:
                 continue
             now, is_contended = self._get_time(), self._is_contended()
             if is_contended:
-                extended_at = min(now + self._round_s, self._refuse_at)
-                self._search_timeout_at = max(self._search_timeout_at, extended_at)
-            has_time = now + self._pool.typical_rtt_s < self._search_timeout_at
-            if not has_time or (round_number >= ROUND_COUNT and not is_contended):
+                self._extend_search(now + self._round_s)
+            has_time = now + self._rtt_s < self._search_timeout_at
+            may_repeat = is_contended or self._rtt_s > GRAY_RTT_S
+            if not has_time or (round_number >= ROUND_COUNT and not may_repeat):
                 break
+
+    async def _wait_for_replies(self) -> None:
+        reservations = self._reservations
         await reservations.wait_until(
             lambda: self._is_satisfied() or not (reservations.unanswered or reservations.queued),
             min(self._search_timeout_at, self._get_last_grant_time()),
         )
         if not self._demand.is_above_share:
-            # Silence from most of the nodes means slow links or a slow router, not a busy fleet.
-            asked_count = len(reservations.by_gpu)
             await reservations.wait_until(
-                lambda: reservations.offer or 2 * len(reservations.unanswered) <= asked_count,
-                self._refuse_at,
+                lambda: reservations.offer or not self._is_undecided(), self._refuse_at
             )
         await self._wait_for_saving(self._list_pending_holders, self._started_at + _HOLDER_WAIT_S)
+
+    def _update_timeouts(self) -> None:
+        """Fit the rounds and the search to the links' round-trip time.
+
+        The pool's median follows a change within about a second. Until then, a search sees the
+        change as its wait for the first reply.
+        """
+        self._pool = self._fleet.get_pool(self._demand.model) or self._pool
+        typical_rtt_s = self._pool.typical_rtt_s
+        observed_rtt_s = max(typical_rtt_s, self._reservations.get_first_reply_s())
+        # Rounds that nobody answers back off, since each may hold slots and is only a guess.
+        self._round_s = _compute_round_s(observed_rtt_s)
+        # A shorter delay is usually the lag of a loaded router, and must not delay its refusals.
+        self._rtt_s = observed_rtt_s if observed_rtt_s > GRAY_RTT_S else typical_rtt_s
+        if self._demand.is_above_share:
+            limit_s = max(_ABOVE_SHARE_BUSY_AFTER_S, _MIN_ROUND_RTT_COUNT * self._rtt_s)
+        else:
+            limit_s = max(_BUSY_AFTER_S, 2 * _compute_round_s(self._rtt_s)) + self._queue_s
+        self._extend_search(self._started_at + limit_s)
+
+    def _extend_search(self, timeout_at: float) -> None:
+        self._search_timeout_at = min(max(self._search_timeout_at, timeout_at), self._refuse_at)
+
+    def _price_pull(self, pull: Reservation) -> float:
+        now, demand, gpu = self._get_time(), self._demand, pull.gpu
+        first_token_at = pull.predict_first_token(now)
+        if first_token_at > demand.deadline_at:
+            self._stretch_deadline()
+        if first_token_at > demand.deadline_at:
+            return math.inf
+        return compute_cost(
+            self._pool, demand, gpu, first_token_at, gpu.state.used_slots, pull.prefill_s, now
+        )
+
+    def _stretch_deadline(self) -> None:
+        """Allow for links that turned gray too recently for the deadline to include them.
+
+        A stall of this router delays the first reply too, so a link must have confirmed the delay.
+        """
+        first_reply_s = self._reservations.get_first_reply_s()
+        if first_reply_s <= GRAY_RTT_S or not self._demand.is_deadline_default:
+            return
+        rtts_s = [gpu.node.health.rtt_s for gpu in self._reservations.by_gpu]
+        rtt_s = min(first_reply_s, max([self._pool.typical_rtt_s, *rtts_s]))
+        added_delay_s = compute_link_delay_s(rtt_s) - self._link_delay_s
+        if rtt_s > GRAY_RTT_S and added_delay_s > 0:
+            self._demand.deadline_at += added_delay_s
+            self._link_delay_s += added_delay_s
 
     def _is_contended(self) -> bool:
         """Return whether the fleet has room, and only other requests' holds are in the way."""
         reservations, demand = self._reservations, self._demand
         if demand.priority is not Priority.NEW or demand.is_above_share:
             return False
-        free_count = sum(
-            state.used_slots < state.allowed_slots and state.backlog_ms < _FREE_BACKLOG_MS
-            for state in (r.gpu.state for r in (*reservations.queued, *reservations.unanswered))
-        )
+        free_count = _count_free_gpus((*reservations.queued, *reservations.unanswered))
         return demand.expects_room or 2 * free_count > len(reservations.by_gpu)
+
+    def _is_undecided(self) -> bool:
+        """Return whether a refusal would be due to slow links or to holds, and not to load."""
+        reservations = self._reservations
+        asked_count = len(reservations.by_gpu)
+        is_new = self._demand.priority is Priority.NEW
+        return 2 * len(reservations.unanswered) > asked_count or (
+            is_new and 2 * _count_free_gpus(reservations.queued) >= asked_count > 0
+        )
 
     def _list_pending_holders(self) -> list[Reservation]:
         pending = (*self._reservations.unanswered, *self._reservations.queued)
         return [reservation for reservation in pending if reservation.gpu in self._cached_tokens]
 
     async def _run_round(self, round_number: int) -> None:
-        reservations, cached_tokens, now = self._reservations, self._cached_tokens, self._get_time()
-        sample_round = min(round_number, ROUND_COUNT)
-        excluded = reservations.list_excluded_gpus()
-        costs = choose_gpus(
-            self._pool, self._demand, cached_tokens, excluded, sample_round, now, self._rng
-        )
-        is_retry = reservations.offer and round_number >= ROUND_COUNT
-        for gpu, cost in itertools.islice(
-            costs.items(), _RETRY_RESERVATION_COUNT if is_retry else None
-        ):
-            holder_wait_s = _HOLDER_WAIT_S if gpu in cached_tokens else 0.0
-            reservations.reserve(gpu, cost, max(self._queue_s, holder_wait_s))
+        reservations, now = self._reservations, self._get_time()
+        # The last round that fits before the refusal is always the widest.
+        min_round_s = _MIN_ROUND_RTT_COUNT * self._rtt_s + _ROUND_SLACK_S
+        later_round_count = int((self._refuse_at - now) / min_round_s) - 1
+        self._reserve_gpus(max(round_number, ROUND_COUNT - later_round_count), now)
         timeout_at = self._get_last_grant_time() if reservations.offer else self._search_timeout_at
+        if later_round_count > 0:
+            timeout_at = min(timeout_at, self._refuse_at - min_round_s)
         await reservations.wait_until(
             lambda: self._is_satisfied() or not reservations.unanswered,
             min(now + self._round_s, timeout_at),
         )
         await self._wait_for_saving(reservations.unanswered.keys, self._get_time() + _COLLECT_S)
+
+    def _reserve_gpus(self, round_number: int, now: float) -> None:
+        reservations, cached_tokens = self._reservations, self._cached_tokens
+        is_silent = len(reservations.unanswered) == len(reservations.by_gpu) > 0
+        is_retry = is_silent or (reservations.offer is not None and round_number >= ROUND_COUNT)
+        search_round = Round(min(round_number, ROUND_COUNT), self._rtt_s, is_retry)
+        excluded = reservations.list_excluded_gpus()
+        costs = choose_gpus(
+            self._pool, self._demand, cached_tokens, excluded, search_round, now, self._rng
+        )
+        for gpu, cost in costs.items():
+            holder_wait_s = _HOLDER_WAIT_S if gpu in cached_tokens else 0.0
+            reservations.reserve(gpu, cost, max(self._queue_s, holder_wait_s))
 
     async def _wait_for_saving(
         self, list_candidates: Callable[[], Iterable[Reservation]], timeout_at: float
@@ -193,4 +244,15 @@ class _Search:
         limit_at = demand.deadline_at
         if demand.is_interactive and first_token_at < target_at:
             limit_at = min(limit_at, target_at)
-        return max(now, offer.needed_at) + limit_at - first_token_at - _GRANT_MARGIN_S
+        grant_at = max(now, offer.needed_at) + limit_at - first_token_at - _GRANT_MARGIN_S
+        # If the offer's link closes during the wait, the refusal must still be on time.
+        return min(grant_at, self._refuse_at)
+
+
+def _compute_round_s(rtt_s: float) -> float:
+    return _ROUND_RTT_COUNT * rtt_s + _ROUND_SLACK_S
+
+
+def _count_free_gpus(reservations: Iterable[Reservation]) -> int:
+    states = (reservation.gpu.state for reservation in reservations)
+    return sum(s.used_slots < s.allowed_slots and s.backlog_ms < _FREE_BACKLOG_MS for s in states)

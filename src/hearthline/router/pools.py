@@ -60,8 +60,7 @@ class Pool:
                 (remote if gpu_metro != metro else gray if health.is_gray else healthy).append(gpu)
                 speed = round(math.log(state.prefill_tokens_per_s, _CLASS_RATIO))
                 classes[gpu_metro, gpu.info.slots, speed].append(gpu)
-        self.is_mostly_gray = len(healthy) < len(gray)
-        self.primary = Stratum(healthy + gray if self.is_mostly_gray else healthy)
+        self.primary = Stratum(healthy + gray if len(healthy) < len(gray) else healthy)
         """Where interactive work goes first."""
         self.neighbours = Stratum(remote)
         self.gray = Stratum(gray)

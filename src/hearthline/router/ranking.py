@@ -6,8 +6,10 @@ journal/placement.md has the effect of each constant.
 import math
 import random
 from collections.abc import Container, Mapping
+from dataclasses import dataclass
 
 from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand
+from hearthline.router.link_health import GRAY_RTT_S
 from hearthline.router.node_link import Gpu
 from hearthline.router.pools import Pool
 
@@ -15,6 +17,7 @@ ROUND_COUNT = 3
 """Each round samples more widely. The last includes GPUs that meet only the deadline."""
 
 _SAMPLE_SIZE = 8
+_MIN_RESERVATION_COUNT = 2
 _MAX_RESERVATION_COUNT = 6
 _MAX_MISS_CHANCE = 0.1
 """A first round reserves until the chance that no GPU makes a good offer is below this."""
@@ -43,12 +46,24 @@ _GOAL_WAIT_S = 0.55
 """An offer that is safely on time is put at risk only while this is within reach."""
 
 
+@dataclass(frozen=True, slots=True)
+class Round:
+    """One round of a search."""
+
+    number: int
+    """At most `ROUND_COUNT`."""
+    rtt_s: float
+    """The typical round trip, as far as the search knows."""
+    is_retry: bool
+    """A retry asks few GPUs, or the holds of rival requests would spoil every answer."""
+
+
 def choose_gpus(
     pool: Pool,
     demand: Demand,
     cached_tokens: Mapping[Gpu, int],
     excluded: Container[Gpu],
-    round_number: int,
+    search_round: Round,
     now: float,
     rng: random.Random,
 ) -> dict[Gpu, float]:
@@ -59,11 +74,11 @@ def choose_gpus(
     prompt_tokens = demand.prompt.token_count
     # The estimate may be too high, so the largest context is always worth trying.
     context_tokens = min(max(prompt_tokens, demand.min_context_tokens), pool.max_context_tokens)
-    avoids_gray = demand.is_interactive and not pool.is_mostly_gray
+    avoids_gray = _avoids_gray(demand, search_round)
     costs: dict[Gpu, float] = {}
     ranks: dict[Gpu, float] = {}
     miss_chances: dict[Gpu, float] = {}
-    for gpu in (*cached_tokens, *_sample_gpus(pool, demand, round_number, now, rng)):
+    for gpu in (*cached_tokens, *_sample_gpus(pool, demand, search_round, now, rng)):
         state, health = gpu.state, gpu.node.health
         prefill_s = (prompt_tokens - cached_tokens.get(gpu, 0)) / state.prefill_tokens_per_s
         start_at = now + 2 * health.rtt_s
@@ -77,6 +92,8 @@ def choose_gpus(
             or gpu.info.context_tokens < context_tokens
         ):
             continue
+        # A link that has lost a segment, or is turning gray, delays the reservation and the grant.
+        start_at += 2 * health.get_overdue_s(now)
         first_token_at = max(start_at, gpu.state_at + state.backlog_ms / 1000) + prefill_s
         report_weight = math.exp((gpu.state_at - now) / _REPORT_LIFETIME_S)
         used_slots = report_weight * state.used_slots + (1 - report_weight) * gpu.class_used_slots
@@ -91,10 +108,11 @@ def choose_gpus(
     # Each pull holds a slot and inflates other predictions, so an easy request asks only two GPUs.
     chosen: dict[Gpu, float] = {}
     miss_chance = 1.0
-    for gpu in sorted(ranks, key=ranks.__getitem__)[: _MAX_RESERVATION_COUNT * round_number]:
+    for gpu in sorted(ranks, key=ranks.__getitem__)[: _MAX_RESERVATION_COUNT * search_round.number]:
         chosen[gpu] = costs[gpu]
         miss_chance *= miss_chances[gpu]
-        if len(chosen) > 1 and miss_chance < _MAX_MISS_CHANCE**round_number:
+        is_enough = search_round.is_retry or miss_chance < _MAX_MISS_CHANCE**search_round.number
+        if is_enough and len(chosen) >= _MIN_RESERVATION_COUNT:
             break
     return chosen
 
@@ -142,16 +160,19 @@ def _get_satisfactory_wait_s(pool: Pool) -> float:
     return min(_SATISFACTORY_WAIT_S + pool.full_share, _MAX_SATISFACTORY_WAIT_S)
 
 
+def _avoids_gray(demand: Demand, search_round: Round) -> bool:
+    return demand.is_interactive and search_round.rtt_s <= GRAY_RTT_S
+
+
 def _sample_gpus(
-    pool: Pool, demand: Demand, round_number: int, now: float, rng: random.Random
+    pool: Pool, demand: Demand, search_round: Round, now: float, rng: random.Random
 ) -> list[Gpu]:
-    count, prompt_tokens = _SAMPLE_SIZE * round_number, demand.prompt.token_count
-    start_at = now + 2 * pool.typical_rtt_s
+    count, prompt_tokens = _SAMPLE_SIZE * search_round.number, demand.prompt.token_count
+    start_at = now + 2 * search_round.rtt_s
     min_rate = prompt_tokens / max(demand.deadline_at - start_at, 0.001)
-    # Over gray links the target would narrow every sample to the same few GPUs.
-    if demand.is_interactive and not pool.is_mostly_gray:
+    if _avoids_gray(demand, search_round):
         target_s = max(demand.started_at + TARGET_FIRST_TOKEN_S - start_at, 0.001)
-        target_rate = prompt_tokens / target_s if round_number < ROUND_COUNT else 0.0
+        target_rate = prompt_tokens / target_s if search_round.number < ROUND_COUNT else 0.0
         fast_rate = prompt_tokens / (_get_satisfactory_wait_s(pool) - _OVERHEAD_S)
         sample = [
             *pool.primary.sample_gpus(count, max(min_rate, target_rate), rng),
@@ -162,6 +183,6 @@ def _sample_gpus(
             *pool.primary.sample_gpus(count, min_rate, rng),
             *pool.gray.sample_gpus(count, min_rate, rng),
         ]
-    if round_number > 1 or not pool.primary.gpus:
+    if search_round.number > 1 or not pool.primary.gpus:
         sample += pool.neighbours.sample_gpus(count, min_rate, rng)
     return sample

@@ -75,6 +75,8 @@ class ReservationSet:
         self.queued: dict[Reservation, None] = {}
         self.offer: Reservation | None = None
         self._demand = demand
+        self._created_at = runtime.get_time()
+        self._answered_at = math.inf
         self._get_time = runtime.get_time
         self._price_pull = price_pull
         self._is_done: Callable[[], object] = bool
@@ -88,7 +90,7 @@ class ReservationSet:
             reservation.release()
         # Break the reference cycles, which would otherwise wait for the garbage collector.
         self.by_gpu, self.unanswered, self.queued, self.offer = {}, {}, {}, None
-        self._is_done = bool
+        self._is_done, self._price_pull = bool, lambda pull: math.inf
 
     def reserve(self, gpu: Gpu, estimated_cost: float, queue_s: float) -> None:
         node, demand, now = gpu.node, self._demand, self._get_time()
@@ -122,6 +124,10 @@ class ReservationSet:
             or gpu.state.used_slots >= gpu.state.allowed_slots
         ]
 
+    def get_first_reply_s(self) -> float:
+        """Return how long the first reply took, or has taken so far."""
+        return min(self._answered_at, self._get_time()) - self._created_at
+
     def is_settled(self) -> bool:
         """Return whether a pull has arrived, or none can arrive any more."""
         return bool(self.offer) or not (self.unanswered or self.queued)
@@ -152,8 +158,7 @@ class ReservationSet:
     def record_pull(self, reservation: Reservation, pull: Pull) -> None:
         if reservation is self.offer:
             raise ProtocolError("a reservation was pulled twice")
-        self.unanswered.pop(reservation, None)
-        self.queued.pop(reservation, None)
+        self._record_answer(reservation)
         gpu = reservation.gpu
         prefill_tokens = max(0, self._demand.prompt.token_count - pull.cached_tokens)
         reservation.prefill_s = prefill_tokens / gpu.state.prefill_tokens_per_s
@@ -171,14 +176,18 @@ class ReservationSet:
             self._wake_waiter()
 
     def record_refusal(self, reservation: Reservation, *, is_queued: bool) -> None:
-        self.unanswered.pop(reservation, None)
-        self.queued.pop(reservation, None)
+        self._record_answer(reservation)
         if reservation is self.offer:
             self.offer = None
         if is_queued:
             self.queued[reservation] = None
         if self._is_done():
             self._wake_waiter()
+
+    def _record_answer(self, reservation: Reservation) -> None:
+        self._answered_at = min(self._answered_at, self._get_time())
+        self.unanswered.pop(reservation, None)
+        self.queued.pop(reservation, None)
 
     def _wake_waiter(self) -> None:
         if self._waiter and not self._waiter.done():
