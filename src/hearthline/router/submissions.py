@@ -153,6 +153,7 @@ class SubmissionHandler:
             is_interactive=submission.mode is Mode.STREAMING,
             is_above_share=admission is Admission.SHORT_SEARCH,
             expects_room=admission is Admission.LONG_SEARCH,
+            is_deadline_default=not submission.deadline_ms,
         )
         offer = await self._find_timely_offer(demand)
         # Tight deadlines, missing links and slow links are not the fleet's load.
@@ -161,7 +162,7 @@ class SubmissionHandler:
             self._overload_by_model[submission.model].record_placement(is_placed=bool(offer))
         if not offer:
             raise RequestError(failures.FLEET_BUSY)
-        return offer, deadline_s
+        return offer, demand.deadline_at - demand.started_at
 
     async def _find_timely_offer(self, demand: Demand) -> Reservation | None:
         """Search, and drop an offer that a stall of the router has made too late."""
