@@ -23,13 +23,13 @@ create_virtual_environment() {
 }
 
 # Installs this project and the pinned packages of requirements file $1 in .venv, unless that
-# was done already for the same files.
+# was done already for the same files. Further arguments go to pip.
 install_python_packages() {
   local stamp=".venv/installed-$1" checksum
   checksum=$(cat pyproject.toml requirements*.txt <(pwd) | cksum)
   [[ -f $stamp && $(<"$stamp") == "$checksum" ]] && return
   [[ -x .venv/bin/pip ]] || create_virtual_environment
   echo "Installing the packages of $1 in .venv"
-  .venv/bin/python -m pip install --quiet --disable-pip-version-check -r "$1" -e .
+  .venv/bin/python -m pip install --quiet --disable-pip-version-check -r "$1" -e . "${@:2}"
   echo "$checksum" >"$stamp"
 }

@@ -8,6 +8,8 @@ import gc
 
 import pytest
 
+from hearthline.protocol.authority import Authority
+
 SLOW_DIRECTORIES = ("faults", "e2e", "cluster", "operations", "journal", "metros", "simulator")
 
 
@@ -20,6 +22,17 @@ def pytest_collection_modifyitems(items):
 def pytest_collection_finish():
     """A full garbage collection of every imported module would stall a test's event loop."""
     gc.freeze()
+
+
+@pytest.fixture(scope="session", autouse=True)
+def minimal_trust_store(tmp_path_factory):
+    """No test uses a public authority. Loading them costs each process and SDK client 40-80 ms."""
+    directory = tmp_path_factory.mktemp("trust-store")
+    path = directory / "authorities.pem"  # OpenSSL refuses a file without a certificate.
+    path.write_bytes(Authority.create(directory).certificate_pem)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("SSL_CERT_FILE", str(path))
+        yield
 
 
 @pytest.fixture
