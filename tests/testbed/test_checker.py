@@ -208,7 +208,7 @@ def test_power_check_agrees_with_sampling_every_instant():
 ROUTER_PAUSE = [(9, "pause", "router", "m-router-0"), (12, "resume", "router", "m-router-0")]
 
 
-def test_busy_reply_must_come_before_the_deadline():
+def test_busy_reply_must_come_within_800_ms():
     assert find_kinds(create_refusal()) == []
     assert find_kinds(create_refusal(ended_at=12.1)) == ["P4 late_busy"]
     assert find_kinds(create_refusal(ended_at=12.1), faults=ROUTER_PAUSE) == []
@@ -221,8 +221,26 @@ def test_503_in_place_of_a_busy_reply_is_timed_like_one(ended_at, is_late):
     assert find_kinds(record) == ["P4 late_busy"] * is_late
 
 
+def test_long_deadline_does_not_excuse_a_late_busy_reply():
+    record = create_refusal(ended_at=11.1, prompt_tokens=16_000, deadline_ms=None)
+    assert find_kinds(record) == ["P4 late_busy"]
+
+
 def test_refused_request_must_not_run():
     assert find_kinds(create_refusal(), runs=[create_run()]) == ["P4 busy_but_accepted"]
+
+
+@pytest.mark.parametrize(("status", "code"), [(429, "fleet_busy"), (503, "router_stalled")])
+@pytest.mark.parametrize(("run_label", "is_accepted"), [("r0", False), ("r0/1", True)])
+def test_refused_resubmission_must_not_run(status, code, run_label, is_accepted):
+    calls = (
+        create_error("submit", 503, "journal_unavailable", ended_at=10.1),
+        create_stream(result="unreachable", http_status=0, text=[], events=[], ended_at=10.1),
+        create_error("submit", status, code, ended_at=10.2),
+    )
+    record = create_record(*calls, request_id=None, acknowledged_at=None)
+    kinds = find_kinds(record, runs=[create_run(label=run_label)])
+    assert kinds == ["P4 busy_but_accepted"] * is_accepted
 
 
 def test_first_attempt_must_get_a_slot_by_its_deadline():

@@ -138,6 +138,12 @@ class History(msgspec.Struct):
     """CPU time of all router processes from the end of the warm-up to the end of the load."""
 
 
+def format_submission_label(record: RequestRecord, call_index: int) -> str:
+    """Return the `user` field of the submission at `call_index` of `record.calls`."""
+    earlier_count = sum(call.result != "unreachable" for call in record.calls[:call_index])
+    return f"{record.label}/{earlier_count}" if earlier_count else record.label
+
+
 def write_history(path: Path, history: History) -> None:
     path.write_bytes(msgspec.msgpack.encode(history))
 

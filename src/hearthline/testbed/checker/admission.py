@@ -5,10 +5,12 @@ from http import HTTPStatus
 
 from hearthline.testbed.checker.outages import Outages
 from hearthline.testbed.checker.violation import Violation, create_violation
-from hearthline.testbed.history import Call, EngineRun, RequestRecord
+from hearthline.testbed.history import Call, EngineRun, RequestRecord, format_submission_label
 from hearthline.testbed.outcomes import compute_deadline_ms
 from hearthline.testbed.plan import Plan
 
+_MAX_REFUSAL_S = 0.8
+"""Whatever the request's deadline is."""
 _SLACK_S = 0.25
 """For the time that the client's and the engine's own processes add."""
 _UPLOAD_ROUND_TRIPS = 4
@@ -23,19 +25,18 @@ def check_admission(
     record: RequestRecord, runs: Sequence[EngineRun], plan: Plan, outages: Outages
 ) -> Iterator[Violation]:
     deadline_s = (record.deadline_ms or compute_deadline_ms(record.prompt_tokens)) / 1000
-    for call in record.calls:
+    for index, call in enumerate(record.calls):
         if call.kind != "submit":
             return
         duration_s = call.ended_at - call.started_at
         start, end = call.started_at - _RECOVERY_S, call.ended_at
         is_excused = outages.is_disturbed(call.router_id, start, end)
-        is_busy = call.http_status == HTTPStatus.TOO_MANY_REQUESTS
-        if is_busy or call.error_code == _STALL_CODE:
-            if is_busy and (record.request_id is not None or (runs and len(record.calls) == 1)):
-                finding = "was refused as busy, but the request has an ID or reached an engine"
+        if call.http_status == HTTPStatus.TOO_MANY_REQUESTS or call.error_code == _STALL_CODE:
+            if _was_accepted(record, index, runs):
+                finding = "was refused, but got an ID or reached an engine"
                 yield create_violation("P4", "busy_but_accepted", record, call, finding)
-            if duration_s > deadline_s + _SLACK_S and not is_excused:
-                finding = f"was refused after {duration_s:.3f} s, its deadline is {deadline_s:g} s"
+            if duration_s > _MAX_REFUSAL_S + _SLACK_S and not is_excused:
+                finding = f"was refused after {duration_s:.3f} s, the limit is {_MAX_REFUSAL_S:g} s"
                 yield create_violation("P4", "late_busy", record, call, finding)
         elif is_excused:
             continue
@@ -57,6 +58,13 @@ def check_admission(
                     f"its deadline is {deadline_s:g} s"
                 )
                 yield create_violation("P4", "late_start", record, call, finding)
+
+
+def _was_accepted(record: RequestRecord, call_index: int, runs: Sequence[EngineRun]) -> bool:
+    """Judge one submission. Another submission of the same request may have been accepted."""
+    is_last = all(call.kind != "submit" for call in record.calls[call_index + 1 :])
+    label = format_submission_label(record, call_index)
+    return (is_last and record.request_id is not None) or any(run.label == label for run in runs)
 
 
 def _find_first_attempt(

@@ -7,10 +7,10 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import get_args
 
-from hearthline.testbed.history import FaultRecord, PanelAction
+from hearthline.testbed.history import FaultRecord, LinkAction, PanelAction
 from hearthline.testbed.plan import MetroPlan, Plan
 
-_LINK_ACTIONS = ("partition", "degrade_link", "heal_link")
+_LINK_ACTIONS = get_args(LinkAction)
 _STARTING_ACTIONS = ("kill", "pause", "drain", "partition", "degrade_link")
 
 
@@ -73,14 +73,14 @@ class Outages:
         majority = len(replica_ids) // 2 + 1
         intervals = self._unavailable[metro.name] = []
         # A replica that lost its disk is up only once a majority was there to catch up from.
-        behind_ids: set[str] = set()
+        lagging_ids: set[str] = set()
         for start, end in itertools.pairwise([*times, math.inf]):
             down_ids = {o.cause.target_id for o in outages if o.start <= start < o.end}
-            behind_ids |= {o.cause.target_id for o in outages if o.is_disk_lost and o.end == start}
-            has_majority = len(replica_ids - down_ids - behind_ids) >= majority
+            lagging_ids |= {o.cause.target_id for o in outages if o.is_disk_lost and o.end == start}
+            has_majority = len(replica_ids - down_ids - lagging_ids) >= majority
             if has_majority:
-                behind_ids &= down_ids
-            if len(replica_ids & behind_ids) >= majority:
+                lagging_ids &= down_ids
+            if len(replica_ids & lagging_ids) >= majority:
                 self._data_lost_at.setdefault(metro.name, start)
             if not has_majority or down_ids.issuperset(metro.router_ids):
                 intervals.append((start, end))

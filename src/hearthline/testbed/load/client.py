@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from http import HTTPStatus
 
 from hearthline.runtime import Runtime
-from hearthline.testbed.history import Call, CallKind, RequestRecord
+from hearthline.testbed.history import Call, CallKind, RequestRecord, format_submission_label
 from hearthline.testbed.load.transport import CallRecorder, Transport, UnreachableError
 from hearthline.testbed.outcomes import (
     ABANDONED_CODE,
@@ -120,8 +120,8 @@ class RetryingClient:
         async def check_pending() -> None:
             while pending:
                 record = pending.popleft()
-                timeout_at = answered_at.setdefault(record.metro, self._runtime.get_time())
-                if self._runtime.get_time() - timeout_at > _CHECK_TIMEOUT_S:
+                now = self._runtime.get_time()
+                if now - answered_at.setdefault(record.metro, now) > _CHECK_TIMEOUT_S:
                     continue
                 call = await self._fetch(record, "check")
                 if reports_outcome(call) or reports_loss(call) or call.error_code == PENDING_CODE:
@@ -149,8 +149,7 @@ class RetryingClient:
         """Submit until a router accepts or refuses the request. A busy reply is not retried."""
         submission_count = 0
         for _ in range(self._choosers[record.metro].router_count + _MAX_SUBMISSIONS):
-            label = f"{request.label}/{submission_count}" if submission_count else request.label
-            call = await self._submit_once(request, record, label)
+            call = await self._submit_once(request, record)
             submission_count += call.result != "unreachable"
             may_retry = call.http_status in (0, HTTPStatus.SERVICE_UNAVAILABLE) or (
                 call.result == "broken" and not call.text
@@ -158,7 +157,8 @@ class RetryingClient:
             if record.request_id or not may_retry or submission_count == _MAX_SUBMISSIONS:
                 return
 
-    async def _submit_once(self, request: Request, record: RequestRecord, label: str) -> Call:
+    async def _submit_once(self, request: Request, record: RequestRecord) -> Call:
+        label = format_submission_label(record, len(record.calls))
         return await self._make_call(
             record,
             self._create_call(record, "submit"),
