@@ -63,6 +63,19 @@ async def test_silent_stream_gets_comments_that_the_sdk_ignores(http, sdk, servi
     assert "".join([chunk.choices[0].delta.content or "" async for chunk in stream]) == "Hello"
 
 
+async def test_wait_for_the_first_token_outlasts_a_gateways_30_s_idle_timeout(
+    http, service, monkeypatch
+):
+    # After a write, the first comment can take two intervals.
+    assert 2 * event_stream.KEEP_ALIVE_INTERVAL_S < 30
+    monkeypatch.setattr(event_stream, "KEEP_ALIVE_INTERVAL_S", 0.01)
+    service.events = service.events[-1:]
+    service.is_finished.clear()
+    async with http.post(CHAT, json=STREAMED_REQUEST) as response:
+        for _ in range(3):
+            assert await response.content.readuntil(b"\n\n") == b": keep-alive\n\n"
+
+
 async def test_reader_that_pauses_receives_a_long_stream_in_order(http, service):
     service.events = build_text_events(*(f"{index} " for index in range(50_000)))
     async with http.post(CHAT, json=STREAMED_REQUEST) as response:

@@ -194,11 +194,12 @@ def test_deadline_that_no_gpu_can_meet_gets_a_busy_reply(client):
 
 
 def test_follow_up_turn_reuses_the_cached_prefix(client):
-    messages = [{"role": "user", "content": uuid.uuid4().hex * 100}]
-    first = client.chat.completions.create(**build_chat_request(messages=messages))
-    messages += [first.choices[0].message.to_dict(), {"role": "user", "content": "Go on."}]
-    second = client.chat.completions.create(**build_chat_request(messages=messages))
-    assert second.usage.prompt_tokens_details.cached_tokens >= 0.9 * first.usage.prompt_tokens
+    for _ in range(4):  # Without affinity, every second turn would hit.
+        messages = [{"role": "user", "content": uuid.uuid4().hex * 100}]
+        first = client.chat.completions.create(**build_chat_request(messages=messages))
+        messages += [first.choices[0].message.to_dict(), {"role": "user", "content": "Go on."}]
+        second = client.chat.completions.create(**build_chat_request(messages=messages))
+        assert second.usage.prompt_tokens_details.cached_tokens >= 0.9 * first.usage.prompt_tokens
 
 
 def test_response_is_created_retrieved_and_deleted(client, other_client):

@@ -46,7 +46,7 @@ def test_gray_home_gets_no_work_and_serves_again_after_it_heals(seed):
     for wall_times in (pull_times, start_times):
         times_s = [wall_time - run.history.started_at for wall_time in wall_times]
         assert min(times_s) < 4
-        assert not any(4 + 2.5 < time_s < 22 for time_s in times_s)
+        assert not any(4 + 2 < time_s < 22 for time_s in times_s)
         assert max(times_s) > 22
 
 
