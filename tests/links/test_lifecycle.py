@@ -62,7 +62,7 @@ def list_namespace_descriptors(process_id: int) -> set[str]:
 def test_the_none_backend_uses_loopback_and_refuses_to_shape():
     with open_links("none", METROS) as links:
         endpoint = links.get_endpoint("home")
-        assert (endpoint.host, endpoint.wrap_command(["true"])) == ("127.0.0.1", ["true"])
+        assert (endpoint.host, endpoint.namespace) == ("127.0.0.1", None)
         with pytest.raises(LinkError, match="--links none"):
             links.set_profile("home", LinkProfile(rtt_ms=300))
         with pytest.raises(LinkError, match="--links none"):

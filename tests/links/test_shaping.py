@@ -6,7 +6,6 @@ import multiprocessing
 import os
 import socket
 import statistics
-import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -180,14 +179,14 @@ def test_a_partitioned_home_still_reaches_itself_and_the_harness(links):
     ("source", "destination"), [(HARNESS, "home"), (HARNESS, "router"), ("router", "home")]
 )
 def test_the_harness_and_servers_need_no_source_address(links, source, destination):
-    with get_endpoint(links, source).entered(), socket.socket() as client:
+    with get_endpoint(links, source).enter_temporarily(), socket.socket() as client:
         client.settimeout(30)
         error_number = client.connect_ex((links.get_endpoint(destination).host, 80))
     assert error_number == errno.ECONNREFUSED
 
 
 def test_a_home_without_a_source_address_cannot_bypass_its_link(links):
-    with links.get_endpoint("home").entered(), socket.socket() as client:
+    with links.get_endpoint("home").enter_temporarily(), socket.socket() as client:
         error_number = client.connect_ex((links.get_endpoint("router").host, 80))
     assert error_number == errno.ENETUNREACH
 
@@ -201,14 +200,6 @@ def test_no_route_leads_outside(links, name):
         line.removeprefix("local ").removeprefix("broadcast ") for line in routes.splitlines()
     ]
     assert all(destination.startswith(("10.", "127.")) for destination in destinations)
-
-
-def test_a_wrapped_command_runs_in_the_namespace_under_its_own_process_id(links):
-    endpoint = links.get_endpoint("router")
-    command = endpoint.wrap_command(["sh", "-c", "echo $$; readlink /proc/self/ns/net"])
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        output, _ = process.communicate()
-    assert output.split() == [str(process.pid), str(Path(endpoint.namespace.path).readlink())]
 
 
 def test_a_forked_process_can_enter_a_namespace(links):

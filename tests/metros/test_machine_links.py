@@ -43,7 +43,7 @@ def measure_connect_ms(links: Links, listener: socket.socket) -> float:
 def test_only_another_metro_has_the_delay_between_metros(machines, name):
     with (
         create_socket(machines, name, socket.SOCK_STREAM) as listener,
-        machines.get_endpoint("own").entered(),
+        machines.get_endpoint("own").enter_temporarily(),
         open_home(machines) as links,
     ):
         listener.listen()
@@ -60,6 +60,6 @@ def test_machine_keeps_no_device_route_or_rule(machines):
         return [namespace.run_tool(*command) for command in commands]
 
     initial_state = read_state()
-    with namespace.entered(), open_home(machines):
+    with namespace.enter_temporarily(), open_home(machines):
         assert all(map(str.__ne__, read_state(), initial_state))
     assert read_state() == initial_state

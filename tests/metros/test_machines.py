@@ -41,7 +41,8 @@ class MachineProcess:
         options = ["--address", self.endpoint.host, "--start-at", self._started_at]
         options += ["--data-dir", f"{self.state_directory}-data", "--homes-per-process", 4]
         command = [*HEARTHLINE, "fleet", "run", *map(str, self._arguments + options)]
-        self.process = subprocess.Popen(self.endpoint.wrap_command(command))
+        with self.endpoint.enter_temporarily():
+            self.process = subprocess.Popen(command)
 
     def kill(self) -> None:
         descendants = psutil.Process(self.process.pid).children(recursive=True)

@@ -17,7 +17,7 @@ HARNESS = "harness"
 
 
 def can_emulate_links() -> bool:
-    if not all(map(shutil.which, ("ip", "tc", "nft", "nsenter", "cc"))):
+    if not all(map(shutil.which, ("ip", "tc", "nft", "cc"))):
         return False
     try:
         with create_namespace():
@@ -39,7 +39,7 @@ def get_endpoint(links: Links, name: str) -> Endpoint:
 
 def create_socket(links: Links, name: str, kind: int = socket.SOCK_DGRAM) -> socket.socket:
     endpoint = get_endpoint(links, name)
-    with endpoint.entered():
+    with endpoint.enter_temporarily():
         result = socket.socket(socket.AF_INET, kind)
     result.bind((endpoint.host, 0))
     result.settimeout(30)

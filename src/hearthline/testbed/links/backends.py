@@ -39,7 +39,7 @@ def open_links(
     with ExitStack() as stack:
         topology = Topology(stack, open_shaper)
         topology.build_metros(metros, inter_metro_rtt_ms)
-        with topology.control.entered():
+        with topology.control.enter_temporarily():
             yield _ShapedLinks(backend, topology)
 
 
@@ -61,13 +61,12 @@ def open_machine_links(
     with ExitStack() as stack:
         topology = MachineTopology(stack, open_shaper)
         topology.build_homes(homes, machine_host, metro_hosts, inter_metro_rtt_ms)
-        with topology.control.entered():
+        with topology.control.enter_temporarily():
             yield _ShapedLinks(backend, topology)
 
 
 def _select_backend(backend: Backend | None) -> tuple[Backend, ShaperFactory]:
     """Acquire the rights that emulation needs, and return the backend that will provide it."""
-    find_tool("nsenter", "util-linux")
     find_tool("tc", "iproute2")
     acquire_namespace_rights()
     raise_descriptor_limit()

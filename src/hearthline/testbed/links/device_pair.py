@@ -62,7 +62,7 @@ class DevicePair:
         """Return the numbers of packets that the two devices transmitted and dropped."""
         packet_count = drop_count = 0
         for namespace in (self.inner, self.outer):
-            with namespace.entered():
+            with namespace.enter_temporarily():
                 lines = Path("/proc/thread-self/net/dev").read_text().splitlines()
             columns = next(row for row in map(str.split, lines) if row[0] == f"{self.name}:")
             packet_count += int(columns[10])

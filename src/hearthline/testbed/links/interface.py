@@ -57,19 +57,14 @@ class Endpoint:
     namespace: Namespace | None = None
     """None is the harness's own namespace. The homes of one metro share a namespace."""
 
-    def wrap_command(self, command: Sequence[str]) -> list[str]:
-        """Return a command that executes `command` in the namespace, under the same process ID."""
-        prefix = ["nsenter", f"--net={self.namespace.path}", "--"] if self.namespace else []
-        return [*prefix, *command]
-
     def enter_namespace(self) -> None:
         """Move the calling thread into the namespace. Call it first in a forked process."""
         if self.namespace:
             self.namespace.enter()
 
-    def entered(self) -> AbstractContextManager[None]:
+    def enter_temporarily(self) -> AbstractContextManager[None]:
         """Enter the namespace temporarily, for example to create a socket that stays in it."""
-        return self.namespace.entered() if self.namespace else nullcontext()
+        return self.namespace.enter_temporarily() if self.namespace else nullcontext()
 
 
 @dataclass(frozen=True, slots=True)

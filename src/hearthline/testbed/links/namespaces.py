@@ -37,7 +37,7 @@ class Namespace:
             _call_libc("setns", file.fileno(), _CLONE_NEWNET)
 
     @contextmanager
-    def entered(self) -> Iterator[None]:
+    def enter_temporarily(self) -> Iterator[None]:
         with _restore_namespace():
             self.enter()
             yield
@@ -45,7 +45,7 @@ class Namespace:
     def run_tool(self, tool: str, *arguments: str, input_text: str = "") -> str:
         """Run `ip` or `tc` in this namespace and return its output."""
         command = [find_tool(tool, "iproute2"), *arguments]
-        with self.entered():
+        with self.enter_temporarily():
             result = subprocess.run(command, input=input_text, capture_output=True, text=True)
         if result.returncode:
             raise LinkError(f"`{' '.join(command)}` failed: {result.stderr.strip()}")
@@ -56,7 +56,7 @@ class Namespace:
 
     def set_sysctls(self, values: Mapping[str, int]) -> None:
         """Write `values`, whose keys are paths under /proc/sys/net."""
-        with self.entered():
+        with self.enter_temporarily():
             for key, value in values.items():
                 try:
                     Path("/proc/sys/net", key).write_text(str(value))

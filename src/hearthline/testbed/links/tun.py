@@ -119,7 +119,7 @@ def _start_delay_line(pair: DevicePair) -> tuple[_SharedMemory, subprocess.Popen
 
 def _create_device(namespace: Namespace, name: str) -> io.FileIO:
     try:
-        with namespace.entered():
+        with namespace.enter_temporarily():
             device = io.FileIO(os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK), "r+")
     except OSError as error:
         raise LinkError(
