@@ -7,13 +7,13 @@ import time
 import pytest
 
 from hearthline.testbed.checker import check_history
+from hearthline.testbed.cluster.records import read_engine_log
 from hearthline.testbed.fake_engine.config import FakeEngineConfig
 from hearthline.testbed.fake_engine.server import serve_engine
 from hearthline.testbed.history import Call, EventSpan, History, TextSpan
 from hearthline.testbed.load.generator import LoadGenerator
 from hearthline.testbed.load.http import HttpTransport, Target
 from hearthline.testbed.load.transport import CallRecorder
-from hearthline.testbed.logs import read_engine_log
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.workload.bodies import plan_requests
 from hearthline.testbed.workload.trace import TraceRow

@@ -1,10 +1,12 @@
-"""What the engines and the panels of a state directory have logged."""
+"""What the engines and the panels of a state directory have logged, as history records."""
 
 from collections.abc import Iterable
+from pathlib import Path
 
 from hearthline.testbed.cluster.state import StateDirectory
+from hearthline.testbed.fake_engine.run_log import read_runs
+from hearthline.testbed.fake_panel import read_panel_records
 from hearthline.testbed.history import BudgetChange, EngineRun
-from hearthline.testbed.logs import read_engine_log, read_panel_log
 from hearthline.testbed.plan import Home
 
 
@@ -19,5 +21,27 @@ def read_engine_runs(state: StateDirectory, homes: Iterable[Home]) -> list[Engin
     ]
 
 
+def read_engine_log(path: Path, node_id: str, gpu_index: int) -> list[EngineRun]:
+    return [
+        EngineRun(
+            node_id=node_id,
+            gpu_index=gpu_index,
+            run=run.start.run,
+            label=run.start.user or "",
+            started_at=run.start.time_s,
+            intervals=run.intervals,
+            was_queued=run.start.queued,
+            token_count=run.stop.token_count if run.stop else 0,
+            cached_tokens=run.stop.cached_tokens if run.stop else 0,
+        )
+        for run in read_runs(path)
+    ]
+
+
 def read_budget_changes(state: StateDirectory) -> list[BudgetChange]:
-    return [change for path in state.list_panel_logs() for change in read_panel_log(path)]
+    """Silence is a budget of 0, because a lease that is not renewed lapses."""
+    return [
+        BudgetChange(record.node_id, record.time_s, 0.0 if record.silent else record.budget_watts)
+        for path in state.list_panel_logs()
+        for record in read_panel_records(path)
+    ]

@@ -10,9 +10,7 @@ from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.protocol.link import Identity, Role
 from hearthline.testbed.engine_configs import build_fake_engine_config
 from hearthline.testbed.plan import Home, Plan
-from hearthline.testbed.simulator.configs import (
-    SimulationSettings,
-)
+from hearthline.testbed.simulator.configs import SimulationSettings
 from hearthline.testbed.simulator.engine import EngineClient, SimulatedEngine
 from hearthline.testbed.simulator.network import Fabric, Host, SimulatedNetwork
 from hearthline.testbed.simulator.panel import PanelClient, SimulatedPanel
@@ -26,7 +24,9 @@ _START_DELAY_RANGE_S = (0.2, 1.2)
 class SimulatedHome:
     """The hardware of a home, which a proxy uses directly. It outlives its processes."""
 
-    def __init__(self, fabric: Fabric, plan: Plan, home: Home, settings: SimulationSettings):
+    def __init__(
+        self, fabric: Fabric, plan: Plan, home: Home, settings: SimulationSettings
+    ) -> None:
         scheduler = fabric.scheduler
         self.host = Host(home.node_id, home.metro)
         self.gpus = home.gpus

@@ -55,7 +55,9 @@ class Channel:
         "_source",
     )
 
-    def __init__(self, fabric: "Fabric", source: Host, destination: Host, receiver: Process):
+    def __init__(
+        self, fabric: "Fabric", source: Host, destination: Host, receiver: Process
+    ) -> None:
         self._scheduler = fabric.scheduler
         self._rng = fabric.rng
         self._source = source

@@ -20,25 +20,25 @@ class SimulatedPanel:
         self.records: list[BudgetChange] = []
         """Silence is recorded as a budget of 0, because a lease that is not renewed lapses."""
         self.change_observers: dict[Callable[[], None], None] = {}
-        """Called just before the budget changes."""
+        """Called just before `budget_watts` or `is_silent` changes."""
         self._scheduler = scheduler
         self._node_id = node_id
         self.set_budget(budget_watts)
 
     def set_budget(self, budget_watts: float) -> None:
-        for observer in self.change_observers:
-            observer()
-        self.budget_watts = budget_watts
-        self._record_change()
+        self._change_state(budget_watts, self.is_silent)
 
     def set_silent(self, is_silent: bool) -> None:
-        self.is_silent = is_silent
-        self._record_change()
+        self._change_state(self.budget_watts, is_silent)
 
-    def _record_change(self) -> None:
+    def _change_state(self, budget_watts: float, is_silent: bool) -> None:
+        for observer in self.change_observers:
+            observer()
+        self.budget_watts, self.is_silent = budget_watts, is_silent
         changed_at = self._scheduler.now + WALL_TIME_OFFSET_S
-        budget_watts = 0.0 if self.is_silent else self.budget_watts
-        self.records.append(BudgetChange(self._node_id, changed_at, budget_watts))
+        self.records.append(
+            BudgetChange(self._node_id, changed_at, 0.0 if is_silent else budget_watts)
+        )
 
 
 class PanelClient:

@@ -25,10 +25,10 @@ def scale_trace(rows: Sequence[TraceRow], load_factor: float, seed: int) -> list
         remaining_count = round(len(conversations) * load_factor)
         copy_number = 0
         while remaining_count > 0:
-            layer = _copy_conversations(conversations, copy_number, rng)
-            for turns in rng.sample(layer, min(remaining_count, len(layer))):
+            copies = _copy_conversations(conversations, copy_number, rng)
+            for turns in rng.sample(copies, min(remaining_count, len(copies))):
                 scaled += turns
-            remaining_count -= len(layer)
+            remaining_count -= len(copies)
             copy_number += 1
     return sorted(scaled, key=lambda row: row.arrival_ms)
 
@@ -53,11 +53,11 @@ def _copy_conversations(
     if copy_number == 0:
         return conversations
     # Single requests exchange lengths within a tenant, so that long prompts do not come in pairs.
-    donors: defaultdict[str, list[TraceRow]] = defaultdict(list)
+    single_rows: defaultdict[str, list[TraceRow]] = defaultdict(list)
     for first, *_ in conversations:
         if not first.conversation:
-            donors[first.tenant].append(first)
-    for tenant_rows in donors.values():
+            single_rows[first.tenant].append(first)
+    for tenant_rows in single_rows.values():
         rng.shuffle(tenant_rows)
 
     start_times_ms = [turns[0].arrival_ms for turns in conversations]
@@ -67,7 +67,7 @@ def _copy_conversations(
         copies.append(
             [
                 replace(
-                    row if row.conversation else donors[row.tenant].pop(),
+                    row if row.conversation else single_rows[row.tenant].pop(),
                     arrival_ms=row.arrival_ms + shift_ms,
                     # The trace reader strips cells, so no original name ends in a space.
                     conversation=row.conversation and f"{row.conversation}/{copy_number} ",

@@ -6,6 +6,7 @@ import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
+from http import HTTPStatus
 
 from hearthline.testbed.history import Call, CallKind, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
@@ -104,7 +105,7 @@ class RandomClient:
         call = self._create_call("fetch")
         arguments = call.router_id, self._record.tenant, request_id
         await self._make_call(call, partial(self._cluster.transport.delete, *arguments))
-        if call.http_status == 200:
+        if call.http_status == HTTPStatus.OK:
             activity.deleted_at = min(activity.deleted_at, call.ended_at)
 
     def _create_call(self, kind: CallKind, router_id: str | None = None) -> Call:

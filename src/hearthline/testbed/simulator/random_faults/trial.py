@@ -165,7 +165,7 @@ class _Trial:
             yield from self._check_cancellation(record)
 
     def _check_cancellation(self, record: RequestRecord) -> Iterator[Violation]:
-        """For a request that its client neither cancelled nor left for good."""
+        """For a request that its client neither cancelled nor abandoned."""
         trace = self._audit.traces.get(record.request_id or "")
         failure = trace.outcome.failure if trace and trace.outcome else None
         if failure and failure.code in ("request_cancelled", "request_not_acknowledged"):
