@@ -1,0 +1,62 @@
+"""Placement while every link turns gray, in virtual time."""
+
+import pytest
+
+from hearthline.protocol.messages import Reserve
+from hearthline.testbed.outcomes import get_status, get_ttft_ms
+from hearthline.testbed.scenario import Event, Links, Metro
+from tests.support.simulator import METRO, create_cluster, create_request, run_requests
+
+METROS = (Metro(METRO, nodes=40, routers=2),)
+GRAY_AT_S = 2
+
+
+def create_lossless_cluster(seed, rtt_ms=300):
+    event = Event(GRAY_AT_S, "degrade_link", share=1, for_s=5, rtt_ms=rtt_ms, loss=0)
+    return create_cluster(seed=seed, metros=METROS, links=Links(rtt_ms=30), events=(event,))
+
+
+def create_onset_requests(prompt_tokens):
+    """Return requests for the second in which most links are not yet known to be gray."""
+    return [create_request(i, 1000 * GRAY_AT_S + 50 * i, 20, prompt_tokens) for i in range(1, 21)]
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_99_percent_are_accepted_while_every_link_turns_gray(seed):
+    """A lost segment can delay a pull beyond the 800 ms that a refusal may take."""
+    cluster = create_cluster(
+        seed=seed, metros=METROS, events=(Event(GRAY_AT_S, "degrade_link", share=1, for_s=5),)
+    )
+    requests = [create_request(i, 30 * i, output_tokens=20, prompt_tokens=1500) for i in range(200)]
+    run = run_requests(cluster, requests)
+    assert (run.violations, run.leaks) == ([], {})
+    statuses = [get_status(record) for record in run.history.requests]
+    assert "failed" not in statuses
+    assert statuses.count("busy") <= 0.01 * len(requests)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_unanswered_rounds_back_off(seed):
+    cluster = create_lossless_cluster(seed)
+    messages = []
+    cluster.fabric.observers.append(lambda link, message: messages.append(message))
+    requests = create_onset_requests(prompt_tokens=200)
+    run = run_requests(cluster, requests)
+    assert {get_status(record) for record in run.history.requests} == {"completed"}
+    assert sum(isinstance(message, Reserve) for message in messages) <= 7 * len(requests)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_deadline_of_a_search_stretches_for_links_that_turn_gray(seed):
+    run = run_requests(create_lossless_cluster(seed), create_onset_requests(prompt_tokens=2000))
+    assert {get_status(record) for record in run.history.requests} == {"completed"}
+    # 800 ms, and three times the 240 ms by which the links exceed 60 ms.
+    assert max(record.deadline_ms for record in run.history.requests) == pytest.approx(1520, abs=10)
+    assert max(map(get_ttft_ms, run.history.requests)) < 1520
+
+
+def test_refusal_does_not_wait_for_links_that_are_slower_than_800_ms():
+    run = run_requests(create_lossless_cluster(1, rtt_ms=900), create_onset_requests(200))
+    calls = [record.calls[0] for record in run.history.requests]
+    assert {call.http_status for call in calls} == {429}
+    assert max(call.ended_at - call.started_at for call in calls) < 0.81
