@@ -1,4 +1,4 @@
-"""A TCP listener that empties its backlog in each iteration of the event loop.
+"""A TCP listener that accepts a set number of connections in each iteration of the event loop.
 
 uvloop's own server accepts one connection in each iteration. On a busy router, new clients would
 wait in the backlog for seconds, where no deadline covers them. aiofastnet's server (1.2.0) keeps
@@ -8,6 +8,7 @@ polling when it runs out of descriptors, so only its transports are used; see jo
 import asyncio
 import contextlib
 import logging
+import select
 import socket
 import ssl
 from collections.abc import Callable
@@ -26,12 +27,16 @@ _logger = logging.getLogger(__name__)
 
 
 class Listener:
+    """By default it empties its backlog. A lower `accept_limit` leaves time for other work."""
+
     def __init__(
         self,
         address: str,
         create_protocol: Callable[[], asyncio.Protocol],
         ssl_context: ssl.SSLContext | None,
+        accept_limit: int = _BACKLOG,
     ) -> None:
+        self._accept_limit = accept_limit
         self._create_protocol = create_protocol
         self._ssl_context = ssl_context
         self._loop = asyncio.get_running_loop()
@@ -55,6 +60,7 @@ class Listener:
             self._loop.add_reader(self._socket, self._accept_connections)
 
     def _accept_connections(self) -> None:
+        accepted_count = 0
         for _ in range(_BACKLOG):
             try:
                 connection, _ = self._socket.accept()
@@ -66,9 +72,15 @@ class Listener:
                 self._loop.remove_reader(self._socket)
                 self._loop.call_later(_ERROR_PAUSE_S, self._resume_accepting)
                 return
+            if self._ssl_context and _has_peer_closed(connection):
+                connection.close()  # It gave up in the backlog, so its handshake would be wasted.
+                continue
             task = self._loop.create_task(self._open_transport(connection))
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
+            accepted_count += 1
+            if accepted_count == self._accept_limit:
+                return
 
     async def _open_transport(self, connection: socket.socket) -> None:
         buffer_bytes = _TLS_BUFFER_BYTES if self._ssl_context else None
@@ -82,3 +94,10 @@ class Listener:
                     ssl_incoming_bio_size=buffer_bytes,
                     ssl_outgoing_bio_size=buffer_bytes,
                 )
+
+
+def _has_peer_closed(connection: socket.socket) -> bool:
+    """Unlike a read, this sees the end of the stream behind unread data."""
+    poller = select.poll()
+    poller.register(connection, select.POLLRDHUP)
+    return bool(poller.poll(0))

@@ -1,6 +1,7 @@
 """Links over TCP with mutual TLS."""
 
 import asyncio
+import functools
 import logging
 from pathlib import Path
 from typing import cast
@@ -22,6 +23,8 @@ CONNECT_TIMEOUT_S = 5.0
 MAX_WRITE_BUFFER_BYTES = 4 * MAX_FRAME_BYTES
 """A link whose peer leaves more than this unread is closed."""
 
+_HANDSHAKES_PER_ITERATION = 2
+"""Each takes a few ms, and all of a metro's homes dial a restarted router within a second."""
 _SHUTDOWN_TIMEOUT_S = 1.0
 _MAX_REASON_LENGTH = 500
 _logger = logging.getLogger(__name__)
@@ -132,7 +135,8 @@ class TlsNetwork:
 
     def listen(self, address: str, create_handler: HandlerFactory) -> Listener:
         ssl_context = create_server_context(self._credentials_directory)
-        return Listener(address, lambda: _TlsLink(create_handler, self._transports), ssl_context)
+        create_link = functools.partial(_TlsLink, create_handler, self._transports)
+        return Listener(address, create_link, ssl_context, _HANDSHAKES_PER_ITERATION)
 
     async def abort_connections(self) -> None:
         """End TLS shutdowns in progress: aiofastnet prints an error for each one left at exit."""
