@@ -32,7 +32,7 @@ def test_garbage_is_collected_only_beyond_what_requests_explain(
     assert (reference() is None) == is_collected
 
 
-def test_collapse_keeps_the_content_of_the_heap():
+async def test_collapse_keeps_the_content_of_the_heap():
     texts = [str(index) for index in range(200_000)]
-    collapse_heap_pages()
+    await collapse_heap_pages()
     assert all(int(text) == index for index, text in enumerate(texts))
