@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import gc
+import socket
 
 import pytest
 from aiohttp import test_utils, web
 
+from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
-from hearthline.journal.store import StoreUnavailableError, Transaction
+from hearthline.journal.store import QueueTimeoutError, StoreUnavailableError, Transaction
 
 SUCCESS = {"header": {"revision": "7"}, "responses": [{"response_txn": {"succeeded": True}}]}
 
@@ -108,3 +111,63 @@ async def test_watermark_waits_for_a_response_in_flight(open_mock_store):
     write = asyncio.create_task(store.transact(Transaction()))
     await asyncio.sleep(0)
     assert (await store.get_watermark()).revision == (await write).revision
+
+
+async def test_slow_cluster_gets_one_copy_of_a_batch(open_mock_store):
+    async def succeed_slowly(request):
+        await asyncio.sleep(MAX_TRY_TIMEOUT_S + 0.1)
+        return await succeed(request)
+
+    store, tried_indexes = await open_mock_store(*[succeed_slowly] * 3)
+    await store.transact(Transaction())
+    tried_indexes.clear()
+    await store.transact(Transaction())
+    assert len(tried_indexes) == 1
+
+
+async def test_heartbeat_does_not_wait_for_a_backlog(open_mock_store):
+    async def hang_on_deletes(request):
+        is_backlog = b'"YmFja2xvZw=="' in await request.read()
+        return await (hang if is_backlog else succeed)(request)
+
+    store, _ = await open_mock_store(hang_on_deletes)
+    # Writes to one key need a batch each.
+    backlog = asyncio.gather(
+        *(store.transact(Transaction(deletes=[b"backlog"])) for _ in range(50)),
+        return_exceptions=True,
+    )
+    await asyncio.sleep(0)
+    assert (await store.transact(Transaction(is_urgent=True))).is_applied
+    assert isinstance((await backlog)[-1], QueueTimeoutError)
+
+
+async def test_cancelled_request_leaves_its_handshake_for_the_next():
+    connections = []
+    server = await asyncio.start_server(lambda *pair: connections.append(pair), "127.0.0.1", 0)
+    async with server:
+        endpoint = Endpoint("http://{}:{}".format(*server.sockets[0].getsockname()), None)
+        for iteration_count in (1, 2):
+            response = endpoint.send(b"cancelled", b"")
+            for _ in range(iteration_count):
+                await asyncio.sleep(0)
+            response.cancel()
+        await asyncio.sleep(0.1)
+        ((reader, writer),) = connections
+        endpoint.send(b"next", b"").cancel()
+        assert await reader.readline() == b"POST /v3/next HTTP/1.1\r\n"
+        writer.close()
+        await writer.wait_closed()
+
+
+async def test_outage_leaves_no_reference_cycle_with_a_prompt():
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        store = EtcdStore(["http://{}:{}".format(*unused.getsockname())], None, 1 << 30)
+        gc.collect()
+        gc.disable()
+        with contextlib.suppress(StoreUnavailableError):
+            await store.transact(Transaction(puts=[(b"key", b"prompt")]))
+        await store.close()
+    leaked_errors = [item for item in gc.get_objects() if isinstance(item, StoreUnavailableError)]
+    gc.enable()
+    assert leaked_errors == []

@@ -1,4 +1,4 @@
-"""A router whose event loop is slow."""
+"""A router whose event loop or journal is slow."""
 
 import asyncio
 import contextlib
@@ -8,7 +8,7 @@ import pytest
 import uvloop
 
 from hearthline.protocol.listener import Listener
-from hearthline.router.saturation import LoopLag
+from hearthline.router.saturation import CommitLag, LoopLag
 
 CONNECTION_COUNT = 200
 
@@ -58,3 +58,28 @@ def test_shedding_ends_with_the_lag():
 
 def test_router_with_few_requests_sheds_nothing():
     assert measure_shed_share([1] * 40, request_count=10) == 0
+
+
+def start_writes(commit_lag: CommitLag, count: int, now: float) -> None:
+    for index in range(count):
+        commit_lag.start_write(f"r{index}", now)
+
+
+def test_election_is_no_commit_lag():
+    start_writes(commit_lag := CommitLag(), 30, now=0)
+    assert commit_lag.get_lag_s(0.5) == 0
+    for index in range(30):
+        commit_lag.record_try(f"r{index}", 0.5)
+        commit_lag.finish_write(f"r{index}")
+    start_writes(commit_lag, 30, now=0.5)
+    assert commit_lag.get_lag_s(0.52) == pytest.approx(0.02)
+
+
+@pytest.mark.parametrize(
+    ("write_count", "duration_s", "expected_share"), [(30, 0.2, 0), (30, 1.1, 1), (2, 5, 0)]
+)
+def test_commit_lag_sheds_only_while_many_writes_are_slow(write_count, duration_s, expected_share):
+    start_writes(commit_lag := CommitLag(), write_count, now=0)
+    commit_lag.record_try("r0", duration_s)
+    shares = [commit_lag.update_shed_share(duration_s) for _ in range(40)]
+    assert shares[-1] == pytest.approx(expected_share, abs=0.01)

@@ -11,6 +11,7 @@ from hearthline.journal.store import (
     MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_OPERATIONS,
     KeyRange,
+    QueueTimeoutError,
     Result,
     StoreUnavailableError,
     Transaction,
@@ -137,7 +138,7 @@ class CommitQueue:
         while self._queue and len(batch) < MAX_BATCH_TRANSACTIONS:
             submission = self._queue[0]
             if submission.expires_at < now:
-                _resolve(self._queue.popleft(), StoreUnavailableError("timed out in the queue"))
+                _resolve(self._queue.popleft(), QueueTimeoutError("timed out in the queue"))
                 continue
             size_bytes += submission.size_bytes
             if batch and (

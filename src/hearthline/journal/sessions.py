@@ -133,6 +133,7 @@ class Membership:
                 reads=[select_prefix(keys.SESSION, MAX_SESSION_COUNT)] if should_read else [],
                 max_delay_s=BATCH_DELAY_S,
                 is_quota_exempt=True,
+                is_urgent=True,
             )
         )
         if self.session_id != known_id:

@@ -28,6 +28,10 @@ class StoreUnavailableError(Exception):
     """No answer came in time. A transaction may have committed, and may still commit later."""
 
 
+class QueueTimeoutError(StoreUnavailableError):
+    """The transaction expired before it was sent, so it can never commit."""
+
+
 class StoreFullError(StoreUnavailableError):
     """The quota or the disk is full. Transactions without puts still work."""
 
@@ -68,6 +72,8 @@ class Transaction(msgspec.Struct, frozen=True):
     """
     is_bulk: bool = False
     """Whether it moves many keys or a pack, which other transactions should not queue behind."""
+    is_urgent: bool = False
+    """Whether it is a heartbeat, which must not queue behind other transactions."""
 
     @property
     def needs_quota(self) -> bool:

@@ -9,7 +9,7 @@ from hearthline.router.admission import HedgeBudget
 from hearthline.router.fleet import Fleet
 from hearthline.router.metrics import Metrics
 from hearthline.router.placement import Placer
-from hearthline.router.saturation import LoopLag
+from hearthline.router.saturation import CommitLag, LoopLag
 from hearthline.runtime import Runtime
 
 _REDIAL_S = 2.0
@@ -25,6 +25,7 @@ class RouterContext:
     placer: Placer
     metrics: Metrics = field(default_factory=Metrics)
     loop_lag: LoopLag = field(default_factory=LoopLag)
+    commit_lag: CommitLag = field(default_factory=CommitLag)
     hedge_budget: HedgeBudget = field(default_factory=HedgeBudget)
     has_journal_space: bool = True
     is_draining: bool = False

@@ -16,7 +16,7 @@ import math
 
 from hearthline.journal.records import Mode, Outcome, Record, Work
 from hearthline.journal.requests import DuplicateKeyError, OwnershipLostError, VersionedRecord
-from hearthline.journal.store import BATCH_DELAY_S
+from hearthline.journal.store import BATCH_DELAY_S, QueueTimeoutError
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Adopt, Confirm, Grant, StopReason
 from hearthline.router import failures
@@ -91,8 +91,8 @@ class OwnedRequest:
     ) -> None:
         """Create the record, and run the request until it has an outcome.
 
-        `committed` gets the result of the first write. After a refusal the write is still
-        settled: a request with an idempotency key then runs, and one without fails.
+        `committed` gets the result of the first write. After a refusal a write that was sent is
+        still settled: a request with an idempotency key then runs, and one without fails.
         """
         self._received_at = received_at
         is_keyed = bool(self.info.idempotency_hash)
@@ -115,6 +115,8 @@ class OwnedRequest:
             await self._writer.commit_creation(self._work, body_hash, max_delay_s, refuse_request)
         except DuplicateKeyError as error:
             refuse_request(error)
+            return
+        except QueueTimeoutError:
             return
         finally:
             if not self._writer.current.revision:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from hearthline.journal.records import Outcome, Record, UsageRecord, Work, extend_history
 from hearthline.journal.requests import VersionedRecord
-from hearthline.journal.store import StoreUnavailableError
+from hearthline.journal.store import QueueTimeoutError, StoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.messages import StopReason
 from hearthline.router import failures
@@ -39,7 +39,10 @@ class RecordWriter:
     async def commit_creation(
         self, work: Work, body_hash: bytes, max_delay_s: float, handle_stall: Callable[[], None]
     ) -> None:
-        """Raises `DuplicateKeyError` if another request holds the idempotency key."""
+        """Raises `DuplicateKeyError` if another request holds the idempotency key.
+
+        Raises `QueueTimeoutError` if the journal never got the write, so nothing needs settling.
+        """
         create = functools.partial(
             self._context.journal.create, work, self.current.record, body_hash, max_delay_s
         )
@@ -83,22 +86,31 @@ class RecordWriter:
     async def _retry_write(
         self, write: Callable[[], Awaitable[_T]], handle_stall: Callable[[], None] | None = None
     ) -> _T:
-        runtime = self._context.runtime
+        context, request_id = self._context, self.current.request_id
+        runtime, commit_lag = context.runtime, context.commit_lag
         started_at = runtime.get_time()
-        should_try = True
-        while True:
-            if should_try:
-                try:
-                    return await write()
-                except StoreUnavailableError:
-                    pass
-            if handle_stall:
-                handle_stall()
-            if runtime.get_time() - started_at > READER_TIMEOUT_S:
-                self._readers.fail_readers(lambda: RequestError(failures.JOURNAL_UNAVAILABLE))
-            await asyncio.sleep(runtime.add_jitter(_RETRY_DELAY_S))
-            # The heartbeat probes a failed journal, so that thousands of requests need not.
-            should_try = self._context.membership.is_journal_available
+        should_try, may_have_record = True, bool(self.current.revision)
+        commit_lag.start_write(request_id, started_at)
+        try:
+            while True:
+                if should_try:
+                    try:
+                        return await write()
+                    except StoreUnavailableError as error:
+                        if isinstance(error, QueueTimeoutError) and not may_have_record:
+                            raise
+                        may_have_record = True
+                    finally:
+                        commit_lag.record_try(request_id, runtime.get_time())
+                if handle_stall:
+                    handle_stall()
+                if runtime.get_time() - started_at > READER_TIMEOUT_S:
+                    self._readers.fail_readers(lambda: RequestError(failures.JOURNAL_UNAVAILABLE))
+                await asyncio.sleep(runtime.add_jitter(_RETRY_DELAY_S))
+                # The heartbeat probes a failed journal, so that thousands of requests need not.
+                should_try = context.membership.is_journal_available
+        finally:
+            commit_lag.finish_write(request_id)
 
     def _fail_started_streams(self) -> None:
         """A stream that has events of a lost attempt can never continue, so it need not wait."""

@@ -1,16 +1,17 @@
 """Signs that a router's core or its journal is saturated, and the share of requests to shed."""
 
 import asyncio
-import contextlib
+import itertools
 import math
-from collections.abc import Iterator
 
 from hearthline.runtime import Runtime
 
 _INTERVAL_S = 0.05
 _GAIN = 0.25
 _MIN_REQUEST_COUNT = 100
-"""Fewer requests than this saturate nothing, so refusing more would not reduce a delay."""
+"""Fewer requests than this do not saturate a core, so refusing more would not reduce the lag."""
+_IGNORED_WRITE_COUNT = 4
+"""The oldest pending writes, which may be slow only because they are large."""
 
 _ONSET_LOOP_LAG_S = 0.02
 _MAX_LOOP_LAG_S = 0.075
@@ -29,10 +30,8 @@ class _MeanLag:
     def record_lag(self, lag_s: float) -> None:
         self.mean_lag_s += _GAIN * (min(lag_s, self._max_lag_s) - self.mean_lag_s)
 
-    def compute_shed_share(self, request_count: int) -> float:
-        """Return the share of new requests to refuse, with `request_count` in progress."""
-        if request_count < _MIN_REQUEST_COUNT:
-            return 0.0
+    def _scale_lag(self) -> float:
+        """Return 0 up to the onset, and 1 at the maximum."""
         excess_s = max(0.0, self.mean_lag_s - self._onset_lag_s)
         return excess_s / (self._max_lag_s - self._onset_lag_s)
 
@@ -49,6 +48,10 @@ class LoopLag(_MeanLag):
         """Return the length of a stall that has just ended, whether or not the timer has run."""
         return max(self._last_lag_s, now - self._due_at)
 
+    def compute_shed_share(self, request_count: int) -> float:
+        """Return the share of new requests to refuse, with `request_count` in progress."""
+        return self._scale_lag() if request_count >= _MIN_REQUEST_COUNT else 0.0
+
     async def run(self, runtime: Runtime) -> None:
         while True:
             self._due_at = runtime.get_time() + _INTERVAL_S
@@ -58,28 +61,32 @@ class LoopLag(_MeanLag):
 
 
 class CommitLag(_MeanLag):
-    """How long new requests wait for the journal, which delays their first tokens."""
+    """How long the writes of records wait for the journal, with their retries."""
 
-    def __init__(self, runtime: Runtime) -> None:
+    def __init__(self) -> None:
         super().__init__(_ONSET_COMMIT_LAG_S, _MAX_COMMIT_LAG_S)
-        self._runtime = runtime
         self._started_at_by_id: dict[str, float] = {}
         self._last_duration_s = 0.0
 
-    @contextlib.contextmanager
-    def time_commit(self, request_id: str) -> Iterator[None]:
-        started_at = self._started_at_by_id[request_id] = self._runtime.get_time()
-        try:
-            yield
-        finally:
-            del self._started_at_by_id[request_id]
-        self._last_duration_s = self._runtime.get_time() - started_at
+    def start_write(self, request_id: str, now: float) -> None:
+        self._started_at_by_id[request_id] = now
 
-    def sample_lag(self) -> None:
-        """Count a wait only while commits both succeed slowly and are pending.
+    def record_try(self, request_id: str, now: float) -> None:
+        """Note that a try has committed or timed out."""
+        self._last_duration_s = now - self._started_at_by_id[request_id]
 
-        Refusals cannot shorten an election or an outage, which show only one of the two.
+    def finish_write(self, request_id: str) -> None:
+        del self._started_at_by_id[request_id]
+
+    def get_lag_s(self, now: float) -> float:
+        """Count a wait only while writes are pending, and the latest try was as slow.
+
+        An election shows only one of the two at a time, and refusals cannot shorten it.
         """
-        now = self._runtime.get_time()
-        pending_s = now - next(iter(self._started_at_by_id.values()), now)
-        self.record_lag(min(pending_s, self._last_duration_s))
+        start_times = itertools.islice(self._started_at_by_id.values(), _IGNORED_WRITE_COUNT, None)
+        return min(now - next(start_times, now), self._last_duration_s)
+
+    def update_shed_share(self, now: float) -> float:
+        """Take a sample, and return the share of new requests to refuse."""
+        self.record_lag(self.get_lag_s(now))
+        return self._scale_lag()

@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 from collections import defaultdict
 
+from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S
 from hearthline.journal.records import Mode, Record, RequestInfo, Work
 from hearthline.journal.requests import DuplicateKeyError, VersionedRecord
 from hearthline.journal.store import StoreUnavailableError
@@ -18,7 +19,6 @@ from hearthline.router.overload import Admission, Load, OverloadControl, measure
 from hearthline.router.ownership import OwnedRequests
 from hearthline.router.pools import Pool
 from hearthline.router.reservations import Reservation
-from hearthline.router.saturation import CommitLag
 from hearthline.router.service import Submission
 from hearthline.router.tenants import Tenants
 
@@ -40,7 +40,6 @@ class SubmissionHandler:
         self._tenants = tenants
         self._overload_by_model: defaultdict[str, OverloadControl] = defaultdict(OverloadControl)
         self._placing_count = 0
-        self._commit_lag = CommitLag(context.runtime)
 
     async def submit(self, submission: Submission) -> RequestInfo | str:
         """Return the accepted request, or the ID of the first one with its idempotency key."""
@@ -83,6 +82,8 @@ class SubmissionHandler:
         if context.is_draining:
             raise RequestError(failures.DRAINING)
         if not context.membership.session_id or not context.membership.is_journal_available:
+            raise RequestError(failures.JOURNAL_UNAVAILABLE)
+        if context.commit_lag.get_lag_s(context.runtime.get_time()) > TRANSACTION_TIMEOUT_S:
             raise RequestError(failures.JOURNAL_UNAVAILABLE)
         if context.is_starting:
             raise RequestError(failures.NOT_READY)
@@ -127,10 +128,10 @@ class SubmissionHandler:
         return admission
 
     def _measure_load(self, pool: Pool, request_count: int) -> Load:
-        loop_lag = self._context.loop_lag
-        self._commit_lag.sample_lag()
+        loop_lag, commit_lag = self._context.loop_lag, self._context.commit_lag
         shed_share = max(
-            lag.compute_shed_share(request_count) for lag in (loop_lag, self._commit_lag)
+            loop_lag.compute_shed_share(request_count),
+            commit_lag.update_shed_share(self._context.runtime.get_time()),
         )
         return Load(*measure_occupancy(pool), request_count, shed_share, loop_lag.mean_lag_s)
 
@@ -210,8 +211,7 @@ class SubmissionHandler:
         lifecycle = request.run_new(offer, submission.body_hash, submission.received_at, committed)
         self._requests.start_request(request, lifecycle)
         try:
-            with self._commit_lag.time_commit(request_id):
-                await committed
+            await committed
         except asyncio.CancelledError:
             self.abandon(request_id)
             raise

@@ -15,6 +15,7 @@ from hearthline.journal.store import StoreFullError, StoreUnavailableError
 MAX_IDLE_CONNECTIONS = 8
 MAX_RESPONSE_BYTES = 256 << 20
 
+_DIAL_TIMEOUT_S = 2.0
 _LATE_RESPONSE_TIMEOUT_S = 1.0
 """How long a cancelled request keeps its connection. Dialling again would load a slow member."""
 
@@ -25,13 +26,13 @@ class _Connection(asyncio.Protocol):
     def __init__(self, url: str, idle_connections: list["_Connection"]) -> None:
         self._url = url
         self._idle_connections = idle_connections
-        self._parser = httptools.HttpResponseParser(self)
         self._body = bytearray()
         self._response: asyncio.Future[bytearray] | None = None
         """Of the request that the member has not answered yet."""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self._parser = httptools.HttpResponseParser(self)
 
     def send_request(self, request: bytes) -> asyncio.Future[bytearray]:
         self._response = asyncio.get_running_loop().create_future()
@@ -102,7 +103,7 @@ class Endpoint:
             f"POST /v3/%b HTTP/1.1\r\nHost: {self._parts.netloc}\r\nContent-Length: %d\r\n\r\n%b"
         ).encode()
         self._idle_connections: list[_Connection] = []
-        self._dial_lock = asyncio.Lock()
+        self._dial: asyncio.Task[str | None] | None = None
         """One handshake at a time, so that a slow member is not made slower."""
 
     def send(self, method: bytes, body: bytes) -> asyncio.Future[bytearray]:
@@ -120,6 +121,8 @@ class Endpoint:
             raise StoreUnavailableError(f"{self.url}: no response in {timeout_s} s") from None
 
     def close(self) -> None:
+        if self._dial:
+            self._dial.cancel()
         while self._idle_connections:
             self._idle_connections.pop().transport.abort()
 
@@ -131,21 +134,28 @@ class Endpoint:
         return None
 
     async def _connect_and_send(self, request: bytes) -> bytearray:
-        async with self._dial_lock:
-            connection = self._take_idle_connection() or await self._open_connection()
+        while not (connection := self._take_idle_connection()):
+            if not self._dial or self._dial.done():
+                self._dial = asyncio.create_task(self._open_connection())
+            # A cancelled request leaves the handshake running, for the next one to use.
+            if failure := await asyncio.shield(self._dial):
+                raise StoreUnavailableError(f"{self.url}: {failure}")
         return await connection.send_request(request)
 
-    async def _open_connection(self) -> _Connection:
+    async def _open_connection(self) -> str | None:
+        """Add an idle connection, or return why that failed."""
         try:
-            # Not aiofastnet's, which mishandles a cancelled handshake; see journal/store.md.
-            _, connection = await asyncio.get_running_loop().create_connection(
-                lambda: _Connection(self.url, self._idle_connections),
-                self._parts.hostname or "",
-                self._parts.port or 0,
-                ssl=self._ssl_context,
-            )
+            async with asyncio.timeout(_DIAL_TIMEOUT_S):
+                # Not aiofastnet's, which mishandles a cancelled handshake; see journal/store.md.
+                _, connection = await asyncio.get_running_loop().create_connection(
+                    lambda: _Connection(self.url, self._idle_connections),
+                    self._parts.hostname or "",
+                    self._parts.port or 0,
+                    ssl=self._ssl_context,
+                )
         except OSError as error:
-            raise StoreUnavailableError(f"{self.url}: {error}") from error
+            return str(error) or f"no connection in {_DIAL_TIMEOUT_S} s"
         if connection.transport.is_closing():
-            raise StoreUnavailableError(f"{self.url}: connection lost")
-        return connection
+            return "connection lost"
+        self._idle_connections.append(connection)
+        return None

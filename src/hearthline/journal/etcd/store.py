@@ -56,6 +56,8 @@ class EtcdStore:
         self._runtime = Runtime()
         self._queue = CommitQueue(self._commit_batch, self._get_try_timeout_s)
         self._bulk_queue = CommitQueue(self._commit_batch, lambda: TRANSACTION_TIMEOUT_S)
+        self._urgent_queue = CommitQueue(self._commit_batch, lambda: TRANSACTION_TIMEOUT_S)
+        self._queues = self._queue, self._bulk_queue, self._urgent_queue
         self._marker_prefix = b"\0" + secrets.token_bytes(12)
         self._try_count = 0
         self._watermark: CommitWatermark | None = None
@@ -71,6 +73,8 @@ class EtcdStore:
         # etcd's own quota is only a backstop: it limits the file, which needs a rewrite to shrink.
         if transaction.needs_quota and self._used_bytes >= self._quota_bytes:
             raise StoreFullError(f"the quota of {self._quota_bytes} bytes is used up")
+        if transaction.is_urgent:
+            return await self._urgent_queue.submit(transaction)
         return await (self._bulk_queue if transaction.is_bulk else self._queue).submit(transaction)
 
     async def get_status(self) -> StoreStatus:
@@ -87,21 +91,23 @@ class EtcdStore:
 
     async def get_watermark(self) -> CommitWatermark | None:
         """Return the latest commit seen, including any whose response is still on its way."""
-        for queue in (self._queue, self._bulk_queue):
+        for queue in self._queues:
             await queue.wait_for_started_batches()
         return self._watermark
 
     async def close(self) -> None:
         await self._runtime.cancel_tasks()
-        for queue in (self._queue, self._bulk_queue):
+        for queue in self._queues:
             await queue.close()
         for endpoint in self._endpoints:
             endpoint.close()
 
-    def _get_try_timeout_s(self) -> float:
+    def _get_try_timeout_s(self, *, is_urgent: bool = False) -> float:
+        """A slow cluster gets one copy of one batch at a time. Only heartbeats probe it sooner."""
         stall_s = self._loop.time() - self._stalled_at
-        timeout_s = max(_LATENCY_MARGIN * self._latency_s, _STALL_SHARE * stall_s)
-        return min(max(MIN_TRY_TIMEOUT_S, timeout_s), MAX_TRY_TIMEOUT_S)
+        timeout_s = min(max(MIN_TRY_TIMEOUT_S, _STALL_SHARE * stall_s), MAX_TRY_TIMEOUT_S)
+        timeout_s = max(timeout_s, _LATENCY_MARGIN * self._latency_s)
+        return min(timeout_s, MAX_TRY_TIMEOUT_S) if is_urgent else timeout_s
 
     async def _commit_batch(self, batch: list[Transaction]) -> Sequence[Result | Exception]:
         try:
@@ -116,8 +122,9 @@ class EtcdStore:
         transfer_s = (
             size_bytes / _MIN_THROUGHPUT_BYTES_PER_S + batch[0].is_bulk * _BULK_PROCESSING_S
         )
-        deadline = self._loop.time() + TRANSACTION_TIMEOUT_S + transfer_s
-        timeout_s = self._get_try_timeout_s() + transfer_s
+        started_at, is_urgent = self._loop.time(), batch[0].is_urgent
+        deadline = started_at + TRANSACTION_TIMEOUT_S + transfer_s
+        timeout_s = self._get_try_timeout_s(is_urgent=is_urgent) + transfer_s
         error = StoreUnavailableError("no etcd member responded in time")
         tries: _Tries = {}
         failure_count = 0
@@ -136,16 +143,20 @@ class EtcdStore:
                     except StoreFullError:
                         raise
                     except StoreUnavailableError as failure:
-                        error = failure
+                        # The traceback would make a cycle that holds the batch's prompts.
+                        error = failure.with_traceback(None)
                         failure_count += 1
                 self._demote_endpoint(endpoint)
                 if not done:
                     self._stalled_at = min(self._stalled_at, self._loop.time())
                     jitter = self._runtime.rng.uniform(0.9, 1.1)
-                    timeout_s = jitter * self._get_try_timeout_s() + transfer_s
+                    timeout_s = jitter * self._get_try_timeout_s(is_urgent=is_urgent) + transfer_s
                 elif failure_count >= len(self._endpoints):
                     failure_count = 0
                     await asyncio.sleep(self._runtime.add_jitter(_REFUSAL_BACKOFF_S))
+            if tries and self._watermark_updated_at > started_at:
+                # Other batches were answered meanwhile, so the cluster is slow and not down.
+                self._latency_s = TRANSACTION_TIMEOUT_S
             raise error
         finally:
             for response in tries:
@@ -166,7 +177,7 @@ class EtcdStore:
             raise StoreUnavailableError(f"{endpoint.url}: not an etcd response: {error}") from error
         now, revision = self._loop.time(), results[0].revision
         # One late answer shows a slow cluster, not a dead member, and more tries would harm it.
-        latency_s = max(0.0, now - started_at - transfer_s)
+        latency_s = min(max(0.0, now - started_at - transfer_s), TRANSACTION_TIMEOUT_S)
         gain = 1 if latency_s > max(MIN_TRY_TIMEOUT_S, self._latency_s) else _LATENCY_SMOOTHING
         self._latency_s += gain * (latency_s - self._latency_s)
         self._stalled_at = math.inf
