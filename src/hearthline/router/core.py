@@ -11,6 +11,7 @@ from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
 from hearthline.journal.store import Store
 from hearthline.protocol.link import Link, LinkHandler, Network, Role
+from hearthline.protocol.messages import LINK_TIMEOUT_S, Ping
 from hearthline.router.config import RouterConfig
 from hearthline.router.context import RouterContext
 from hearthline.router.fleet import Fleet
@@ -27,6 +28,9 @@ from hearthline.router.router_service import RouterService
 from hearthline.router.submissions import SubmissionHandler
 from hearthline.router.tenants import Tenants
 from hearthline.runtime import Runtime
+
+_KEEP_ALIVE_INTERVAL_S = LINK_TIMEOUT_S / 4
+"""While every tick is late. Homes close a silent link, and a handshake costs a hundred pings."""
 
 _logger = logging.getLogger(__name__)
 
@@ -124,6 +128,7 @@ class Router:
 
     async def _run_ticks(self) -> None:
         context = self.context
+        pinged_at = context.runtime.get_time()
         while True:
             slept_at = context.runtime.get_time()
             await asyncio.sleep(TICK_INTERVAL_S)
@@ -131,7 +136,13 @@ class Router:
             if now - slept_at > SESSION_TIMEOUT_S:
                 context.resumed_at = now
             if now - slept_at > 2 * TICK_INTERVAL_S:
-                continue  # The loop was blocked: read what arrived before judging anyone late.
+                # The loop was blocked: read what arrived before judging anyone late.
+                if now - pinged_at > _KEEP_ALIVE_INTERVAL_S:
+                    pinged_at = now
+                    for node in context.fleet.nodes.values():
+                        node.link.send(Ping(node.allocate_handle()))
+                continue
+            pinged_at = now
             was_mostly_silent = context.fleet.is_mostly_silent
             context.fleet.handle_tick(now)
             self._peers.handle_tick()

@@ -26,6 +26,8 @@ from hearthline.router.readers import Stream
 from hearthline.router.service import Sink
 
 _RETRY_DELAY_S = 0.15
+_MAX_RETRIES_PER_S = 400
+"""Of all queries together. Each retry reads the journal, which the adoption needs too."""
 _MAX_METRO_TRIES = 3
 """How many routers of another metro may fail in a row before the metro counts as unavailable."""
 _ESTABLISHED_CALL_S = 5.0
@@ -37,6 +39,7 @@ class Resolver:
     ) -> None:
         self.metro_addresses: Mapping[str, Sequence[str]] = {}
         self.active_count = 0
+        self._waiting_count = 0
         self._context = context
         self._requests = requests
         self._peers = peers
@@ -108,8 +111,16 @@ class Resolver:
                     return await self._peers.call(owner.link_address, forwarded, sink)
             if runtime.get_time() >= timeout_at:
                 raise RequestError(failures.PENDING)
-            await asyncio.sleep(runtime.add_jitter(_RETRY_DELAY_S))
+            await self._wait_before_retry()
         raise RequestError(failures.DRAINING)
+
+    async def _wait_before_retry(self) -> None:
+        self._waiting_count += 1
+        try:
+            delay_s = max(_RETRY_DELAY_S, self._waiting_count / _MAX_RETRIES_PER_S)
+            await asyncio.sleep(self._context.runtime.add_jitter(delay_s))
+        finally:
+            self._waiting_count -= 1
 
     async def _read_outcome_if_stale(self, request_id: str) -> Outcome | None:
         """Return the outcome of a request that this router still holds, as after a pause.
