@@ -179,7 +179,7 @@ class Pull(_Fields, frozen=True, tag=8):
 
 
 class Decline(_Fields, frozen=True, tag=9):
-    """Node to router: no pull now. If `is_queued`, a `Pull` may follow."""
+    """Node to router: no pull now. If `is_queued`, a `Pull` or a final `Decline` may follow."""
 
     handle: int
     is_queued: bool
