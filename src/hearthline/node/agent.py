@@ -217,8 +217,8 @@ class Agent:
         self._pull_queued(now)
 
     def _pull_queued(self, now: float) -> None:
-        for link, pull in self.ledger.pull_queued(now):
-            link.send(pull)
+        for link, reply in self.ledger.pull_queued(now):
+            link.send(reply)
         self._schedule_timer(self.ledger.get_next_pull_time(), now)
 
     def _schedule_timer(self, due_at: float, now: float) -> None:
