@@ -8,7 +8,9 @@ import pytest
 import uvloop
 
 from hearthline.protocol.listener import Listener
+from hearthline.router.context import RouterContext
 from hearthline.router.saturation import CommitLag, LoopLag
+from hearthline.runtime import Runtime
 
 CONNECTION_COUNT = 200
 
@@ -83,3 +85,16 @@ def test_commit_lag_sheds_only_while_many_writes_are_slow(write_count, duration_
     commit_lag.record_try("r0", duration_s)
     shares = [commit_lag.update_shed_share(duration_s) for _ in range(40)]
     assert shares[-1] == pytest.approx(expected_share, abs=0.01)
+
+
+@pytest.mark.parametrize(("last_link_at", "expected_ready_at"), [(1, 2), (3, 3.3), (60, 5)])
+def test_router_refuses_requests_while_its_homes_arrive(last_link_at, expected_ready_at):
+    now = 0.0
+    context = RouterContext("denver", Runtime(get_time=lambda: now), None, None, None, None)
+    while context.is_starting:
+        if now <= last_link_at:
+            context.record_new_link()
+        now += 0.01
+    assert now == pytest.approx(expected_ready_at, abs=0.03)
+    context.record_new_link()
+    assert not context.is_starting

@@ -23,7 +23,7 @@ CONNECT_TIMEOUT_S = 5.0
 MAX_WRITE_BUFFER_BYTES = 4 * MAX_FRAME_BYTES
 """A link whose peer leaves more than this unread is closed."""
 
-_HANDSHAKES_PER_ITERATION = 2
+_HANDSHAKES_PER_ITERATION = 8
 """Each takes a few ms, and all of a metro's homes dial a restarted router within a second."""
 _SHUTDOWN_TIMEOUT_S = 1.0
 _MAX_REASON_LENGTH = 500

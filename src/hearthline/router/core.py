@@ -103,6 +103,7 @@ class Router:
         node = self.context.fleet.accept_link(link)
         if link.peer.role is Role.NODE:
             self.homes.admit_link(link)
+            self.context.record_new_link()
         else:
             link.close(f"a certificate with the role {link.peer.role} cannot open a link")
         return node

@@ -70,6 +70,8 @@ class Recovery:
         context = self._context
         if not context.fleet.nodes or context.fleet.is_mostly_silent:
             return pass_index >= _NO_FLEET_PASS_COUNT
+        if context.is_starting and orphan.record.node_id not in context.fleet.nodes:
+            return False  # Its home may still be waiting for a handshake.
         # The first pass divides the orphans among the watchers. Later ones take what is left.
         watchers = context.membership.list_watchers()
         if pass_index or not watchers:
