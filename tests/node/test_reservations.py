@@ -140,12 +140,19 @@ async def test_closed_link_frees_its_holds(home):
 
 
 @with_home()
-async def test_another_metro_leaves_headroom_except_for_accepted_work(home):
+async def test_another_metros_new_work_leaves_headroom_on_a_gpu_that_was_just_full(home):
     neighbour = home.network.routers["n:1"] = ScriptedRouter("n", "boulder")
     home.router.deliver(Directory([["n:1"]]))
     await sleep(0.01)
-    assert [type(neighbour.reserve()) for _ in range(4)] == [Pull, Pull, Pull, Decline]
-    assert isinstance(neighbour.reserve(priority=Priority.ACCEPTED), Pull)
+    for _ in range(4):
+        home.router.start_attempt()
+    await sleep(0.1)
+    home.engine.calls[0].finish()
+    await sleep(0.01)
+    assert isinstance(neighbour.reserve(), Decline)
+    assert isinstance(neighbour.reserve(priority=Priority.ACCEPTED, hold_ms=100), Pull)
+    await sleep(1.5)
+    assert isinstance(neighbour.reserve(), Pull)
 
 
 @with_home(gpu_count=2)

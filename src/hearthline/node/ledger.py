@@ -30,6 +30,8 @@ LATE_GRANT_S = 10.0
 _GRANT_TOLERANCE_S = 0.1
 """A rejection costs the router about this long, so a smaller overrun is accepted."""
 _SURPLUS_HEADROOM_SHARE = 0.1
+_SURPLUS_HEADROOM_DURATION_S = 1.5
+"""A GPU keeps its headroom only this long after a grant took its last slot."""
 _SURPLUS_MAX_BACKLOG_S = 0.2
 
 Route: TypeAlias = tuple[Link, int]
@@ -60,6 +62,7 @@ class SlotLedger:
         self._reservations: dict[Route, Reservation] = {}
         self._holds: list[Reservation] = []
         self._queue: list[Reservation] = []
+        self._filled_at = dict.fromkeys(self.gpus, -math.inf)
 
     def get_allowed_slots(self, now: float) -> list[int]:
         """Return each GPU's limit, given what the other GPUs draw now."""
@@ -144,8 +147,11 @@ class SlotLedger:
         if reservation is None:
             return None
         self._remove_reservation(reservation)
-        if reservation.pulled_at is None or not self._count_free_slots(reservation.gpu, now):
+        free_slots = self._count_free_slots(reservation.gpu, now)
+        if reservation.pulled_at is None or not free_slots:
             return None
+        if free_slots == 1:
+            self._filled_at[reservation.gpu] = now
         # The router has allowed for a round trip within the hold; only time beyond it is lost.
         lost_s = max(0.0, now - reservation.expires_at)
         limit_s = reservation.deadline_at - reservation.pulled_at - lost_s + _GRANT_TOLERANCE_S
@@ -234,10 +240,11 @@ class SlotLedger:
         return max(0, min(gpu.config.slots - taken_slots[gpu.index], powered_slots))
 
     def _has_headroom(self, gpu: Gpu, free_slots: int, now: float) -> bool:
-        return (
-            free_slots > math.ceil(self.get_allowed_slots(now)[gpu.index] * _SURPLUS_HEADROOM_SHARE)
-            and gpu.predictor.predict_backlog_s(now) <= _SURPLUS_MAX_BACKLOG_S
-        )
+        kept_slots = 0
+        if now - self._filled_at[gpu] < _SURPLUS_HEADROOM_DURATION_S:
+            kept_slots = math.ceil(self.get_allowed_slots(now)[gpu.index] * _SURPLUS_HEADROOM_SHARE)
+        backlog_s = gpu.predictor.predict_backlog_s(now)
+        return free_slots > kept_slots and backlog_s <= _SURPLUS_MAX_BACKLOG_S
 
     def _compute_spare_watts(self, slot_counts: list[int], now: float) -> float:
         return compute_spare_watts(self._engines, slot_counts, self._lease.get_newest_watts(now))

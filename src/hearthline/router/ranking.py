@@ -25,6 +25,11 @@ _MIN_BUSY_CHANCE = 0.05
 _MAX_BUSY_CHANCE = 0.7
 _REPORT_LIFETIME_S = 0.5
 """A GPU's own report fades into the mean of its class with this time constant."""
+_SPILL_FULL_SHARE = 0.1
+"""Above this share of full GPUs, a first round samples the neighbouring metros too.
+
+So a metro that serves a hot neighbour passes work on to its other one; see journal/fleet.md.
+"""
 _RANK_NOISE = 0.7
 """Without it, routers with the same stale view all reserve on the same few GPUs."""
 
@@ -183,6 +188,6 @@ def _sample_gpus(
             *pool.primary.sample_gpus(count, min_rate, rng),
             *pool.gray.sample_gpus(count, min_rate, rng),
         ]
-    if search_round.number > 1 or not pool.primary.gpus:
+    if search_round.number > 1 or pool.full_share > _SPILL_FULL_SHARE or not pool.primary.gpus:
         sample += pool.neighbours.sample_gpus(count, min_rate, rng)
     return sample
