@@ -2,12 +2,18 @@
 
 import asyncio
 import contextlib
+import gc
 import socket
 import ssl
+import time
 
 import pytest
 
+from hearthline.protocol.authority import Authority
+from hearthline.protocol.credentials import ROUTER_HOSTNAME, create_client_context
+from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.listener import Listener
+from hearthline.protocol.tls_network import TlsNetwork
 
 
 @pytest.fixture
@@ -73,3 +79,43 @@ async def test_peer_that_left_the_backlog_gets_no_handshake(open_listener, addre
             connection.sendall(b"\x16")
     with socket.create_connection(address):
         assert (await count_by_iteration(protocols))[-1] == 1
+
+
+@pytest.mark.parametrize("completes_handshake", [True, False])
+async def test_closed_link_frees_its_tls_buffers_without_the_collector(
+    tmp_path, address, completes_handshake
+):
+    Authority.create(tmp_path).issue_credentials(tmp_path / "r", Identity(Role.ROUTER, "r", "m"))
+    context = create_client_context(tmp_path / "r")
+
+    class Handler:
+        def __init__(self, link):
+            self.link = link
+
+        def handle_close(self, reason):
+            """Keep the link, as a router's handler does."""
+
+    def connect_and_close():
+        with socket.create_connection(address) as connection:
+            if completes_handshake:
+                with context.wrap_socket(connection, server_hostname=ROUTER_HOSTNAME):
+                    time.sleep(0.2)
+            else:
+                connection.sendall(b"GET / HTTP/1.1\r\n\r\n")
+                time.sleep(0.2)
+
+    def count_transports():
+        return sum(type(item).__name__.startswith("SSLTransport") for item in gc.get_objects())
+
+    listener = TlsNetwork(tmp_path / "r").listen("{}:{}".format(*address), Handler)
+    gc.collect()
+    gc.disable()
+    try:
+        initial_count = count_transports()
+        await asyncio.to_thread(connect_and_close)
+        async with asyncio.timeout(5):
+            while count_transports() > initial_count:
+                await asyncio.sleep(0.2)
+    finally:
+        gc.enable()
+        listener.close()

@@ -6,7 +6,6 @@ polling when it runs out of descriptors, so only its transports are used; see jo
 """
 
 import asyncio
-import contextlib
 import logging
 import select
 import socket
@@ -84,7 +83,7 @@ class Listener:
 
     async def _open_transport(self, connection: socket.socket) -> None:
         buffer_bytes = _TLS_BUFFER_BYTES if self._ssl_context else None
-        with contextlib.suppress(OSError):  # The client left, or failed the TLS handshake.
+        try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
                 await aiofastnet.connect_accepted_socket(
                     self._loop,
@@ -94,6 +93,10 @@ class Listener:
                     ssl_incoming_bio_size=buffer_bytes,
                     ssl_outgoing_bio_size=buffer_bytes,
                 )
+        except OSError as error:
+            # The client left, or failed the TLS handshake. The traceback holds the transport,
+            # which holds the error: a cycle with the TLS buffers.
+            error.__traceback__ = None
 
 
 def _has_peer_closed(connection: socket.socket) -> bool:
