@@ -208,7 +208,12 @@ def create_pool(local_slots, neighbour_slots=()):
 
 def test_occupancy_counts_each_powered_gpu_once_and_the_room_of_neighbours():
     assert measure_occupancy(create_pool([(256, 256), (0, 4), (3, 0)])) == (0.5, 260)
-    assert measure_occupancy(create_pool([(4, 4), (6, 4)], [(1, 4), (3, 4), (0, 0)])) == (0.75, 8)
+    pool = create_pool([(4, 4), (6, 4)], [(3, 10), (10, 10), (0, 0)])
+    assert measure_occupancy(pool) == pytest.approx((0.75, 8))
+
+
+def test_neighbours_with_less_than_a_tenth_of_their_slots_free_have_no_room():
+    assert measure_occupancy(create_pool([(2, 4)], [(6, 8), (8, 8), (8, 8)])) == (0.5, 4)
 
 
 def test_idle_tenant_is_forgotten():

@@ -13,7 +13,7 @@ import math
 from dataclasses import dataclass
 
 from hearthline.router.fair_shares import FairShares
-from hearthline.router.pools import Pool
+from hearthline.router.pools import Pool, Stratum
 
 _UPDATE_INTERVAL_S = 0.05
 _LIGHT_LOAD_UPDATE_INTERVAL_S = 0.2
@@ -22,6 +22,8 @@ _LIGHT_LOAD_OCCUPANCY = 0.6
 _MIN_HEADROOM = 0.06
 """With a smaller share of free slots, searches begin to miss them."""
 _MAX_HEADROOM = 0.13
+_NEIGHBOUR_HEADROOM = 0.1
+"""This share of the neighbours' slots is not counted as room, so that this metro sheds first."""
 _LAG_HEADROOM_PER_S = 4.0
 """Added for a router's loop lag, which keeps free slots held and delays its refusals."""
 _MAX_LAG_HEADROOM = 0.05
@@ -187,11 +189,13 @@ def measure_occupancy(pool: Pool) -> tuple[float, int]:
 
     Each GPU counts once, so that a home that claims many slots cannot cause refusals.
     """
-    states = [state for gpu in pool.primary.gpus if (state := gpu.state).allowed_slots]
-    free_gpu_count = sum(max(0.0, 1 - s.used_slots / s.allowed_slots) for s in states)
-    for gpu in pool.neighbours.gpus:
-        # A neighbour's GPU keeps at least its last slot for its own metro.
-        if (free_slots := gpu.state.allowed_slots - gpu.state.used_slots - 1) > 0:
-            free_gpu_count += free_slots / gpu.state.allowed_slots
-    occupancy = max(0.0, 1 - free_gpu_count / max(1, len(states)))
-    return occupancy, sum(state.allowed_slots for state in states)
+    free_shares = _list_free_shares(pool.primary)
+    room = sum(share - _NEIGHBOUR_HEADROOM for share in _list_free_shares(pool.neighbours))
+    free_gpu_count = sum(free_shares) + max(0.0, room)
+    occupancy = max(0.0, 1 - free_gpu_count / max(1, len(free_shares)))
+    return occupancy, sum(gpu.state.allowed_slots for gpu in pool.primary.gpus)
+
+
+def _list_free_shares(stratum: Stratum) -> list[float]:
+    states = (gpu.state for gpu in stratum.gpus)
+    return [max(0.0, 1 - s.used_slots / s.allowed_slots) for s in states if s.allowed_slots]
