@@ -107,7 +107,14 @@ class _TlsLink(asyncio.Protocol):
             loop.call_soon(self._transport.close)
             loop.call_later(_SHUTDOWN_TIMEOUT_S, self._transport.abort)
             # `create_handler` may close the link before it has returned the handler.
-            loop.call_soon(lambda: self._handler.handle_close(reason))
+            loop.call_soon(self._release_handler, reason)
+
+    def _release_handler(self, reason: str) -> None:
+        handler = self._handler
+        # Both refer back to this link. The cycle would keep 320 KB of TLS buffers until a rare
+        # garbage collection.
+        del self._handler, self._create_handler
+        handler.handle_close(reason)
 
 
 class TlsNetwork:
