@@ -52,15 +52,16 @@ def simulate_overload():
     return report["per_burst"][0]
 
 
-def test_sustained_overload_keeps_goodput_deadlines_and_fair_shares(monkeypatch):
+def test_overload_keeps_goodput_deadlines_and_fair_shares(monkeypatch):
     figures = simulate_overload()
     monkeypatch.setattr(Placer, "sheds_load", False)
     peak_per_s = simulate_overload()["sustained"]["goodput_per_s"]
     sustained = figures["sustained"]
-    assert sustained["goodput_per_s"] >= 0.95 * peak_per_s
+    assert sustained["goodput_per_s"] >= 0.95 * peak_per_s >= 90
     assert sustained["busy_p99_ms"] <= 50
     assert sustained["accepted_on_time_share"] >= 0.99
     assert sustained["within_share_on_time_share"] >= 0.99
+    assert figures["onset"]["within_share_on_time_share"] >= 0.99
     assert figures["recovery_s"] <= 2
 
 
