@@ -85,7 +85,7 @@ class _TlsLink(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._transports.discard(self._transport)
         self._end_link(f"connection lost: {exc or 'end of stream'}")
-        # This link and its handler form a cycle, which must not keep the TLS buffers.
+        # A handler may outlive its link, and must not keep the TLS buffers.
         del self._transport
 
     def send(self, message: Message) -> None:
