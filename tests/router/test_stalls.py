@@ -45,7 +45,15 @@ def test_invalid_requests_cost_rank_only_if_they_are_of_several_tenants(node):
     refusal = Loss("invalid_request", stop_reason=StopReason.INVALID_REQUEST)
     for _ in range(100):
         StallDetector(node, 0, 0).record_ending(refusal, "first", 1)
-    for tenant in ("second", "first", "second"):
+    assert node.reputation.get_penalty_s(1) == 0
+    StallDetector(node, 0, 0).record_ending(refusal, "second", 1)
+    assert node.reputation.get_penalty_s(1) > 0
+
+
+@pytest.mark.parametrize("tenants", ["abab", "aabb", "aaab", "abbb"])
+def test_fourth_unconfirmed_refusal_costs_rank_in_any_order_of_tenants(node, tenants):
+    refusal = Loss("invalid_request", stop_reason=StopReason.INVALID_REQUEST)
+    for tenant in tenants:
         assert node.reputation.get_penalty_s(1) == 0
         StallDetector(node, 0, 0).record_ending(refusal, tenant, 1)
     assert node.reputation.get_penalty_s(1) > 0

@@ -95,7 +95,7 @@ class Reputation:
         "_penalty_s",
         "_refusal_count",
         "_refusals_by_tenant",
-        "_refused_tenant",
+        "_refused_tenants",
         "_updated_at",
     )
 
@@ -108,7 +108,7 @@ class Reputation:
         self._updated_at = 0.0
         self._lost_at = -math.inf
         self._banned_until = -math.inf
-        self._refused_tenant: str | None = None
+        self._refused_tenants: set[str] = set()
 
     def is_banned(self, now: float) -> bool:
         return now < self._banned_until
@@ -142,7 +142,7 @@ class Reputation:
     def record_refusal(self, tenant: str, now: float) -> None:
         """Count a request that the node called invalid.
 
-        One tenant's requests may all be invalid, so only a change of tenant counts. A refusal is
+        One tenant's requests may all be invalid, so a penalty needs a second one. A refusal is
         believed if another node, which completes requests, has refused that tenant too.
         """
         others = [
@@ -152,15 +152,16 @@ class Reputation:
         ]
         if now - self._completed_at < _REPEAT_WINDOW_S:
             self._refusals_by_tenant[tenant] = [*others[-1:], (self, now)]
-        if others or tenant == self._refused_tenant:
+        if others:
             return
-        self._refused_tenant = tenant
+        self._refused_tenants.add(tenant)
         self._refusal_count += 1
-        if self._refusal_count > _TOLERATED_REFUSAL_COUNT:
+        if self._refusal_count > _TOLERATED_REFUSAL_COUNT and len(self._refused_tenants) > 1:
             self.record_fault(now)
 
     def record_completion(self, now: float) -> None:
-        self._completed_at, self._refused_tenant, self._refusal_count = now, None, 0
+        self._completed_at, self._refusal_count = now, 0
+        self._refused_tenants.clear()
 
     def record_slow_output(self, now: float) -> None:
         """Repeats do not add up, because one pause of an engine delays all of its streams."""
