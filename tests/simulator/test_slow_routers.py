@@ -2,9 +2,14 @@
 
 import asyncio
 
+import pytest
+
 from hearthline.journal import keys
+from hearthline.journal.requests import RequestJournal
 from hearthline.journal.store import QueueTimeoutError
-from hearthline.testbed.scenario import Metro
+from hearthline.testbed.history import Call, RequestRecord
+from hearthline.testbed.load.transport import CallRecorder
+from hearthline.testbed.scenario import Event, Metro
 from hearthline.testbed.simulator.journal import SimulatedStore
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
@@ -43,3 +48,26 @@ def test_router_whose_ticks_are_all_late_keeps_its_links():
 
     run_requests(cluster, [], starve_router)
     assert [link.is_open for link in links] == [True] * 4
+
+
+@pytest.mark.parametrize(
+    ("lookup_s", "expected_code"), [(0.3, "fleet_busy"), (1.5, "journal_unavailable")]
+)
+def test_slow_lookup_of_a_key_does_not_delay_a_refusal(monkeypatch, lookup_s, expected_code):
+    monkeypatch.setattr(RequestJournal, "read_claim", lambda *_: asyncio.sleep(lookup_s))
+    cluster = create_cluster(events=(Event(0, "reclaim", share=1),))
+    get_wall_time, router_id = cluster.runtime.get_wall_time, next(iter(cluster.routers))
+    call = Call("submit", router_id, 0)
+    recorder = CallRecorder(
+        RequestRecord("r0", METRO, "tenant", 500, 90, True, 0, 0), call, get_wall_time
+    )
+
+    async def submit_keyed_request():
+        await asyncio.sleep(3)
+        async with asyncio.timeout(0.9):
+            await cluster.transport.submit(
+                router_id, create_request(), "r0", recorder, idempotency_key="key"
+            )
+
+    run_requests(cluster, [], submit_keyed_request)
+    assert call.error_code == expected_code

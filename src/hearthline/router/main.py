@@ -23,7 +23,7 @@ from hearthline.router.api.errors import is_safe_to_log
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.enrolment import create_enrolment_server
-from hearthline.router.memory import manage_memory
+from hearthline.router.memory import manage_garbage, manage_huge_pages
 from hearthline.router.placement import Placer
 from hearthline.runtime import Runtime
 
@@ -57,7 +57,7 @@ async def serve_router(
             link_listener = network.listen(config.link_address, router.accept_link)
         except (OSError, ValueError) as error:
             raise ConfigError(f"router {config.router_id} cannot start: {error}") from error
-        router.start(manage_memory(router.requests.__len__))
+        router.start(manage_garbage(router.requests.__len__), manage_huge_pages())
         stack.push_async_callback(router.stop)
         stack.callback(link_listener.close)
         loop = asyncio.get_running_loop()

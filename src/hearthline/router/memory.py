@@ -27,8 +27,8 @@ _madvise = ctypes.CDLL(None).madvise
 _logger = logging.getLogger(__name__)
 
 
-async def manage_memory(count_requests: Callable[[], int]) -> None:
-    """Replace the automatic garbage collection, and keep the growing heap on huge pages."""
+async def manage_garbage(count_requests: Callable[[], int]) -> None:
+    """Replace the automatic garbage collection."""
     gc.disable()
     # Idle connections outlive their requests, so a falling load must not lower the limit.
     peak_request_count = 0
@@ -36,6 +36,12 @@ async def manage_memory(count_requests: Callable[[], int]) -> None:
         await asyncio.sleep(_INTERVAL_S)
         peak_request_count = max(peak_request_count, count_requests())
         collect_excess_garbage(peak_request_count)
+
+
+async def manage_huge_pages() -> None:
+    """Keep the growing heap on huge pages."""
+    while True:
+        await asyncio.sleep(_INTERVAL_S)
         await collapse_heap_pages()
 
 

@@ -25,8 +25,9 @@ from hearthline.router.queries import Answer, Operation, Query
 from hearthline.router.readers import Stream
 from hearthline.router.service import Sink
 
-_RETRY_DELAY_S = 0.15
-_MAX_RETRIES_PER_S = 400
+_MIN_RETRY_DELAY_S = 0.15
+_MAX_RETRY_DELAY_S = 0.8
+_TARGET_RETRIES_PER_S = 400
 """Of all queries together. Each retry reads the journal, which the adoption needs too."""
 _MAX_METRO_TRIES = 3
 """How many routers of another metro may fail in a row before the metro counts as unavailable."""
@@ -111,14 +112,16 @@ class Resolver:
                     return await self._peers.call(owner.link_address, forwarded, sink)
             if runtime.get_time() >= timeout_at:
                 raise RequestError(failures.PENDING)
-            await self._wait_before_retry()
+            await self._wait_before_retry(timeout_at)
         raise RequestError(failures.DRAINING)
 
-    async def _wait_before_retry(self) -> None:
+    async def _wait_before_retry(self, timeout_at: float) -> None:
+        runtime = self._context.runtime
         self._waiting_count += 1
+        delay_s = max(_MIN_RETRY_DELAY_S, self._waiting_count / _TARGET_RETRIES_PER_S)
+        delay_s = runtime.add_jitter(min(delay_s, _MAX_RETRY_DELAY_S))
         try:
-            delay_s = max(_RETRY_DELAY_S, self._waiting_count / _MAX_RETRIES_PER_S)
-            await asyncio.sleep(self._context.runtime.add_jitter(delay_s))
+            await asyncio.sleep(min(delay_s, timeout_at - runtime.get_time()))
         finally:
             self._waiting_count -= 1
 

@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 from collections import defaultdict
+from http import HTTPStatus
 
 from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S
 from hearthline.journal.records import Mode, Record, RequestInfo, Work
@@ -29,6 +30,8 @@ _CERTAIN_OVERFLOW_RATIO = 2
 """A prompt estimated at this many contexts is refused at once. Below it, an engine decides."""
 _MAX_LOAD_REFUSAL_S = 0.5
 """A search that fails later than this has waited for slow links, which shedding cannot help."""
+_MIN_LOOKUP_TIMEOUT_S = 0.1
+"""For the idempotency key of a request whose search has used all the time for a busy reply."""
 _TOLERATED_LATENESS_S = 0.15
 """Only a stall of the router makes a search end this much too late."""
 
@@ -44,6 +47,7 @@ class SubmissionHandler:
     async def submit(self, submission: Submission) -> RequestInfo | str:
         """Return the accepted request, or the ID of the first one with its idempotency key."""
         idempotency_hash = _hash_idempotency_key(submission)
+        lookup_timeout_s = None
         try:
             offer, deadline_s = await self._place_request(submission)
             return await self._accept_request(submission, offer, deadline_s, idempotency_hash)
@@ -52,12 +56,16 @@ class SubmissionHandler:
             failure = failures.FLEET_BUSY
         except RequestError as error:
             failure = error.failure
+            if failure.status == HTTPStatus.TOO_MANY_REQUESTS:
+                elapsed_s = self._context.runtime.get_time() - submission.received_at
+                lookup_timeout_s = max(TARGET_FIRST_TOKEN_S - elapsed_s, _MIN_LOOKUP_TIMEOUT_S)
         if failure is failures.FLEET_BUSY:
             failure = self._classify_missing_offer()
         if idempotency_hash and failure is not failures.JOURNAL_UNAVAILABLE:
             try:
-                claim = await self._context.journal.read_claim(idempotency_hash)
-            except StoreUnavailableError:
+                async with asyncio.timeout(lookup_timeout_s):
+                    claim = await self._context.journal.read_claim(idempotency_hash)
+            except (StoreUnavailableError, TimeoutError):
                 claim, failure = None, failures.JOURNAL_UNAVAILABLE
             if claim and claim.body_hash == submission.body_hash:
                 return claim.request_id
