@@ -66,11 +66,13 @@ The journal client's savings are in [store.md](store.md), and the agent's in
 
 ## What aiofastnet costs
 
-Version 1.2.0 needed three workarounds, which is a high price for 5%:
+Version 1.2.0 needed four workarounds, which is a high price for 5%:
 
 - Its server calls a method that does not exist when `accept` runs out of descriptors, and so keeps
   polling. We found this by reading it. `protocol/listener.py` accepts the connections instead.
 - It reports an exception class for a peer that closes during the handshake. `process.py` filters that.
+- It sets `TCP_NODELAY` only on sockets whose `proto` is `IPPROTO_TCP`. Until the listener set it, a router's
+  small frames waited for a round trip, from the change to aiofastnet through release 0.3.0.
 - An open transport prints an error during interpreter shutdown. `process.py` collects garbage first.
 
 To return to uvloop's transports, call `loop.connect_accepted_socket` in the listener.
@@ -145,5 +147,4 @@ limit fixes. Of the rest, aiohttp has about 9% of the samples. A server of our o
 save most of that, and was not built because we would have to maintain it. A longer `coalesce_ms`
 removes frames in proportion. Otherwise the remedy is more routers, which share nothing but the journal.
 
-Open: a restarted router spends about 2 s on the TLS handshakes of all its homes, and answers slowly
-meanwhile. Accepting only a few links in each iteration of the loop may fix that.
+[starvation.md](starvation.md) covers a restarted router's handshakes, and the pauses for huge pages.

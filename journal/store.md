@@ -107,8 +107,8 @@ doubled its memory.
 
 A proposal forwarded to a dead leader hangs for over 5 s, so a try gets 100 ms before the next member
 is asked. Abandoning the first try would make a slow disk look like an outage, so it stays open and
-the first answer wins. The timeout follows the recent latency, up to 500 ms, and grows with each try
-and with the size. A member that failed goes to the back of the list, and a status poll moves the
+the first answer wins. The timeout follows the recent latency, and grows with each try
+and with the size. It was first capped at 500 ms, which [collapsed](starvation.md) a slow cluster. A member that failed goes to the back of the list, and a status poll moves the
 leader to the front. The price is that a transaction can apply twice, even after the call has
 returned, so every write above the store is conditional.
 
