@@ -168,6 +168,51 @@ started load shedding, whose short searches then failed too. A search that fails
 as load, which left 105 and 117. With samples that ignore the 800 ms target when most homes are gray, 94 and 88
 remained. Those four runs shared their cores and are invalid, and the simulator shows neither effect.
 
+### The cause: Nagle's algorithm, and a storm of reservations
+
+"Real TCP" was the wrong explanation. Logging every frame at both ends, with `TCP_INFO`, showed that a frame took 150 ms from a
+home to a router, and a grant 400 ms in the other direction. The router's socket held unsent bytes whenever one segment was
+unacknowledged. Since commit 704e2b3, accepted sockets had no `TCP_NODELAY`: aiofastnet sets it only if the socket's `proto` is
+`IPPROTO_TCP`, and `socket.create_server` leaves 0. That also explains the fall from 39% to 15%.
+
+With that fixed, the first second still had 22 reservations for each request. A search sent up to six rounds before any reply could
+arrive, and their holds made the nodes decline. Its deadline, fixed from the old median, then rejected pulls that did arrive.
+
+| Real processes, that event alone, seed 1, one run each | Busy of 782 | Within 800 ms | Reservations in the first second |
+|---|---|---|---|
+| Commit 06f0706 | 83 | 13% | 1,369 |
+| `TCP_NODELAY` | 31 | 41% | 1,557 |
+| And a search that follows its observed round trip (before its last two refinements) | 1 | 41% | 411 |
+
+In the full scenario, alternating on seeds 11 to 13, commit 06f0706 had 67, 65 and 79 busy replies and 14 to 16% within 800 ms. It
+detected 95.3% of the links within 2 s. Commit 10ff0d9 had 0, 1 and 1, 38 to 43%, and 99.3%.
+
+The [reduced simulator](placement.md#what-worked-in-030) reproduces the storm. It has eight onsets, each followed by 5 s of gray links
+on which 5% of the messages are delayed. Each row adds to the one above, on seed 1:
+
+| Change | Busy | Within 800 ms |
+|---|---|---|
+| None | 7.80% | 46.8% |
+| Unanswered rounds back off | 5.16% | 48.4% |
+| They ask only two GPUs | 3.98% | 51.2% |
+| An overdue probe lowers a GPU's rank | 3.75% | 53.2% |
+| A slow sample is confirmed at once, and the first round is narrow | 2.98% | 55.0% |
+| The deadline stretches during the search | 0.47% | 54.3% |
+| Rounds widen by the time left, holds keep reservations queued, and a slow search uses gray homes | 0.17% (0.49 and 0.50% on seeds 2 and 3) | 52.6% |
+
+The stretch keeps P4, because a deadline is announced only with the acknowledgement and the refusal's 800 ms do not move. It needs a link
+that has confirmed the delay, since a router's own stall delays a first reply too.
+
+| Not adopted | Result |
+|---|---|
+| The median of each link's latest sample, unconfirmed | As good as confirming at once (0.44 and 0.75% against 0.47 and 0.69%), but one stall of the router could stretch deadlines |
+| Stretching the 800 ms in the cost function too | 0.38% against 0.46% over three seeds, and 10 points fewer within 800 ms |
+| Ranking noise that grows with the round trip | 0.15 to 0.29% against 0.39%, but no gain on a fleet of 40 homes |
+| Counting slow failed searches as load again (full simulator) | No difference up to 1.5x. At 2x, 267 busy replies of 1,469 against 183, so that rule stays |
+
+With 40 homes and 1,500-token prompts, 16 of 4,800 requests over 24 seeds still get a busy reply. So the test that once demanded none,
+with the second search, now allows 1%.
+
 ## Herding
 
 With 150 routers in the simulator, 21 of the 400 requests miss 800 ms. All are prompts of about 4,100

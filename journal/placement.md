@@ -111,6 +111,39 @@ Workloads that no constant was tuned on, seed 1, before the last three rows:
 | 100 homes, 2x | 97.55% | 98.43% |
 | Bursts on top of 1x | 97.67% | 99.29% |
 
+## Bursts on lagging routers
+
+Accepted sockets had [Nagle's algorithm on](faults.md#the-cause-nagles-algorithm-and-a-storm-of-reservations) in the real herding runs
+above, so a grant could wait behind a release. And a lagging router took its own lag for unanswered reservations, and sent more.
+The backoff made for gray links stops that too. The reduced simulator got a CPU for each of five routers, at 1 ms for a request and 0.25 ms for a reply:
+
+| Seeds 5 to 7, not used for tuning | Commit 06f0706 | Commit 10ff0d9 |
+|---|---|---|
+| Burst of 400 within 800 ms | 96.50, 96.71, 96.67% | 98.75, 99.29, 98.88% |
+| Reservations for each request | 7.2 | 5.3 |
+| 1x | 100, 99.98, 99.97% | 100, 99.98, 99.98% |
+| p99 at 1x | 528, 502, 507 ms | 525, 500, 500 ms |
+| 2x, with the reclaim complete | 97.80, 98.19, 96.44% | 98.15, 98.22, 96.32% |
+
+On real processes, with 200 homes, 5 routers and bursts of 200 on 14 cores, 13 of 2,467 requests were late at commit 06f0706, 9 with
+`TCP_NODELAY` alone, and 5 with the backoff too (two seeds, alternating). With 400 homes and bursts of 400 on 9 to 14 shared cores, five of
+six runs were invalid through the load generator's lag. There the new code was no better: 87.2, 94.8 and 94.8% against 94.4, 96.8 and 95.0%.
+That difference was not traced.
+
+**16 requests on 16 slots** could get a busy reply because a reservation behind holds left the node's queue silently after 100 ms, which
+a lagging router's holds outlast. It now stays until the holds end, and gets a pull or a final decline. The router waits for that if at
+least half of the GPUs that it asked have room. Waiting for any such GPU gained 0.1 to 0.2 points at 2x, and raised busy p99 from 130 ms to 234 and 297 ms.
+
+Nothing else added margin to a burst without a cost (seeds 1 to 3, with message jitter, against 99.58, 99.71 and 99.12%):
+
+| Idea | Burst | Cost |
+|---|---|---|
+| The price on an idle fast GPU at 1.9 instead of 1.5 | 99.75, 99.79, 99.38% | p99 at 1x 556 ms instead of 507, p50 37 ms higher |
+| At 2.2, with a satisfactory wait of 550 ms | 99.92, 99.75, 99.75% | p99 at 1x 690 ms |
+| A price that rises during a search | 99.62, 99.71, 99.54% | p99 at 1x 693 ms |
+| Applying the waits seen on a GPU class to its other members | 99.29, 99.33, 99.38% | No gain |
+| One GPU in a late round instead of two, or eight rounds instead of six | 99.46, 99.29, 99.08%; 99.58, 99.54, 99.42% | No gain |
+
 ## What failed
 
 - **The first rewrite was worse than 0.1.0 at 1x** (p99 750 ms). Better sampling found the fast GPUs for
