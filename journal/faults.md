@@ -206,7 +206,7 @@ that has confirmed the delay, since a router's own stall delays a first reply to
 | Not adopted | Result |
 |---|---|
 | The median of each link's latest sample, unconfirmed | As good as confirming at once (0.44 and 0.75% against 0.47 and 0.69%), but one stall of the router could stretch deadlines |
-| Stretching the 800 ms in the cost function too | 0.38% against 0.46% over three seeds, and 10 points fewer within 800 ms |
+| Stretching the 800 ms in the cost function too | 0.37% against 0.46% over three seeds, and 10 points fewer within 800 ms |
 | Ranking noise that grows with the round trip | 0.15 to 0.29% against 0.39%, but no gain on a fleet of 40 homes |
 | Counting slow failed searches as load again (full simulator) | No difference up to 1.5x. At 2x, 267 busy replies of 1,469 against 183, so that rule stays |
 

@@ -125,7 +125,7 @@ The backoff made for gray links stops that too. The reduced simulator got a CPU 
 | p99 at 1x | 528, 502, 507 ms | 525, 500, 500 ms |
 | 2x, with the reclaim complete | 97.80, 98.19, 96.44% | 98.15, 98.22, 96.32% |
 
-On real processes, with 200 homes, 5 routers and bursts of 200 on 14 cores, 13 of 2,467 requests were late at commit 06f0706, 9 with
+On real processes, with 200 homes, 5 routers and bursts of 200 on 14 cores, 13 of 2,465 requests were late at commit 06f0706, 9 with
 `TCP_NODELAY` alone, and 5 with the backoff too (two seeds, alternating). With 400 homes and bursts of 400 on 9 to 14 shared cores, five of
 six runs were invalid through the load generator's lag. There the new code was no better: 87.2, 94.8 and 94.8% against 94.4, 96.8 and 95.0%.
 That difference was not traced.
