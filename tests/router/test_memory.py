@@ -32,7 +32,8 @@ def test_garbage_is_collected_only_beyond_what_requests_explain(
     assert (reference() is None) == is_collected
 
 
-async def test_collapse_keeps_the_content_of_the_heap():
+async def test_collapse_keeps_the_content_of_the_heap(monkeypatch):
+    monkeypatch.setattr("hearthline.router.memory._PAUSE_FACTOR", 0)  # The test's heap is large.
     texts = [str(index) for index in range(200_000)]
     await collapse_heap_pages()
     assert all(int(text) == index for index, text in enumerate(texts))

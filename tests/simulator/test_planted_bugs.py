@@ -7,7 +7,7 @@ import math
 import pytest
 
 from hearthline.journal import keys, requests
-from hearthline.journal.store import ABSENT, PRESENT
+from hearthline.journal.store import ABSENT, PRESENT, Transaction
 from hearthline.node.attempts import AttemptTable
 from hearthline.node.ledger import SlotLedger
 from hearthline.node.watchdog.enforcer import Enforcer
@@ -45,12 +45,6 @@ def drop_condition(monkeypatch, prefix, revision):
         return create_transaction(kept, *arguments, **fields)
 
     monkeypatch.setattr(requests, "Transaction", create_weaker_transaction)
-
-
-def write_without_session(monkeypatch):
-    """Recovery is off too: otherwise an adoption usually fences the old owner first."""
-    drop_condition(monkeypatch, keys.SESSION, PRESENT)
-    skip_recovery(monkeypatch)
 
 
 def ignore_idempotency_key(monkeypatch):
@@ -94,7 +88,6 @@ def keep_expired_reservations(monkeypatch):
     [
         (skip_recovery, "P1 no_outcome"),
         (acknowledge_before_commit, "P1 early_acknowledgement"),
-        (write_without_session, "P1 unfenced_write"),
         (ignore_idempotency_key, "P1 key_used_twice"),
         (keep_expired_reservations, "P1 leak"),
         (continue_stream_on_next_attempt, "P2 spliced_text"),
@@ -136,3 +129,21 @@ def test_only_its_condition_keeps_a_delayed_create_from_reviving_a_request(monke
     with contextlib.suppress(*[SimulationError] * has_bug):
         run_requests(cluster, requests, lambda: asyncio.sleep(20))
     assert any(violation.kind == "revived_request" for violation in audit.violations) == has_bug
+
+
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_only_its_condition_keeps_an_ended_session_from_writing(monkeypatch, has_bug):
+    """Random faults need dozens of seeds to put a write between a session's end and a heartbeat."""
+    if has_bug:
+        drop_condition(monkeypatch, keys.SESSION, PRESENT)
+    cluster = create_cluster()
+    database = cluster.journals[METRO].database
+
+    async def end_sessions():
+        await asyncio.sleep(1)
+        session_keys = [key for key in database.entries if key.startswith(keys.SESSION)]
+        database.apply_transaction(Transaction(deletes=session_keys))
+
+    requests = [create_request(index, 40 * index, 3, 20) for index in range(50)]
+    run = run_requests(cluster, requests, end_sessions)
+    assert any(text.startswith("unfenced_write") for text in run.violations) == has_bug
