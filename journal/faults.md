@@ -127,9 +127,49 @@ What it does not solve, on the placement of commit d8246fc:
 A metro that stays a few percent above its capacity loses up to 1.5 points to the headroom, against no shedding at all:
 95.4 to 96.1% against 96.9% on the one such seed of 100 homes. The first controller had 95.9% there.
 
-[docs/promises.md](../docs/promises.md#overload) has the figures from real processes. One onset there kept only 96.2%: the
-routers shed 22 and 39 requests in two seconds that needed about 70. The cause was not traced. The next thing to try
-is a protected level that falls faster than half of the shed share; 0.7 of it was slightly worse in the simulator on 50 homes (99.2% against 99.65%).
+On real processes with 100 homes, one onset of six kept only 96.2%.
+
+### At full size
+
+`overload.toml` collapsed on one machine: 13,659 requests failed with 503. etcd shared 8 saturated cores with the
+harness while the homes left 5 idle, and admission did not see the journal at all. [starvation.md](starvation.md) has the
+journal's side. With 12 cores for etcd and the harness the run was valid, and showed the real miss. At 92% occupancy the free slots
+number about 250, and the pulls of lagging routers held a similar number by arithmetic. About 1% of searches failed, which is
+3 to 4% of the busy replies and so their p99.
+
+Real processes, 400 homes, 3x from all tenants for 22 or 28 s. Rows with three values alternated with the first row on an idle machine.
+
+| Router | Sustained busy p99 | Onset busy p99 | Kept, onset | Goodput |
+|---|---|---|---|---|
+| Release 0.3.0 | 58, 51, 22 ms | 205, 140, 133 ms | 97.7, 98.7, 98.3% | 686 to 698/s |
+| A search that goes on while shedding keeps slots free, and a headroom that follows the loop's lag instead of failed searches | 32, 43, 31 ms | 76, 37, 31 ms | 99.2, 99.7, 99.5% | 688 to 699/s |
+| That search with a fixed headroom of 11% or 14%, one run each on a busier machine | 78, 60 ms | 96, 57 ms | 100% | 679, 672/s |
+| The second row with the two changes below, `TCP_NODELAY` and [gray-link backoff](#every-link-gray); release 0.3.0 had 37, 58 and 62 ms beside it | 16, 18, 23 ms | 20, 17, 48 ms | 100% | 690 to 699/s |
+
+A wrong guess: the remaining slow refusals were taken for saturation of the routers. They had a period of 4 s, which was the move
+of the heap to huge pages, and a peak at second 28, which was a garbage collection of the load generator. Coalescing tokens for
+100 ms would have cut the routers' CPU by a fifth, and was not adopted, because no token may wait more than 50 ms.
+
+Then fairness, **simulated** on 60 homes with round trips of 35 to 80 ms. The figure is the share of requests that tenants within
+their share lost over the whole overload, as a mean of 18 or 27 seeds. Differences below 0.15 points are noise.
+
+| Change | Lost | Notes |
+|---|---|---|
+| None | 0.6 to 0.7% | The occupancy overshoots again 3 s after shedding starts, and tenants near the level are hit by each peak |
+| **A pulse of headroom after a ramp** | 0.5% | Weighting it by the refusal share lost its gain |
+| Raise the protected level by two standard errors, with the pulse | 0.1% | With 200 similar tenants nobody was shed, and the fleet filled |
+| The same, only if the other tenants can make up for it | 0.2% | At 8x the onset kept 80% instead of 88% |
+| **The same, and only while the occupancy is near its target** | 0.25% | 90% at 8x |
+| Reset the mean refusal share at a ramp; a credit of 12 refusals; a higher gain | 0.6 to 0.7% | |
+| On the chosen rule: 3 or 4 standard errors, a larger excess multiple, a credit at the onset | 0.2 to 0.4% | None helps a tenant just below the level, which one seed in 30 has |
+
+Not adopted, also simulated:
+
+| Idea | Result |
+|---|---|
+| A headroom of 11% for every size | Goodput on 100 homes fell to 95.0% of the peak, and 20 homes had slow refusals |
+| The longer search outside an overload too | No gain at 2x and 2.1x |
+| For long prompts, start shedding from the recent failures instead of the mean refusals | The onset kept 94 to 97% instead of 92%, and the sustained phase 92 to 97% instead of 99.9% |
 
 ## A stalled router
 
