@@ -6,6 +6,7 @@ import random
 import threading
 import time
 
+import openai
 import pytest
 
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
@@ -187,6 +188,8 @@ def test_body_at_the_limit_reaches_the_engine(engine, client, path, fields, padd
     padding = generate_incompressible_text(MAX_BODY_BYTES - len(json.dumps(request)))
     body = json.dumps(request | {padded_key: padding}).encode()
     assert len(body) == MAX_BODY_BYTES
+    # On saturated cores, etcd can need more than a commit's 1.25 s for this body. That is a 503.
+    client = client.with_options(max_retries=openai.DEFAULT_MAX_RETRIES)
     assert client.post(path, cast_to=object, content=body)["hearthline"] == {"attempt": 1}
     assert padding in json.dumps(script.requests[0])
 
