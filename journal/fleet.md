@@ -69,7 +69,7 @@ ran on different machines, whose speed differs by about 15%.
 Accepting faster alone lowered goodput: the slow accept had been an accidental throttle. Going through
 the fair-share control alone oscillated with a period near 10 s, because it averages over a second and
 a stream costs CPU for seconds after its admission. Refusing directly reacts within 200 ms. The last
-row is in `router/loop_lag.py`. It gives up some goodput against the row before it, so that lasting
+row is in `router/saturation.py`. It gives up some goodput against the row before it, so that lasting
 saturation falls on the tenants above their share and not on everyone.
 
 The first power-loss run had 194 late replies, which began when the first router returned after every
@@ -99,7 +99,7 @@ So the long prompts no longer queue behind short ones, and the remaining misses 
 ## The full fleet
 
 It ran once, on 1,920 cores for 7 minutes, so the three loads are steps of one run.
-[docs/fleet.md](../docs/fleet.md#measured-results) has the figures. Nothing broke between 3 metros and 30.
+[The figures](#the-whole-fleet) are below. Nothing broke between 3 metros and 30.
 The scenario was fixed before the run, and its hot metro is what misses the 18,000/s goal most: that step
 offers it three times the peak load, and no metro served more than about 2.3 times while its neighbours
 were at twice theirs. Without the hot metro the step has 98.90%.
@@ -134,8 +134,8 @@ with one seed:
 
 Their short search ended before the round that samples neighbours. The new overload control gives admitted
 requests a full search instead. No rule reaches 99%, because the three metros together are offered more
-than they can serve. Beside neighbours at 1x, a metro at 4x had 99.6%. Reaching the goal at 2x would need
-links to more than two neighbours.
+than they can serve. Beside neighbours at 1x, a metro at 4x had 99.6%. We concluded that the goal at 2x needs
+links to more than two neighbours, which [was wrong](#load-diffusion).
 
 What went wrong in the second run:
 
@@ -148,5 +148,146 @@ What went wrong in the second run:
   unproven. That commit could close a socket of the etcd client under its transport, and a reused descriptor
   would have this effect. It did not recur in the 1.2 million requests after that bug was fixed.
 
-Open: a restarted router does its handshakes back to back, so for 2 s its replies take up to 2 s, 503s
-included. Accepting only a few links in each iteration of the loop is untried.
+## Load diffusion
+
+The hot metro lacks about 220 requests/s, and only the metros two or three away have that much room.
+
+These figures are from a reduced, uncommitted simulator: the production placer, overload control, ledger and
+GPU model, without HTTP, journal or packet loss. It is about four times faster than the full one. With the old
+rules it gave the hot metro 84.6%, where real machines had 84.1%. The ring has seven metros at 2x, with the hot
+one at 3x and two reclaims as in `fleet.toml`, and a link costs 30 ms for each step along it.
+
+The first look showed that links were not the limit. The hot metro shed 20% and spilled 5%, while a neighbour
+stood at 82% occupancy. Neighbours were asked only after a failed round, and shedding prevents failed rounds.
+
+| 100 homes a metro, seeds 1 to 3 | Hot metro | Worst other metro | Links of a router, at full size |
+|---|---|---|---|
+| Before | 83.0, 84.7, 86.5% | 99.7, 99.8, 99.7% | 560 |
+| Homes dial four neighbours | 85.3, 86.9, 93.4% | 99.7, 99.3, 99.4% | 720 |
+| **Diffusion** | 89.8, 94.8, 95.8% | 98.9, 97.6, 98.7% | 560 |
+| Both | 92.2, 98.0, 97.6% | 98.3, 98.6, 99.6% | 720 |
+
+| 400 homes a metro, seeds 1 to 3 | Hot metro | Worst other metro |
+|---|---|---|
+| Before | 82.7, 83.6, 80.4% | 99.78, 99.85, 99.81% |
+| **Diffusion** | 97.9, 97.9, 91.2% | 99.89, 99.88, 99.93% |
+
+Diffusion gains more than four neighbours do, and needs no link, message or setting. It has three parts. The
+second figure below is the hardest case for a neighbour: it has lost 15% of its homes, and the metro beside it
+all of them, at 2x. These are single runs with 400 homes, and the first is of a ring of six.
+
+| Rule, added to those above it | Hot metro | Neighbour of a metro without homes |
+|---|---|---|
+| Before | 82.7% (ring of seven) | 97.3%; 98.2% with seed 2 |
+| The first round samples neighbours once a tenth of the GPUs are full | 95.2% | Not run |
+| A GPU keeps its headroom only for 1.5 s after it filled | 97.5% | **92.9%** |
+| Neighbours' room is their free share beyond a tenth, not every slot but a GPU's last | 97.9% (ring of seven) | 97.1%; 97.5% with seed 2 |
+
+The first part is the diffusion: the cost function already prices occupancy and round trips, so work moves
+towards emptier metros. The second returns slots that the rounding had kept, a quarter of a GPU with 4. The
+third makes the spilling metro shed before its neighbours do. With all metros at 3x, goodput fell by 1.4%. At 2x
+even a metro three away serves 6% of its requests elsewhere, and those move if that neighbour is cut off.
+
+What failed, mostly before the last changes to the overload control:
+
+- **No headroom** gave the hot metro 99% with 100 homes, but both neighbours of a metro without homes fell to 65%.
+- **Lifting the headroom by a wider signal** (the occupancy seen by the guest's router or the host's, a GPU's
+  mean occupancy, its last decline) tied with the local timer, and the first two need a new field in a message.
+- **Ranking a neighbour's GPU as full once only its headroom is left** is accurate, and doubled the hot metro's
+  reservations: the bias towards neighbours is what moves load early.
+- **Multiplying the neighbours' room by the number of routers** is right in the mean, as each router sees a fifth
+  of their homes. It also multiplies the noise, and the hot metro shed 6 to 8% for false onsets. Applied to the
+  old measure of room, it made 4% of searches fail with all metros at 3x.
+
+A wrong decision: the neighbours' loss with 100 homes was put down to the start of the run, because it did not
+appear with 400. [Real machines](../docs/fleet.md#spilling) showed that it lasts. In that ring of five, the
+reduced simulator gives the worst other metro 94.2 to 97.8% over four seeds, against 98.2 to 99.7% before, and
+no gain in total. Nearly all of it is shedding after a false onset. Removing the second part does not help.
+Requiring twice the rise in occupancy for an onset restored 98.5 to 99.7%, and was not tested against the
+overload goals.
+
+## Power loss with packs, and herding again
+
+Four runs shared 25 machines for 9 minutes. All records were to be copied at the end, and one load machine's
+were refused, probably for their size. The machines were released before that was noticed, so one metro of the
+power-loss run and half of each burst are unchecked. Copy and check the records after each run.
+
+## Earlier results
+
+The machines had 8 cores, and homes ran 20 to a process.
+
+### The whole fleet
+
+`scenarios/fleet.toml` at commit b450f87 on 240 machines: 12,000
+homes, 150 routers, 90 replicas. Each metro had 3 machines with routers and a replica, 4 with homes and 1
+with load. During the first step, a machine with two routers lost power, then one with two routers and a
+journal's leader, each for 8 s, and one metro was cut off from its clients and the rest for 18 s. The
+table leaves that metro out.
+
+| Load on the fleet, plus 300/s in the hot metro | 9,000/s | 18,000/s | 27,000/s |
+|---|---|---|---|
+| Seconds, and requests | 60; 540,020 | 40; 707,788 | 20; 528,582 |
+| **Within 800 ms** (goal) | **99.87%** (99.9%) | **97.65%** (99%) | 70.5% |
+| The 20 metros with no reclaim, fault or extra load | 99.94% | 99.25% | 73.6% |
+| The 6 metros with a 15% reclaim | 99.93% | 97.66% | 62.7% |
+| The hot metro, at 2, 3 and 4 times the peak load | 99.55% | 74.3% | 54.3% |
+| The 2 metros with a power loss | 99.24%, 99.41% | 99.03%, 99.30% | 73.3%, 74.0% |
+| Accepted and on time | 99.97% | 99.88% | 99.59% |
+| Goodput | 8,996/s | 17,431/s | 19,029/s |
+| First token: p50, and p99 of served streams | 233, 679 ms | 351, 800 ms | 462, 907 ms |
+| Busy replies, and their p99 | 68; 367 ms | 9,679; 350 ms | 146,432; 234 ms |
+| Restarted streams | 0.04% | 0 | 0 |
+| Router CPU for each offered request | 7.8 ms | 6.1 ms | 4.5 ms |
+| Busy cores of 8, median and highest: servers | 3.2, 5.2 | 3.9, 5.9 | 4.0, 5.8 |
+| Homes | 3.2, 4.6 | 4.3, 5.6 | 4.4, 5.9 |
+| Load | 2.8, 5.1 | 3.8, 5.4 | 4.0, 5.3 |
+| Load generator's lag, p99 | 2.2 ms | 2.5 ms | 3.5 ms |
+| Link emulator's p99 lateness in its worst 5 s, median and highest machine | 2.8, 23 ms | 3.7, 12 ms | 4.2, 12 ms |
+
+- **P1 to P3 held.** All 1,671,245 requests accepted after the warm-up, in all 30 metros, completed and
+  were fetched again by ID. No generation was duplicated.
+- **P4 was violated 14 times.** One request reached a router 0.3 s after its restart, and started 0.5 s
+  after its deadline. The other 13 were sent within half a second at 27,000/s, to three routers on two
+  machines of one metro, and were refused or started 0.3 to 0.7 s after their deadline. About half of
+  the connections to those routers stalled while the others were answered, which points to the tunnel.
+- **Both share goals were missed.** At 9,000/s the power losses and the hot metro cause the miss. At
+  18,000/s the hot metro's routers are saturated, and its neighbours have no room to spare; reclaimed
+  metros are short of GPUs.
+- At 27,000/s goodput was the highest of the three steps, and no router lost its session or its journal.
+- The report marks the run invalid, because the link emulator of 2 machines was more than 20 ms late.
+- The cut-off metro was back at 99% 3 s after it healed. Its neighbours had 99.82% and 99.92%.
+- Merging and checking 250 MB of records took 3 minutes on one core.
+
+### Three metros that help each other
+
+400 homes and 300 requests/s each, on 24 machines at commit 412487d. There was no violation.
+
+| Situation | That metro | Its requests on neighbours' homes | The other metros |
+|---|---|---|---|
+| 2.5 times the load for 30 s | 99.27% | 6.5% | 99.91%, 99.92% |
+| 70% of the homes lose their power | 99.70% | 22% | 99.93%, 99.96% |
+| The same, while one neighbour has no routers | 99.60% | 28%, nine tenths of them on that neighbour's | 99.90% |
+| All 5 routers are killed and restarted at once | 99% from 6 s after the kill | | 99.93%, 99.97% |
+
+### Power loss
+
+Three metros of 200 homes and 150 requests/s, with replicas and routers on separate machines, at commit
+412487d. The disks under `--data-dir` lost their unsynced writes: a test file of 1 MB came back empty.
+**All 59,325 acknowledged requests completed and were fetched again, with no violation.**
+
+| Machines that lost power | For | Effect on the metro's new requests |
+|---|---|---|
+| A follower; the leader | 5 to 8 s | Each second stayed above 99% |
+| Two of the 4 routers | 8 s | One second at 86% |
+| All routers | 3 s | None served for 7 s |
+| The leader and a follower | 8 s | 503 for 17 s |
+| All replicas | 5 s | 503 for 15 s |
+| All replicas and all routers | 6 s | None served for 15 s |
+
+Each outage includes 4 to 6 s in which the harness and the processes start with a cold page cache.
+
+### The whole fleet in the simulator
+
+**Simulated**, at commit eaeab20: the first 30 s of `scenarios/fleet.toml`, with each reclaim spread over
+20 s and no fault from outside. Of 186,195 requests, 99.90% started within 800 ms, with a p99 of 554 ms,
+no busy reply and no violation. It took 31 minutes of one core.
