@@ -144,6 +144,17 @@ def test_load_that_rises_slowly_to_the_capacity_is_not_shed(seed):
     assert counts["a", Admission.REFUSED] == counts["b", Admission.REFUSED] == 0
 
 
+@pytest.mark.parametrize(("added_request_count", "is_shed"), [(0, False), (5, True)])
+def test_rising_occupancy_sheds_only_if_the_routers_own_requests_rise(added_request_count, is_shed):
+    control, admissions = OverloadControl(), set()
+    for index in range(220):
+        now, ramp_index = 0.05 * index, max(0, index - 200)
+        load = Load(0.8 + 0.007 * ramp_index, 800, 150 + added_request_count * ramp_index)
+        control.update_load(load, now)
+        admissions |= {control.admit_request(t, 1.0, load.request_count, now) for t in "aaab"}
+    assert (Admission.REFUSED in admissions) == is_shed
+
+
 @pytest.mark.parametrize(("slot_count", "tenants"), [(4, "ab"), (80, "ab"), (400, "a")])
 def test_burst_may_fill_a_small_fleet_or_that_of_a_single_tenant(slot_count, tenants):
     fleet = Fleet(0, slot_count=slot_count)

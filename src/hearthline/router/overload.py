@@ -35,6 +35,9 @@ _TREND_S = 0.7
 """The occupancy is extrapolated this far, which makes up for the age of the reports."""
 _MIN_RAMP_SLOT_COUNT = 128
 """In a smaller fleet, one burst that fits would look like the start of an overload."""
+_MIN_RAMP_GROWTH = 1.15
+"""Of the router's own requests over their mean, because a neighbour's work is not its overload."""
+_REQUEST_COUNT_MEMORY_S = 2.5
 
 _OVERLOAD_REFUSAL_SHARE = 0.1
 """A smaller excess is left to fail in placement, because the headroom would cost as much."""
@@ -104,7 +107,7 @@ class OverloadControl:
         """Of all requests, whether they were shed or failed in placement."""
         self._failures = _RecentRefusals(_FAILURE_MEMORY_S)
         """Of the requests that were given a search."""
-        self._mean_occupancy = 0.0
+        self._mean_occupancy = self._mean_request_count = 0.0
         self._shortens_searches = self._has_room = False
         self._updated_at = self._overloaded_at = self._searched_at = self._ramp_at = -math.inf
         self._request_count_at_search = 0
@@ -170,6 +173,8 @@ class OverloadControl:
         headroom = load.headroom
         gain = 1 - math.exp(-elapsed_s / _TREND_S)
         self._mean_occupancy += gain * (load.occupancy - self._mean_occupancy)
+        count_gain = 1 - math.exp(-elapsed_s / _REQUEST_COUNT_MEMORY_S)
+        self._mean_request_count += count_gain * (load.request_count - self._mean_request_count)
         trend = min(load.occupancy - self._mean_occupancy, headroom)
         # Requests that ended since the last search freed slots that no report shows yet.
         remaining_share = min(1.0, (load.request_count + 1) / (self._request_count_at_search + 1))
@@ -178,6 +183,7 @@ class OverloadControl:
         is_ramp = (
             self._mean_occupancy < target < predicted
             and trend > headroom / 2
+            and load.request_count >= _MIN_RAMP_GROWTH * self._mean_request_count
             and load.slot_count >= _MIN_RAMP_SLOT_COUNT
             and self._shares.count_tenants() > 1  # Otherwise the headroom would protect nobody.
         )
