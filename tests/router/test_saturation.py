@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -98,3 +99,19 @@ def test_router_refuses_requests_while_its_homes_arrive(last_link_at, expected_r
     assert now == pytest.approx(expected_ready_at, abs=0.03)
     context.record_new_link()
     assert not context.is_starting
+
+
+def test_stall_is_remembered_while_the_backlog_is_read_and_then_forgotten(monkeypatch):
+    loop_lag, clock_s, stalls_s = LoopLag(), [0.0], []
+    delays_s = iter([6.0, 0.1, 0.1, 0.1, 0, 0, 0, 0])
+
+    async def sleep(interval_s):
+        stalls_s.append(round(loop_lag.get_stall_s(clock_s[0])))
+        if (delay_s := next(delays_s, None)) is None:
+            raise TimeoutError
+        clock_s[0] += interval_s + delay_s
+
+    monkeypatch.setattr("hearthline.router.saturation.asyncio", SimpleNamespace(sleep=sleep))
+    with pytest.raises(TimeoutError):
+        uvloop.run(loop_lag.run(SimpleNamespace(get_time=lambda: clock_s[0])))
+    assert stalls_s == [0, 6, 6, 6, 6, 6, 6, 0, 0]

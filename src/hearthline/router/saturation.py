@@ -3,11 +3,14 @@
 import asyncio
 import itertools
 import math
+from collections import deque
 
 from hearthline.runtime import Runtime
 
 _INTERVAL_S = 0.05
 _GAIN = 0.25
+_STALL_SAMPLE_COUNT = 6
+"""A connection that waited in the backlog is read several loop iterations after a stall."""
 _MIN_REQUEST_COUNT = 100
 """Fewer requests than this do not saturate a core, so refusing more would not reduce the lag."""
 _IGNORED_WRITE_COUNT = 4
@@ -41,12 +44,12 @@ class LoopLag(_MeanLag):
 
     def __init__(self) -> None:
         super().__init__(_ONSET_LOOP_LAG_S, _MAX_LOOP_LAG_S)
-        self._last_lag_s = 0.0
+        self._recent_lags_s: deque[float] = deque([0.0], _STALL_SAMPLE_COUNT)
         self._due_at = math.inf
 
     def get_stall_s(self, now: float) -> float:
         """Return the length of a stall that has just ended, whether or not the timer has run."""
-        return max(self._last_lag_s, now - self._due_at)
+        return max(*self._recent_lags_s, now - self._due_at)
 
     def compute_shed_share(self, request_count: int) -> float:
         """Return the share of new requests to refuse, with `request_count` in progress."""
@@ -56,8 +59,9 @@ class LoopLag(_MeanLag):
         while True:
             self._due_at = runtime.get_time() + _INTERVAL_S
             await asyncio.sleep(_INTERVAL_S)
-            self._last_lag_s = runtime.get_time() - self._due_at
-            self.record_lag(self._last_lag_s)
+            lag_s = runtime.get_time() - self._due_at
+            self._recent_lags_s.append(lag_s)
+            self.record_lag(lag_s)
 
 
 class CommitLag(_MeanLag):
