@@ -206,6 +206,21 @@ no gain in total. Nearly all of it is shedding after a false onset. Removing the
 Requiring twice the rise in occupancy for an onset restored 98.5 to 99.7%, and was not tested against the
 overload goals.
 
+The chosen fix asks whose load rose. Full simulator, the same ring, seeds 1 to 4:
+
+| An early onset needs | Hot metro | Worst other metro | Onset of 1.9x to 3x in three metros |
+|---|---|---|---|
+| Only a rise in occupancy | 87.2 to 89.3% | 94.4 to 98.3% | Tenants within their share keep 99.2 to 99.9% |
+| The same, without diffusion | 82.2 to 87.7% | 98.2 to 99.4% | Not run |
+| **Also 15% more requests in progress at this router** | 84.3 to 94.6% | 98.5 to 99.3% | Identical |
+| Instead, 20% or 35% more arrivals | 85.9 to 96.4% | 88.8 to 99.2% | Identical, or worse |
+
+Real processes on one machine, with 60 homes a metro and three seeds, did not confirm it. Seven of nine runs were invalid for
+the load generator's lag. The hot metro had 73 to 77% with release 0.3.0, 80 to 83% with diffusion and 78 to 84% with the fix. Its
+neighbour without a reclaim had 97 to 99%, 92 to 97% and 93 to 97%. So metros that small may still pay for a hot neighbour.
+
+Open: a metro that does shed keeps a headroom, which a hot neighbour can take. That gave the 88.8% above.
+
 ## Power loss with packs, and herding again
 
 Four runs shared 25 machines for 9 minutes. All records were to be copied at the end, and one load machine's
