@@ -42,6 +42,23 @@ def create_turns(conversation_count, turn_count, gap_ms=200):
     return plan_requests(rows, seed=1)
 
 
+def pause_first_reserving_router(cluster, duration_s):
+    """Return the script that resumes that router, `duration_s` after the start."""
+    lagging_routers = []
+
+    def pause_first_sender(link, message):
+        if isinstance(message, Reserve) and not lagging_routers:
+            lagging_routers.append(cluster.routers[link.peer.name])
+            lagging_routers[0].pause()
+
+    async def resume_router():
+        await asyncio.sleep(duration_s)
+        lagging_routers[0].resume()
+
+    cluster.fabric.observers.append(pause_first_sender)
+    return resume_router
+
+
 def test_long_prompts_find_the_few_fast_gpus():
     cluster = create_metro(40)
     requests = [create_request(i, 400 * i, prompt_tokens=5000, output_tokens=5) for i in range(20)]
@@ -86,18 +103,7 @@ def test_burst_that_fits_is_not_refused_because_of_its_own_holds():
 def test_request_keeps_its_slot_while_its_router_lags_before_the_grant():
     metros = (Metro(METRO, nodes=1, routers=2),)
     cluster = create_cluster(metros=metros, gpu_classes=(replace(FAST, share=1.0, slots=1),))
-    lagging_routers = []
-
-    def pause_first_sender(link, message):
-        if isinstance(message, Reserve) and not lagging_routers:
-            lagging_routers.append(cluster.routers[link.peer.name])
-            lagging_routers[0].pause()
-
-    async def resume_router():
-        await asyncio.sleep(0.6)
-        lagging_routers[0].resume()
-
-    cluster.fabric.observers.append(pause_first_sender)
+    resume_router = pause_first_reserving_router(cluster, 0.6)
     requests = [create_request(i, 450 * i, output_tokens=500, prompt_tokens=50) for i in range(2)]
     run = run_requests(cluster, requests, resume_router)
     assert [get_status(record) for record in run.history.requests] == ["completed", "busy"]
@@ -154,18 +160,7 @@ def test_burst_fills_every_slot_although_a_lagging_router_keeps_its_holds(seed, 
     gpu_classes = (replace(FAST, share=1.0, slots=8),)
     metros = (Metro(METRO, nodes=2, routers=2),)
     cluster = create_cluster(seed=seed, metros=metros, gpu_classes=gpu_classes)
-    lagging_routers = []
-
-    def pause_first_sender(link, message):
-        if isinstance(message, Reserve) and not lagging_routers:
-            lagging_routers.append(cluster.routers[link.peer.name])
-            lagging_routers[0].pause()
-
-    async def resume_router():
-        await asyncio.sleep(0.2)
-        lagging_routers[0].resume()
-
-    cluster.fabric.observers.append(pause_first_sender)
+    resume_router = pause_first_reserving_router(cluster, 0.2)
     requests = [create_request(i, prompt_tokens=50) for i in range(request_count)]
     records = run_requests(cluster, requests, resume_router).history.requests
     assert Counter(map(get_status, records)) == Counter(completed=16, busy=request_count - 16)
