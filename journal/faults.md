@@ -146,8 +146,8 @@ Real processes, 400 homes, 3x from all tenants for 22 or 28 s. Rows with three v
 | That search with a fixed headroom of 11% or 14%, one run each on a busier machine | 78, 60 ms | 96, 57 ms | 100% | 679, 672/s |
 | The second row with the two changes below, `TCP_NODELAY` and [gray-link backoff](#every-link-gray); release 0.3.0 had 37, 58 and 62 ms beside it | 16, 18, 23 ms | 20, 17, 48 ms | 100% | 690 to 699/s |
 
-A wrong guess: the remaining slow refusals were taken for saturation of the routers. They had a period of 4 s, which was the move
-of the heap to huge pages, and a peak at second 28, which was a garbage collection of the load generator. Coalescing tokens for
+Saturation of the routers explains only some of the remaining slow refusals. Others had a period of 4 s, which matches the move
+of the heap to huge pages, and a peak at second 28, which was probably a garbage collection of the load generator. Coalescing tokens for
 100 ms would have cut the routers' CPU by a fifth, and was not adopted, because no token may wait more than 50 ms.
 
 Then fairness, **simulated** on 60 homes with round trips of 35 to 80 ms. The figure is the share of requests that tenants within
