@@ -19,6 +19,7 @@ def test_running_attempts_are_adopted_and_not_regenerated(tmp_path):
     report, _ = run_bench(path, *LOOPBACK, "--homes-per-process", 5)
     assert_accepted_requests_completed(report)
     assert sum(figures["interrupted_streams"] for figures in report["per_event"]) > 0
+    assert sum(figures["adoption_count"] for figures in report["per_event"]) > 0
     assert [figures["regenerated_streams"] for figures in report["per_event"]] == [0, 0, 0]
     assert report["restarted_streams"] == 0
     assert report["unexpected_exits"] == []

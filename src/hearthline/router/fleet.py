@@ -1,6 +1,7 @@
 """The homes that are linked to this router."""
 
 import functools
+import logging
 import math
 import zlib
 from collections import defaultdict
@@ -15,12 +16,16 @@ from hearthline.router.prefixes import MAX_PREFIX_COUNT, PrefixIndex
 from hearthline.runtime import Runtime
 
 MAX_MODEL_COUNT = 1000
+GRAY_LOG_MESSAGE = "link turned gray"
+HEALED_LOG_MESSAGE = "link healed"
 
 _POOL_MAX_AGE_S = 1.0
 _REBUILD_INTERVAL_S_PER_NODE = 0.0005
 """Rebuilding takes time in proportion to the fleet, so a larger one waits longer between two."""
 _SUSPECT_TICK_COUNT = round(2.5 / TICK_INTERVAL_S)
 _MIN_SUSPECT_LINK_COUNT = 3
+
+_logger = logging.getLogger(__name__)
 
 
 class Fleet:
@@ -65,6 +70,11 @@ class Fleet:
 
     def invalidate_pools(self) -> None:
         self._is_stale = True
+
+    def handle_gray_change(self, node: NodeLink) -> None:
+        message = GRAY_LOG_MESSAGE if node.health.is_gray else HEALED_LOG_MESSAGE
+        _logger.info(message, extra={"node": node.node_id})
+        self.invalidate_pools()
 
     def record_prefixes(self, gpu: Gpu, fingerprints: list[int]) -> None:
         self._prefixes.record_prefixes((gpu.node.node_id, gpu.index), fingerprints)

@@ -55,6 +55,8 @@ class FleetListener(Protocol):
     def invalidate_pools(self) -> None:
         """Note that a GPU became usable or unusable."""
 
+    def handle_gray_change(self, node: "NodeLink") -> None: ...
+
     def record_prefixes(self, gpu: "Gpu", fingerprints: list[int]) -> None: ...
 
 
@@ -227,7 +229,9 @@ class NodeLink:
         if handle == health.probe_handle:
             was_gray, was_unresponsive = health.is_gray, health.is_unresponsive
             health.finish_probe(now)
-            if was_unresponsive or was_gray != health.is_gray:
+            if was_gray != health.is_gray:
+                self._fleet.handle_gray_change(self)
+            if was_unresponsive:
                 self._fleet.invalidate_pools()
             if now >= health.next_probe_at:
                 self.send_ping(now)  # The sample needs a confirmation.

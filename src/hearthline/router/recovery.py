@@ -11,6 +11,8 @@ from hearthline.router.context import RouterContext
 from hearthline.router.lifecycle import OwnedRequest
 from hearthline.router.ownership import OwnedRequests
 
+ADOPTION_LOG_MESSAGE = "request adopted"
+
 _SWEEP_INTERVAL_S_PER_ROUTER = 5.0
 _RESWEEP_DELAY_S = 0.5
 _NO_FLEET_PASS_COUNT = 12
@@ -95,4 +97,4 @@ class Recovery:
             self._requests.start_request(request, request.run_adopted())
             context.metrics.adoptions.inc()
             fields = {"request_id": orphan.request_id, "previous_owner": orphan.record.owner}
-            _logger.info("request adopted", extra=fields)
+            _logger.info(ADOPTION_LOG_MESSAGE, extra=fields)

@@ -1,7 +1,7 @@
 """What clients, panels, engines and the harness observed in a run.
 
-No record comes from a router or an agent. Every `_at` is a wall time in seconds, so the records
-of several processes or machines merge by concatenation.
+Only a `RouterEvent` comes from a router, and no record from an agent. Every `_at` is a wall time
+in seconds, so the records of several processes or machines merge by concatenation.
 """
 
 from collections.abc import Iterable
@@ -17,6 +17,7 @@ TargetRole: TypeAlias = Literal["node", "agent", "router", "journal"]
 ProcessAction: TypeAlias = Literal["kill", "restart", "pause", "resume", "drain"]
 PanelAction: TypeAlias = Literal["set_budget", "silence_panel", "restore_panel"]
 LinkAction: TypeAlias = Literal["partition", "degrade_link", "heal_link"]
+RouterEventKind: TypeAlias = Literal["link_gray", "link_healed", "adoption"]
 CallKind: TypeAlias = Literal["submit", "resume", "fetch", "check"]
 CallResult: TypeAlias = Literal["completed", "error", "broken", "unreachable"]
 
@@ -127,6 +128,16 @@ class FaultRecord(Record):
     disk: RestartDisk = "intact"
 
 
+class RouterEvent(Record):
+    """A line of a router's log. The report times it, and the checker ignores it."""
+
+    kind: RouterEventKind
+    router_id: str
+    target_id: str
+    """The home of the link, or the router that owned the adopted request."""
+    logged_at: float
+
+
 class History(msgspec.Struct):
     started_at: float
     """The scenario's second 0."""
@@ -136,6 +147,7 @@ class History(msgspec.Struct):
     faults: list[FaultRecord] = []
     router_cpu_s: float | None = None
     """CPU time of all router processes from the end of the warm-up to the end of the load."""
+    router_events: list[RouterEvent] = []
 
 
 def format_submission_label(record: RequestRecord, call_index: int) -> str:
@@ -169,4 +181,5 @@ def merge_histories(histories: Iterable[History]) -> History:
         budget_changes=[change for part in parts for change in part.budget_changes],
         faults=[fault for part in parts for fault in part.faults],
         router_cpu_s=sum(cpu_times_s) if cpu_times_s else None,
+        router_events=[event for part in parts for event in part.router_events],
     )

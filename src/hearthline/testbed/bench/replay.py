@@ -11,7 +11,11 @@ from hearthline.testbed.bench.cores import isolate_cores
 from hearthline.testbed.bench.resources import ResourceUsage, measure_resources
 from hearthline.testbed.cluster.injector import ClusterInjector
 from hearthline.testbed.cluster.launcher import Cluster
-from hearthline.testbed.cluster.records import read_budget_changes, read_engine_runs
+from hearthline.testbed.cluster.records import (
+    read_budget_changes,
+    read_engine_runs,
+    read_router_events,
+)
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.faults import FaultRunner
 from hearthline.testbed.history import History
@@ -77,6 +81,7 @@ async def replay_scenario(
         budget_changes=read_budget_changes(cluster.state),
         faults=faults.records,
         router_cpu_s=routers.cpu_s if routers else None,
+        router_events=read_router_events(cluster.state),
     )
     return Observations(history, resources, home_core_count, link_statistics, unexpected_exits)
 

@@ -35,6 +35,7 @@ from hearthline.testbed.cluster.layout import (
     SiteLayout,
 )
 from hearthline.testbed.cluster.processes import ProcessSpec
+from hearthline.testbed.cluster.state import ROUTER_LOG_FILE
 from hearthline.testbed.peers.power import enforce_budgets
 from hearthline.testbed.peers.proxies import prepare_proxy
 
@@ -75,7 +76,7 @@ class Deployment:
 
     def prepare_router(self, metro: MetroLayout, router: RouterLayout) -> ProcessSpec:
         member_id, policy = router.router_id, self._settings.policy
-        log_path = self._create_member_directory(member_id) / "router.log"
+        log_path = self._create_member_directory(member_id) / ROUTER_LOG_FILE
         if self._settings.uses_proxies:
             command = prepare_proxy(policy, self._configs.build_proxy_config(metro, router))
         else:

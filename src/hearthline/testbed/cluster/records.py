@@ -1,4 +1,4 @@
-"""What the engines and the panels of a state directory have logged, as history records."""
+"""What the engines, panels and routers of a state directory have logged, as history records."""
 
 from collections.abc import Iterable
 from pathlib import Path
@@ -6,8 +6,9 @@ from pathlib import Path
 from hearthline.testbed.cluster.state import StateDirectory
 from hearthline.testbed.fake_engine.run_log import read_runs
 from hearthline.testbed.fake_panel import read_panel_records
-from hearthline.testbed.history import BudgetChange, EngineRun
+from hearthline.testbed.history import BudgetChange, EngineRun, RouterEvent
 from hearthline.testbed.plan import Home
+from hearthline.testbed.router_logs import read_router_log
 
 
 def read_engine_runs(state: StateDirectory, homes: Iterable[Home]) -> list[EngineRun]:
@@ -44,4 +45,12 @@ def read_budget_changes(state: StateDirectory) -> list[BudgetChange]:
         BudgetChange(record.node_id, record.time_s, 0.0 if record.silent else record.budget_watts)
         for path in state.list_panel_logs()
         for record in read_panel_records(path)
+    ]
+
+
+def read_router_events(state: StateDirectory) -> list[RouterEvent]:
+    return [
+        event
+        for router_id, path in state.list_router_logs().items()
+        for event in read_router_log(path, router_id)
     ]

@@ -17,6 +17,8 @@ from hearthline.protocol.credentials import generate_admin_token, generate_api_k
 from hearthline.protocol.files import write_private_file
 from hearthline.testbed.cluster.description import DESCRIPTION_FILE, ClusterDescription
 
+ROUTER_LOG_FILE = "router.log"
+
 _STATE_FILE = "state.json"
 _PANEL_LOG_FILE = "budgets.jsonl"
 _LOCK_FILE = "cluster.lock"
@@ -97,6 +99,10 @@ class StateDirectory:
 
     def list_panel_logs(self) -> list[Path]:
         return sorted(self.path.glob(f"*/{_PANEL_LOG_FILE}"))
+
+    def list_router_logs(self) -> dict[str, Path]:
+        """Return the log of each router, by its ID."""
+        return {path.parent.name: path for path in sorted(self.path.glob(f"*/{ROUTER_LOG_FILE}"))}
 
 
 @contextlib.contextmanager

@@ -1,6 +1,7 @@
 """How the system responded to each event of a scenario, as clients and engines saw it.
 
-Times count from the moment at which the harness began to apply a fault, or to undo it.
+Times count from the moment at which the harness began to apply a fault, or to undo it. Those of
+detection, healing and adoption end with a line of a router's log.
 """
 
 import math
@@ -11,7 +12,7 @@ from typing import Any
 
 from hearthline.testbed.checker.power import list_excess_draws
 from hearthline.testbed.grouping import group_by
-from hearthline.testbed.history import History, RequestRecord
+from hearthline.testbed.history import History, RequestRecord, RouterEventKind
 from hearthline.testbed.plan import Fault, Plan
 from hearthline.testbed.report.samples import Sample, get_quantile, summarize_samples
 from hearthline.testbed.scenario import Event
@@ -54,6 +55,7 @@ class _Observer:
         self._history = history
         self._runs_by_node = group_by(history.engine_runs, lambda run: run.node_id)
         self._runs_by_label = group_by(history.engine_runs, lambda run: run.request_label)
+        self._events_by_target = group_by(history.router_events, lambda event: event.target_id)
 
     def locate_fault(self, fault: Fault) -> _AppliedFault:
         def find_time(planned_s: float | None) -> float:
@@ -73,14 +75,68 @@ class _Observer:
 
     def measure_response(self, event: Event, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
         if event.role == "router":
-            return self._measure_takeover(faults)
+            return self._measure_takeover(faults) | self._measure_adoptions(faults)
         if event.role in ("journal", "journal_leader"):
             return self._measure_refusals(faults)
         figures = self._measure_use(faults)
         if event.action in ("reclaim", "silence_panel"):
             times_s = [self._measure_stop_s(fault, event.budget_fraction or 0) for fault in faults]
             figures["stop_max_s"] = _get_maximum(times_s)
+        elif event.action == "degrade_link":
+            figures |= self._measure_verdicts(faults)
         return figures
+
+    def _list_log_times(
+        self, kind: RouterEventKind, fault: _AppliedFault, router_id: str | None = None
+    ) -> list[float]:
+        """Return when `router_id`, or any router, logged `kind` for the fault's target."""
+        return [
+            event.logged_at
+            for event in self._events_by_target.get(fault.target_id or "", ())
+            if event.kind == kind
+            and router_id in (None, event.router_id)
+            and event.logged_at >= self._history.started_at
+        ]
+
+    def _measure_verdicts(self, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
+        """Measure each link from a target to a router of its metro, unless it was gray already.
+
+        A link's last verdict during the fault counts, so one that was withdrawn is no detection.
+        """
+        detections_s, healings_s = [], []
+        for fault in faults:
+            if self._plan.homes[fault.target_id or ""].is_gray:
+                continue
+            for router_id in self._plan.metros[fault.metro].router_ids:
+                gray_times = self._list_log_times("link_gray", fault, router_id)
+                gray_at = max((t for t in gray_times if t < fault.ended_at), default=math.inf)
+                healed_times = self._list_log_times("link_healed", fault, router_id)
+                healed_at = min((t for t in healed_times if t > gray_at), default=math.inf)
+                if gray_at == math.inf or healed_at < fault.ended_at:
+                    detections_s.append(math.inf)
+                elif gray_at >= fault.started_at:
+                    detections_s.append(gray_at - fault.started_at)
+                    if fault.ended_at < math.inf:
+                        healings_s.append(healed_at - fault.ended_at)
+        return {
+            "link_count": len(detections_s),
+            **_summarize_times("detection", detections_s),
+            **_summarize_times("healing", healings_s),
+        }
+
+    def _measure_adoptions(self, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
+        """Measure the adoptions of each target's requests, until its next fault."""
+        times_s: list[float] = []
+        for fault in faults:
+            start_times = (
+                self.locate_fault(planned).started_at
+                for planned in self._plan.faults
+                if planned.target_id == fault.target_id
+            )
+            until = min((t for t in start_times if t > fault.started_at), default=math.inf)
+            times = self._list_log_times("adoption", fault)
+            times_s += [t - fault.started_at for t in times if fault.started_at <= t < until]
+        return {"adoption_count": len(times_s), **_summarize_times("adoption", times_s)}
 
     def _measure_stop_s(self, fault: _AppliedFault, budget_fraction: float) -> float:
         home = self._plan.homes[fault.target_id or ""]
@@ -104,12 +160,10 @@ class _Observer:
             ]
             later_times_s = (t - fault.ended_at for t in times if t >= fault.ended_at)
             after_s.append(min(later_times_s, default=math.inf))
-        after_s.sort()
         return {
             "start_count": len(during_s),
             "last_start_s": _get_maximum(during_s),
-            "return_p50_s": get_quantile(after_s, 0.5),
-            "return_max_s": get_quantile(after_s, 1),
+            **_summarize_times("return", after_s),
         }
 
     def _measure_takeover(self, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
@@ -133,8 +187,7 @@ class _Observer:
         return {
             "interrupted_streams": len(resume_times_s),
             "regenerated_streams": regenerated_count,
-            "resume_p50_s": get_quantile(sorted(resume_times_s), 0.5),
-            "resume_max_s": _get_maximum(resume_times_s),
+            **_summarize_times("resume", resume_times_s),
         }
 
     def _measure_refusals(self, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
@@ -165,6 +218,13 @@ def _find_resume_time(record: RequestRecord) -> float:
         if call.kind == "resume" and (call.first_token_at or call.result == "completed"):
             return call.first_token_at or call.ended_at
     return math.inf
+
+
+def _summarize_times(name: str, times_s: Sequence[float]) -> dict[str, float | None]:
+    return {
+        f"{name}_p50_s": get_quantile(sorted(times_s), 0.5),
+        f"{name}_max_s": _get_maximum(times_s),
+    }
 
 
 def _get_maximum(values: Iterable[float]) -> float | None:
