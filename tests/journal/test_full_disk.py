@@ -4,21 +4,11 @@ import asyncio
 import contextlib
 import resource
 
-import psutil
 import pytest
 
 from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.journal.supervisor.group import Phase
 from tests.support.journal import ReplicaGroup, WriteLoad
-
-
-def set_file_size_limit(group, limit_bytes):
-    """Each etcd that a supervisor starts later inherits the limit."""
-    for process in group.processes.values():
-        supervisor = psutil.Process(process.pid)
-        for member in (supervisor, *supervisor.children()):
-            with contextlib.suppress(psutil.NoSuchProcess):
-                member.rlimit(resource.RLIMIT_FSIZE, (limit_bytes, resource.RLIM_INFINITY))
 
 
 async def test_replicas_lose_nothing_and_resume_by_themselves_once_space_is_freed(tmp_path):
@@ -30,12 +20,12 @@ async def test_replicas_lose_nothing_and_resume_by_themselves_once_space_is_free
             await load.wait_for_writes()
 
             leader = await group.wait_for_leader()
-            set_file_size_limit(group, 0)
+            group.set_file_size_limit(0, *group.names)
             await group.wait_for_phase(leader, Phase.WAITING)
             with pytest.raises(StoreUnavailableError):
                 await load.store.transact(Transaction(puts=[(b"key", b"value")]))
             await asyncio.sleep(2)  # The supervisors try to restart etcd on the full disks.
 
-            set_file_size_limit(group, resource.RLIM_INFINITY)
+            group.set_file_size_limit(resource.RLIM_INFINITY, *group.names)
             await group.wait_for_voters()
             assert await load.find_lost_keys() == []

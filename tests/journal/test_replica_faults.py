@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import functools
 import os
+import resource
 import signal
 import subprocess
 
@@ -10,8 +12,9 @@ import psutil
 import pytest
 
 from hearthline.journal.store import StoreUnavailableError, Transaction
-from hearthline.journal.supervisor.group import Phase
+from hearthline.journal.supervisor.group import Group, Phase
 from tests.support.journal import ReplicaGroup, WriteLoad
+from tests.support.replica_campaign import CampaignSettings, run_campaign
 from tests.support.waiting import wait_for_result
 
 
@@ -230,3 +233,52 @@ async def test_etcd_and_its_supervisor_die_together(start_group):
     await assert_recovered(group, load)
     os.kill((await group.fetch_status("a")).etcd_pid, signal.SIGKILL)
     assert await asyncio.to_thread(group.processes["a"].wait) == 1
+
+
+async def test_old_disk_with_an_outdated_membership_does_not_block_empty_disks(start_group):
+    """An etcd without a log takes its member ID from the running peer with the lowest URL."""
+    group, load = await start_group(5, has_watermark=True, has_tls=True)
+    old_name = min(group.config.replicas, key=lambda replica: replica.peer_address).name
+    *empty_names, _ = (name for name in group.names if name != old_name)
+    group.back_up_disk(old_name)
+    group.kill(empty_names[0])
+    group.start(empty_names[0])
+    await assert_recovered(group, load)
+    group.kill(old_name, *empty_names)
+    group.restore_disk(old_name)
+    for name in empty_names:
+        group.erase_disk(name)
+    group.start(old_name, *empty_names)
+    group.set_file_size_limit(0, *empty_names)  # The old disk's replica starts etcd first.
+    async with Group(group.config) as client:
+        await wait_for_result(lambda: client.fetch_members(old_name))
+    group.set_file_size_limit(resource.RLIM_INFINITY, *empty_names)
+    await assert_recovered(group, load)
+
+
+async def test_old_disk_never_elects_a_lagging_replica_that_was_paused(start_group):
+    group, load = await start_group(has_watermark=True)
+    group.back_up_disk("b")
+    group.send_signal("c", signal.SIGSTOP)
+    # These values fill the socket buffers of `c`, which therefore never receives the next writes.
+    for _ in range(16):
+        transaction = Transaction(puts=[(b"large", os.urandom(1 << 19))])
+        await wait_for_result(functools.partial(load.store.transact, transaction))
+    await load.wait_for_writes()
+    group.kill("b")
+    group.restore_disk("b")
+    group.start("b")
+    supervisor = psutil.Process(group.processes["b"].pid)
+    await wait_for_result(
+        lambda: any(item.name() == "etcd" for item in supervisor.children()), 0.001
+    )
+    group.kill("a")
+    group.send_signal("c", signal.SIGCONT)
+    await assert_recovered(group, load)
+
+
+async def test_random_faults_lose_nothing_and_end_in_recovery(tmp_path):
+    """`scripts/journal-faults` runs many more rounds."""
+    settings = CampaignSettings(seed=16, replica_count=3, round_count=1)
+    (result,) = [result async for result in run_campaign(tmp_path, settings)]
+    assert result.bad_disk_count > 0

@@ -7,15 +7,21 @@ import shutil
 import ssl
 
 import aiohttp
+import msgspec
 import pytest
 
 from hearthline.config import ConfigError
 from hearthline.journal.etcd import compaction
+from hearthline.journal.etcd.maintenance import call_method
 from hearthline.journal.store import StoreFullError, Transaction
 from hearthline.journal.supervisor import operations
 from hearthline.journal.supervisor.credentials import issue_journal_credentials
+from hearthline.journal.supervisor.decisions import DiskReport
+from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.group import Group
-from hearthline.journal.supervisor.raft_log import commit_whole_log, read_log_tail
+from hearthline.journal.supervisor.log_copy import LogCopier
+from hearthline.journal.supervisor.manifest import Manifest, read_manifest
+from hearthline.journal.supervisor.raft_log import commit_whole_log, read_log_tail, reassign_log
 from hearthline.journal.supervisor.server import serve_replica
 from hearthline.protocol.authority import Authority
 from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
@@ -114,6 +120,73 @@ async def test_committing_a_torn_log_appends_a_valid_record(group, store, tmp_pa
     assert after.position == before.position
     assert before.end_offset < after.end_offset == after.segment_path.stat().st_size
     shutil.rmtree(tmp_path / "member")
+
+
+async def copy_own_log(group, store, directory, transform_chunk=None):
+    """Copy the running replica's data to `directory`, and return the watermark's marker."""
+    await write_value(store, b"value")
+    marker = (await store.get_watermark()).marker
+
+    class LeaderlessGroup(Group):
+        async def find_leader(self):
+            return None
+
+        async def stream_file(self, name, path, size_bytes):
+            async for chunk in super().stream_file(name, path, size_bytes):
+                is_transformed = transform_chunk and path.endswith(".wal")
+                yield await transform_chunk(chunk) if is_transformed else chunk
+
+    async with LeaderlessGroup(group.config) as client:
+        # etcd commits its database up to 100 ms after a write, and at once for this method.
+        await call_method(client.get_endpoint("a"), b"maintenance/defragment", {}, object, 30)
+        source = await client.fetch_disk_report(group.config.own_replica, marker)
+        copier = LogCopier(group.config, ReplicaDisk(directory), client)
+        await copier.copy_log(DiskReport("a", None), source, marker)
+    return marker
+
+
+async def test_copied_log_has_the_same_entries_a_new_term_and_no_vote(group, store, tmp_path):
+    marker = await copy_own_log(group, store, tmp_path)
+    reassign_log(tmp_path / "etcd", member_id=5)
+    original = read_log_tail(group.directory / "a" / "etcd")
+    copy = ReplicaDisk(tmp_path).read_voter_log(marker)
+    assert (copy.position, copy.commit_index) == (original.position, original.commit_index)
+    assert (copy.has_marker, copy.member_id, copy.vote) == (True, 5, 0)
+    assert copy.term > original.term
+
+
+async def test_damaged_or_changing_data_is_not_installed(group, store, tmp_path):
+    async def corrupt_chunk(chunk):
+        return chunk.replace(b"value", b"VALUE")
+
+    async def change_database(chunk):
+        directory = group.directory / "a" / "etcd"
+        version = read_manifest(directory).database_version
+        await write_value(store, b"other")
+        await wait_for_result(lambda: read_manifest(directory).database_version != version)
+        return chunk
+
+    for transform_chunk, message in (
+        (corrupt_chunk, "invalid record"),
+        (change_database, "changed"),
+    ):
+        with pytest.raises(OSError, match=message):
+            await copy_own_log(group, store, tmp_path, transform_chunk)
+        assert list(tmp_path.iterdir()) == []
+
+
+async def test_only_etcds_data_files_are_sent_or_accepted(group):
+    async with Group(group.config) as client:
+        for path in (
+            "..%2F..%2Fjournal.toml",
+            "member/snap/db%2F..%2F..%2F..%2F..%2F..%2Fjournal.toml",
+        ):
+            with pytest.raises(OSError, match="404"):
+                await anext(client.stream_file("a", path, 1))
+    with pytest.raises(msgspec.ValidationError):
+        msgspec.json.decode(
+            msgspec.json.encode(Manifest(b"", {"../member/snap/db": 1})), type=Manifest
+        )
 
 
 async def test_space_alarm_is_cleared_by_reclaiming_history(group, store):

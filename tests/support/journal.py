@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import os
+import resource
 import shutil
 import signal
 import subprocess
@@ -12,6 +13,7 @@ import time
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
+import psutil
 import tomli_w
 from aiohttp import web
 
@@ -42,6 +44,8 @@ class ReplicaGroup:
         self.directory = directory
         self.names = list("abcde"[:replica_count])
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.source_directories: dict[str, Path] = {}
+        """The `src` directory of each replica that runs another release."""
         self._ports = PortReservations()
         self._admin_port = self._ports.reserve_free_port()
         self.config_path = directory / "journal.toml"
@@ -74,9 +78,15 @@ class ReplicaGroup:
 
     def start(self, *names: str) -> None:
         for name in names:
+            source_directory = self.source_directories.get(name)
+            variables = {"PYTHONPATH": str(source_directory)} if source_directory else {}
             with (self.directory / f"{name}.log").open("ab") as log:
                 self.processes[name] = subprocess.Popen(
-                    self.format_command(name), stdout=log, stderr=log, start_new_session=True
+                    self.format_command(name),
+                    stdout=log,
+                    stderr=log,
+                    start_new_session=True,
+                    env=os.environ | variables,
                 )
 
     async def bootstrap(self) -> None:
@@ -93,6 +103,14 @@ class ReplicaGroup:
             self.send_signal(name, signal.SIGKILL)
         for name in names:
             self.processes.pop(name).wait()
+
+    def set_file_size_limit(self, limit_bytes: int, *names: str) -> None:
+        """Each etcd that a supervisor starts later inherits the limit."""
+        for name in names:
+            supervisor = psutil.Process(self.processes[name].pid)
+            for member in (supervisor, *supervisor.children()):
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    member.rlimit(resource.RLIMIT_FSIZE, (limit_bytes, resource.RLIM_INFINITY))
 
     def back_up_disk(self, name: str) -> None:
         self.send_signal(name, signal.SIGSTOP)

@@ -60,7 +60,10 @@ class SupervisorConfig(Config, frozen=True):
 
     @property
     def own_replica(self) -> ReplicaConfig:
-        return next(replica for replica in self.replicas if replica.name == self.name)
+        return self.get_replica(self.name)
+
+    def get_replica(self, name: str) -> ReplicaConfig:
+        return next(replica for replica in self.replicas if replica.name == name)
 
     def format_url(self, address: str) -> str:
         return f"{'https' if self.credentials_directory else 'http'}://{address}"

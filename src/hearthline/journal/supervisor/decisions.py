@@ -8,6 +8,10 @@ learner. Only a group without a leader starts replicas from their disks, under o
 Raft then elects a replica that has every such write. An acknowledged write is in a majority of
 the logs, so a majority can lack it only if it includes a bad disk. To keep that true while
 members are replaced, the voters never number fewer than the replicas less one.
+
+A replica that must not or cannot start from its disk copies a complete log: `list_copy_sources`.
+Supervisors before release 0.5 cannot send one. While only they have a complete log, a minority of
+incomplete logs starts instead: `discount_removed_member` and `should_start_empty`.
 """
 
 from collections.abc import Mapping, Sequence
@@ -39,6 +43,8 @@ class DiskReport(msgspec.Struct, frozen=True):
     """Whether etcd responds, as a voter."""
     member_id: int = 0
     """The member that wrote the log. Every rejoin takes a new ID."""
+    can_send_copy: bool = False
+    """Whether the supervisor serves its files to other replicas."""
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -56,52 +62,115 @@ def count_majority(replica_count: int) -> int:
 
 
 def find_start_blocker(
-    own: DiskReport, others: Sequence[DiskReport], replica_count: int, has_watermark: bool
+    own: DiskReport,
+    others: Sequence[DiskReport],
+    replica_count: int,
+    has_watermark: bool,
+    is_election_overdue: bool = False,
 ) -> str | None:
     """Return why `own` must not start from its disk, or None if it may.
 
     `others` are the reports of the supervisors that responded. `has_watermark` means that every
-    router reported its watermark.
+    router reported its watermark. `is_election_overdue` ends a wait that only saves work.
     """
     if own.position is None:
-        return "this replica has no voter's log, so it needs a leader (or a first bootstrap)"
-    if sum(other.is_serving for other in others) >= count_majority(replica_count):
+        return "this replica has no voter's log, so it needs a complete one (or a first bootstrap)"
+    serving_count = sum(other.is_serving for other in others)
+    if serving_count >= count_majority(replica_count) and not is_election_overdue:
         return "a majority of the replicas is running and should elect a leader"
+    if blocker := _find_recovery_blocker([own, *others], replica_count, has_watermark):
+        return blocker
     if has_watermark:
         return _check_watermark(own, own.position, others, replica_count)
-    return _check_ranking(own, own.position, others, replica_count)
+    return _check_ranking(own, own.position, others)
+
+
+def list_copy_sources(
+    own: DiskReport,
+    others: Sequence[DiskReport],
+    replica_count: int,
+    has_watermark: bool,
+    is_election_overdue: bool,
+) -> list[DiskReport]:
+    """Return the replicas whose log has every acknowledged write and may be copied, best first.
+
+    Until the election is overdue, `own` copies only the best log, and only if it is needed.
+    """
+    if _find_recovery_blocker([own, *others], replica_count, has_watermark):
+        return []
+    majority = count_majority(replica_count)
+    if has_watermark:
+        sources = [other for other in others if other.has_marker]
+    else:
+        # Fewer logs than a majority can all be old, and then no comparison would show it.
+        positions = [report.position for report in (own, *others) if report.position]
+        if len(positions) < majority:
+            return []
+        sources = [other for other in others if other.position == max(positions)]
+    sources = [source for source in sources if source.can_send_copy]
+    sources.sort(key=lambda source: source.position or EMPTY_LOG, reverse=True)
+    if is_election_overdue:
+        return sources
+    if sum(other.is_started or other.has_marker for other in others) >= majority:
+        return []
+    return [source for source in sources if source.position == sources[0].position]
+
+
+def should_replace_log(own: DiskReport, source: DiskReport, voter_id: int | None) -> bool:
+    """Return whether `own` takes a copy from `source`, whose membership lists it as `voter_id`.
+
+    A voter's complete log is never shortened, because its last entries may be committed.
+    """
+    is_ahead = own.has_marker and (own.position or EMPTY_LOG) > (source.position or EMPTY_LOG)
+    return voter_id is not None and not (is_ahead and own.member_id == voter_id)
+
+
+def has_copy_source(reports: Sequence[DiskReport]) -> bool:
+    return any(report.has_marker and report.can_send_copy for report in reports)
+
+
+def _find_recovery_blocker(
+    reports: Sequence[DiskReport], replica_count: int, has_watermark: bool
+) -> str | None:
+    """Return why `reports` do not prove that one of them has every acknowledged write."""
+    majority = count_majority(replica_count)
+    if not has_watermark:
+        required_count = min(replica_count, replica_count - majority + 2)
+        if len(reports) >= required_count:
+            return None
+        return (
+            f"{len(reports)} of {replica_count} replicas are reachable; recovery needs "
+            f"{required_count}, or a majority and the commit watermark of every router"
+        )
+    logs = [report for report in reports if report.position]
+    if len(logs) < majority and len(reports) < replica_count:
+        return f"{len(logs)} replicas with a log are reachable, and a majority is {majority}"
+    if not any(report.has_marker for report in logs):
+        return "no reachable replica has the last write that the routers saw commit"
+    return None
 
 
 def _check_watermark(
     own: DiskReport, position: LogPosition, others: Sequence[DiskReport], replica_count: int
 ) -> str | None:
-    majority = count_majority(replica_count)
-    logs = [report for report in (own, *others) if report.position]
-    # With every replica reachable, `should_start_empty` supplies the missing voters.
-    if len(logs) < majority and len(others) + 1 < replica_count:
-        return f"{len(logs)} replicas with a log are reachable, and a majority is {majority}"
-    if not any(report.has_marker for report in logs):
-        return "no reachable replica has the last write that the routers saw commit"
+    if own.has_marker:
+        return None
+    if has_copy_source(others):
+        return "this replica lacks the last committed write, so it needs a copy of a complete log"
     preferred_count = sum(
         other.is_started or (other.position, other.name) > (position, own.name)
         for other in others
         if other.position and not other.has_marker
     )
-    if own.has_marker or preferred_count < majority - 1:
+    if preferred_count < count_majority(replica_count) - 1:
         return None
     return "this replica lacks the last committed write, and more advanced replicas start first"
 
 
 def _check_ranking(
-    own: DiskReport, position: LogPosition, others: Sequence[DiskReport], replica_count: int
+    own: DiskReport, position: LogPosition, others: Sequence[DiskReport]
 ) -> str | None:
     """Apply the rule without a watermark, which assumes at most one bad disk."""
-    required_count = min(replica_count, replica_count - count_majority(replica_count) + 2)
-    if len(others) + 1 < required_count:
-        return (
-            f"{len(others) + 1} of {replica_count} replicas are reachable; recovery needs "
-            f"{required_count}, or a majority and the commit watermark of every router"
-        )
     is_most_advanced = all(not other.position or other.position <= position for other in others)
     # If this log lacks a write, so does a lower one, and that replica stays out of the election.
     # Names break ties, or several equal logs would all stay out.

@@ -3,6 +3,7 @@
 etcd/       etcd's data
 learner     exists while `etcd/` cannot have counted towards a commit
 replaced/   the previous `etcd/`, kept for the operator until the learner is promoted
+incoming/   an unfinished copy of another replica's `etcd/`
 lock        held by the supervisor
 """
 
@@ -23,6 +24,7 @@ class ReplicaDisk:
     def __init__(self, data_directory: Path) -> None:
         self._data_directory = data_directory
         self.etcd_directory = data_directory / "etcd"
+        self.incoming_directory = data_directory / "incoming"
         self._learner_path = data_directory / "learner"
         self._replaced_directory = data_directory / "replaced"
 
@@ -50,16 +52,36 @@ class ReplicaDisk:
             return None
         return None if self._learner_path.exists() else tail
 
+    def read_modification_time_ns(self) -> int:
+        """Return when etcd last wrote its log, its database or a snapshot that it receives."""
+        times_ns = [0]
+        for path in self.etcd_directory.glob("member/*/*"):
+            with contextlib.suppress(FileNotFoundError):
+                times_ns.append(path.stat().st_mtime_ns)
+        return max(times_ns)
+
+    def prepare_incoming_copy(self) -> None:
+        """Delete all but one set of data, so that the disk never holds more than two."""
+        self.delete_incoming_copy()
+        self._delete_redundant_data()
+        self.incoming_directory.mkdir(mode=0o700)
+
+    def install_incoming_copy(self) -> None:
+        """Make `incoming/` durable, and then this replica's voter data."""
+        for path in (*self.incoming_directory.rglob("*"), self.incoming_directory):
+            sync_directory(path)  # It syncs a regular file too.
+        self._vacate_etcd_directory()
+        self.incoming_directory.rename(self.etcd_directory)
+        self.mark_as_voter()
+
+    def delete_incoming_copy(self) -> None:
+        if self.incoming_directory.exists():
+            shutil.rmtree(self.incoming_directory)
+
     def prepare_learner(self) -> None:
         """Free the directory for a new copy. The group must no longer depend on the old data."""
-        if self.etcd_directory.exists():
-            if self._learner_path.exists():
-                shutil.rmtree(self.etcd_directory)
-            else:
-                self.delete_replaced_data()
-                self.etcd_directory.rename(self._replaced_directory)
-        self._learner_path.touch()
-        sync_directory(self._data_directory)
+        self.delete_incoming_copy()
+        self._vacate_etcd_directory()
 
     def mark_as_voter(self) -> None:
         """Call this before requesting promotion, which may succeed without a response."""
@@ -69,3 +91,18 @@ class ReplicaDisk:
     def delete_replaced_data(self) -> None:
         if self._replaced_directory.exists():
             shutil.rmtree(self._replaced_directory)
+
+    def _vacate_etcd_directory(self) -> None:
+        self._delete_redundant_data()
+        if self.etcd_directory.exists():
+            self.etcd_directory.rename(self._replaced_directory)
+        self._learner_path.touch()
+        sync_directory(self._data_directory)
+
+    def _delete_redundant_data(self) -> None:
+        """Of `etcd/` and `replaced/`, keep only the latest that a voter wrote."""
+        if self.etcd_directory.exists():
+            if self._learner_path.exists():
+                shutil.rmtree(self.etcd_directory)
+            else:
+                self.delete_replaced_data()

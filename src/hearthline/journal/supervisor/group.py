@@ -2,7 +2,7 @@
 
 import asyncio
 import enum
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import Self, TypeVar
 
 import aiohttp
@@ -14,10 +14,15 @@ from hearthline.journal.etcd.security import create_client_context
 from hearthline.journal.etcd.watermark import WATERMARK_PATH, CommitWatermark
 from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
 from hearthline.journal.supervisor.decisions import DiskReport, Member
+from hearthline.journal.supervisor.manifest import Manifest
 
 _T = TypeVar("_T")
 _REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=10.0, connect=1.0)
 _STATUS_TIMEOUT = aiohttp.ClientTimeout(total=2.0)
+_WATERMARK_TIMEOUT = aiohttp.ClientTimeout(total=5.0, connect=2.0)
+"""A router answers after its unfinished commits time out, which can take 1 s for each queue."""
+_DOWNLOAD_TIMEOUT = aiohttp.ClientTimeout(connect=1.0, sock_read=5.0)
+_DOWNLOAD_BUFFER_BYTES = 4 << 20
 _COMMAND_TIMEOUT = aiohttp.ClientTimeout(total=30.0)
 """Unlike a poll, a command is not repeated, and a bootstrap must reach every supervisor."""
 
@@ -100,15 +105,36 @@ class Group:
 
     async def fetch_members(self, name: str) -> Sequence[Member] | None:
         """Return the membership that replica `name` has applied. This needs no leader."""
-        (address,) = (item.peer_address for item in self._config.replicas if item.name == name)
-        url = f"{self._config.format_url(address)}/members"
+        url = f"{self._config.format_url(self._config.get_replica(name).peer_address)}/members"
         return await self._fetch_json(url, list[_PeerMember], _STATUS_TIMEOUT)
+
+    async def fetch_manifest(self, name: str) -> Manifest | None:
+        url = self._format_supervisor_url(self._config.get_replica(name), "files")
+        return await self._fetch_json(url, Manifest, _REQUEST_TIMEOUT)
+
+    async def stream_file(self, name: str, path: str, size_bytes: int) -> AsyncIterator[bytes]:
+        """Yield the first `size_bytes` of a file in the manifest of `name`, or raise `OSError`."""
+        url = self._format_supervisor_url(self._config.get_replica(name), f"files/{path}")
+        try:
+            async with self._session.get(
+                url,
+                headers={"Range": f"bytes=0-{size_bytes - 1}"},
+                timeout=_DOWNLOAD_TIMEOUT,
+                raise_for_status=True,
+                read_bufsize=_DOWNLOAD_BUFFER_BYTES,
+            ) as response:
+                if response.content_length != size_bytes:
+                    raise OSError(f"{url}: {response.content_length} bytes, expected {size_bytes}")
+                async for chunk in response.content.iter_any():
+                    yield chunk
+        except aiohttp.ClientError as error:
+            raise OSError(f"{url}: {error}") from error
 
     async def fetch_watermark(self) -> CommitWatermark | None:
         """Return the latest commit that any router saw, if every router reports one."""
         responses = await asyncio.gather(
             *(
-                self._fetch_json(url + WATERMARK_PATH, CommitWatermark, _STATUS_TIMEOUT)
+                self._fetch_json(url + WATERMARK_PATH, CommitWatermark, _WATERMARK_TIMEOUT)
                 for url in self._config.router_admin_urls
             )
         )

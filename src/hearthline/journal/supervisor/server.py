@@ -1,5 +1,6 @@
 """A replica process: the supervisor and its HTTP endpoint for peers and operators."""
 
+import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 
@@ -13,11 +14,13 @@ from hearthline.journal.supervisor.credentials import check_journal_credentials
 from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.etcd_process import find_etcd
 from hearthline.journal.supervisor.group import Group
+from hearthline.journal.supervisor.manifest import FILE_PATTERN, read_manifest
 from hearthline.journal.supervisor.supervisor import CommandRefusedError, Supervisor
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.credentials import create_server_context
 
 _MAX_BODY_BYTES = 1024
+_FILE_CHUNK_BYTES = 1 << 20
 _SHUTDOWN_TIMEOUT_S = 0.1
 
 
@@ -30,15 +33,15 @@ async def serve_replica(config: SupervisorConfig) -> None:
     with disk.hold_lock():
         async with Group(config) as group:
             supervisor = Supervisor(config, disk, group)
-            async with _serve_endpoint(config, supervisor):
+            async with _serve_endpoint(config, _create_application(supervisor, disk)):
                 await supervisor.run()
 
 
 @contextlib.asynccontextmanager
-async def _serve_endpoint(config: SupervisorConfig, supervisor: Supervisor) -> AsyncIterator[None]:
-    runner = web.AppRunner(
-        _create_application(supervisor), access_log=None, shutdown_timeout=_SHUTDOWN_TIMEOUT_S
-    )
+async def _serve_endpoint(
+    config: SupervisorConfig, application: web.Application
+) -> AsyncIterator[None]:
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=_SHUTDOWN_TIMEOUT_S)
     await runner.setup()
     address, directory = config.own_replica.supervisor_address, config.credentials_directory
     ssl_context = create_server_context(directory) if directory else None
@@ -52,13 +55,24 @@ async def _serve_endpoint(config: SupervisorConfig, supervisor: Supervisor) -> A
         await runner.cleanup()
 
 
-def _create_application(supervisor: Supervisor) -> web.Application:
+def _create_application(supervisor: Supervisor, disk: ReplicaDisk) -> web.Application:
     async def send_status(_: web.Request) -> web.Response:
         return web.json_response(body=msgspec.json.encode(supervisor.get_status()))
 
     async def send_disk_report(request: web.Request) -> web.Response:
         report = await supervisor.report_disk(bytes.fromhex(request.query.get("marker", "")))
         return web.json_response(body=msgspec.json.encode(report))
+
+    async def send_manifest(_: web.Request) -> web.Response:
+        try:
+            manifest = await asyncio.to_thread(read_manifest, disk.etcd_directory)
+        except FileNotFoundError as error:
+            raise web.HTTPNotFound(text=str(error)) from error
+        return web.json_response(body=msgspec.json.encode(manifest))
+
+    async def send_file(request: web.Request) -> web.FileResponse:
+        path = disk.etcd_directory / request.match_info["path"]
+        return web.FileResponse(path, chunk_size=_FILE_CHUNK_BYTES)
 
     async def accept_bootstrap(request: web.Request) -> web.Response:
         supervisor.request_bootstrap(msgspec.json.decode(await request.read(), type=str))
@@ -71,6 +85,8 @@ def _create_application(supervisor: Supervisor) -> web.Application:
     application = web.Application(middlewares=[_guard_request], client_max_size=_MAX_BODY_BYTES)
     application.router.add_get("/status", send_status)
     application.router.add_get("/disk", send_disk_report)
+    application.router.add_get("/files", send_manifest)
+    application.router.add_get(f"/files/{{path:{FILE_PATTERN}}}", send_file)
     application.router.add_post("/bootstrap", accept_bootstrap)
     application.router.add_post("/force-recovery", accept_forced_recovery)
     return application

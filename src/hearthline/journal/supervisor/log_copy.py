@@ -1,0 +1,70 @@
+"""Replaces this replica's data with another replica's, which etcd itself does only via a leader."""
+
+import asyncio
+
+from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.decisions import EMPTY_LOG, DiskReport, should_replace_log
+from hearthline.journal.supervisor.disk import ReplicaDisk
+from hearthline.journal.supervisor.group import Group
+from hearthline.journal.supervisor.membership import map_voter_ids
+from hearthline.journal.supervisor.raft_log import read_log_tail, reassign_log
+
+_LEADER_POLL_INTERVAL_S = 0.5
+
+
+class LogCopier:
+    def __init__(self, config: SupervisorConfig, disk: ReplicaDisk, group: Group) -> None:
+        self._config = config
+        self._disk = disk
+        self._group = group
+
+    async def fetch_voter_id(self, source_name: str) -> int | None:
+        """Return this replica's member ID, if the etcd of `source_name` lists it as a voter."""
+        members = await self._group.fetch_members(source_name)
+        return map_voter_ids(members or (), self._config).get(self._config.name)
+
+    async def copy_log(self, own: DiskReport, source: DiskReport, marker: bytes) -> None:
+        """Install a verified copy of the data of `source`, or raise `OSError`."""
+        await asyncio.to_thread(self._disk.prepare_incoming_copy)
+        election = asyncio.create_task(self._wait_for_leader())
+        try:
+            await self._download_files(source.name, election)
+            # The source may have been replaying earlier memberships when the download began.
+            voter_id = await self.fetch_voter_id(source.name)
+            if not (voter_id and should_replace_log(own, source, voter_id)):
+                raise OSError("its etcd stopped, or its membership changed")
+            await asyncio.to_thread(self._install_copy, source, marker, voter_id)
+        except OSError:  # Not on cancellation, after which the thread may still install the files.
+            await asyncio.to_thread(self._disk.delete_incoming_copy)
+            raise
+        finally:
+            election.cancel()
+
+    async def _download_files(self, source_name: str, election: asyncio.Task[None]) -> None:
+        if not (manifest := await self._group.fetch_manifest(source_name)):
+            raise OSError("its supervisor sent no list of files")
+        for name, size_bytes in manifest.file_sizes.items():
+            path = self._disk.incoming_directory / name
+            path.parent.mkdir(parents=True, exist_ok=True)
+            with path.open("wb") as file:
+                async for chunk in self._group.stream_file(source_name, name, size_bytes):
+                    if election.done():
+                        raise OSError("a leader was elected meanwhile")
+                    await asyncio.to_thread(file.write, chunk)
+        latest = await self._group.fetch_manifest(source_name)
+        if not latest or latest.database_version != manifest.database_version:
+            raise OSError("its database changed during the download")
+
+    def _install_copy(self, source: DiskReport, marker: bytes, voter_id: int) -> None:
+        """Verify the copy itself: the disk of `source` may have changed since its report."""
+        reassign_log(self._disk.incoming_directory, voter_id)
+        tail = read_log_tail(self._disk.incoming_directory, marker)
+        if not (tail and tail.position) or tail.position < (source.position or EMPTY_LOG):
+            raise OSError(f"the copy ends before the reported {source.position}")
+        if marker and not tail.has_marker:
+            raise OSError("the copy lacks the last write that the routers saw commit")
+        self._disk.install_incoming_copy()
+
+    async def _wait_for_leader(self) -> None:
+        while not await self._group.find_leader():
+            await asyncio.sleep(_LEADER_POLL_INTERVAL_S)

@@ -1,0 +1,134 @@
+"""How a stopped replica starts while the group has no leader. `decisions` has the rules."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from hearthline.journal.supervisor import decisions, membership
+from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.decisions import DiskReport
+from hearthline.journal.supervisor.disk import ReplicaDisk
+from hearthline.journal.supervisor.etcd_process import format_membership_flags
+from hearthline.journal.supervisor.group import Group, Phase
+from hearthline.journal.supervisor.log_copy import LogCopier
+
+_ELECTION_TIMEOUT_S = 3.0
+"""After this long without a leader, a replica no longer relies on the others to elect one."""
+_RESTART_FLAG = "--initial-cluster-state=existing"
+"""With this state, etcd cannot create a group if it finds no log after all."""
+
+
+class LeaderlessRecovery:
+    def __init__(
+        self,
+        config: SupervisorConfig,
+        disk: ReplicaDisk,
+        group: Group,
+        report_disk: Callable[[bytes], Awaitable[DiskReport]],
+        set_phase: Callable[[Phase, str], None],
+    ) -> None:
+        self._config = config
+        self._replica_count = len(config.replicas)
+        self._disk = disk
+        self._group = group
+        self._copier = LogCopier(config, disk, group)
+        self._report_disk = report_disk
+        self._set_phase = set_phase
+        self._election_deadline: float | None = None
+        self._has_start_failed = False
+
+    def reset(self) -> None:
+        """Call this when the group has had a leader."""
+        self._election_deadline, self._has_start_failed = None, False
+
+    def record_failed_start(self) -> None:
+        """Prefer a copy next time: the log may be a removed member's, or damaged."""
+        self._has_start_failed = True
+
+    async def plan_start(self) -> list[str] | None:
+        """Return etcd's extra flags if it may start now. Otherwise record the reason."""
+        now = asyncio.get_running_loop().time()
+        self._election_deadline = self._election_deadline or now + _ELECTION_TIMEOUT_S
+        watermark = await self._group.fetch_watermark()
+        marker = watermark.marker if watermark else b""
+        conditions = self._replica_count, bool(marker), now > self._election_deadline
+        own, others = await self._fetch_reports(marker)
+        if await self._find_membership_to_restore(own, others):
+            return await self._plan_empty_start(marker)
+        blocker = decisions.find_start_blocker(own, others, *conditions)
+        evidence = "the routers' watermark" if watermark else "the ranking of the logs"
+        if blocker or self._has_start_failed:
+            for source in decisions.list_copy_sources(own, others, *conditions):
+                try:
+                    if await self._replace_log(own, source, marker):
+                        self._set_phase(
+                            Phase.STARTING, f"starting from a copy, based on {evidence}"
+                        )
+                        return [_RESTART_FLAG]
+                except OSError as error:
+                    blocker = blocker and f"cannot copy the log of {source.name}: {error}"
+        if not blocker:
+            self._set_phase(Phase.STARTING, f"starting from disk, based on {evidence}")
+            if not own.has_marker:
+                # Of two replicas that decide at once, at least one sees the other as started.
+                own, others = await self._fetch_reports(marker)
+                blocker = decisions.find_start_blocker(own, others, *conditions)
+        if blocker:
+            self._set_phase(Phase.WAITING, f"no leader: {blocker}")
+            return None
+        return [_RESTART_FLAG]
+
+    async def _replace_log(self, own: DiskReport, source: DiskReport, marker: bytes) -> bool:
+        """Return whether this replica now has a copy of the log of `source`."""
+        voter_id = await self._copier.fetch_voter_id(source.name)
+        if not decisions.should_replace_log(own, source, voter_id):
+            return False
+        self._set_phase(Phase.WAITING, f"no leader: copying the log of {source.name}")
+        await self._copier.copy_log(own, source, marker)
+        return True
+
+    async def _fetch_reports(self, marker: bytes) -> tuple[DiskReport, list[DiskReport]]:
+        other_reports = asyncio.gather(
+            *(
+                self._group.fetch_disk_report(replica, marker)
+                for replica in self._config.replicas
+                if replica.name != self._config.name
+            )
+        )
+        own, responses = await asyncio.gather(self._report_disk(marker), other_reports)
+        others = list(filter(None, responses))
+        if decisions.has_copy_source([own, *others]):
+            return own, others
+        for source in others:
+            if source.has_marker and (members := await self._group.fetch_members(source.name)):
+                own, *others = (
+                    decisions.discount_removed_member(item, members) for item in (own, *others)
+                )
+                break
+        return own, others
+
+    async def _find_membership_to_restore(
+        self, own: DiskReport, others: list[DiskReport]
+    ) -> dict[str, str] | None:
+        """Return the members' peer URLs if this replica should start with an empty log."""
+        if decisions.has_copy_source([own, *others]):
+            return None
+        for source in others:
+            if source.has_marker and (members := await self._group.fetch_members(source.name)):
+                voter_ids = membership.map_voter_ids(members, self._config)
+                if decisions.should_start_empty(own, others, voter_ids, self._replica_count):
+                    return membership.map_peer_urls(members, self._config)
+        return None
+
+    async def _plan_empty_start(self, marker: bytes) -> list[str] | None:
+        self._set_phase(Phase.STARTING, "replacing a lost voter, based on the routers' watermark")
+        own, others = await self._fetch_reports(marker)
+        if not (peer_urls := await self._find_membership_to_restore(own, others)):
+            self._set_phase(Phase.WAITING, "no leader: the other replicas have changed state")
+            return None
+        try:
+            await asyncio.to_thread(self._disk.prepare_learner)
+            await asyncio.to_thread(self._disk.mark_as_voter)
+        except OSError as error:
+            self._set_phase(Phase.WAITING, f"cannot replace a lost voter: {error}")
+            return None
+        return format_membership_flags("existing", peer_urls)

@@ -1,0 +1,149 @@
+"""Seeded random faults for a `ReplicaGroup`: kills, pauses, and empty or restored disks."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from pathlib import Path
+
+from tests.support.journal import ReplicaGroup
+
+_MAX_BACKUP_COUNT = 6
+"""For each replica, between rounds. Eviction is random, so copies of any age remain."""
+_TRANSITION_TIMEOUT_S = 2.0
+
+
+class ReplicaFaultInjector:
+    """Appends every action to `faults.log`, beside the replicas' logs."""
+
+    def __init__(self, group: ReplicaGroup, rng: random.Random) -> None:
+        self._group = group
+        self._rng = rng
+        self._paused_names: set[str] = set()
+        self._backups: dict[str, list[Path]] = {name: [] for name in group.names}
+        self._backup_numbers = itertools.count()
+        self._max_bad_disk_count = 0
+        self.lost_disks: list[tuple[str, Path]] = []
+        """The replica name and the new path of each disk that this round has replaced."""
+
+    def list_running_names(self) -> list[str]:
+        return sorted(self._group.processes.keys() - self._paused_names)
+
+    def log_action(self, action: str, names: Sequence[str] = ()) -> None:
+        with (self._group.directory / "faults.log").open("a") as log:
+            print(datetime.now(UTC).isoformat(timespec="milliseconds"), action, *names, file=log)
+
+    async def inject_round(self, max_bad_disk_count: int) -> None:
+        """Run several steps without waiting for recovery, and leave some replicas down."""
+        self._evict_backups()
+        self._max_bad_disk_count = max_bad_disk_count
+        names, rng = self._group.names, self._rng
+        for _ in range(rng.randint(1, 5)):
+            self._back_up_disks(rng.sample(names, rng.randint(0, 2)))
+            targets = rng.sample(names, rng.choice([1, rng.randint(1, len(names)), len(names) - 1]))
+            action = rng.choices(["restart", "kill", "pause", "start"], [5, 2, 2, 2])[0]
+            if action == "pause":
+                self._pause(targets)
+            if action in ("restart", "kill"):
+                self._kill(targets)
+                self._damage_disks(targets)
+            if action in ("restart", "start"):
+                self.start_or_resume(targets)
+            await self._wait_for_next_step()
+        self.start_or_resume([name for name in names if rng.random() < 0.6])
+
+    def start_or_resume(self, names: Sequence[str]) -> None:
+        self.log_action("start or resume", names)
+        for name in names:
+            if name in self._group.processes:
+                self._group.send_signal(name, signal.SIGCONT)
+            else:
+                self._group.start(name)
+        self._paused_names -= set(names)
+
+    def restart_with_disk(self, name: str, backup: Path) -> None:
+        self._kill([name])
+        self._replace_disk(name, backup)
+        self.start_or_resume([name])
+
+    def _pause(self, names: Sequence[str]) -> None:
+        self.log_action("pause", names)
+        for name in self._group.processes.keys() & names:
+            self._group.send_signal(name, signal.SIGSTOP)
+            self._paused_names.add(name)
+
+    def _kill(self, names: Sequence[str]) -> None:
+        self.log_action("kill", names)
+        self._group.kill(*(name for name in names if name in self._group.processes))
+        self._paused_names -= set(names)
+
+    def _damage_disks(self, names: Sequence[str]) -> None:
+        probability = self._rng.choice([0, 0.5, 1])
+        for name in names:
+            if self._rng.random() < probability and len(self.lost_disks) < self._max_bad_disk_count:
+                is_restored = self._backups[name] and self._rng.random() < 0.65
+                backup = self._rng.choice(self._backups[name]) if is_restored else None
+                self._replace_disk(name, backup)
+
+    def _replace_disk(self, name: str, backup: Path | None) -> None:
+        directory, destination = self._group.directory / name, self._add_backup_path(name)
+        self.log_action(f"move to {destination.name}, restore {backup and backup.name}:", [name])
+        directory.rename(destination)
+        self.lost_disks.append((name, destination))
+        if backup:
+            _copy_directory(backup, directory)
+        else:
+            directory.mkdir()
+
+    def _back_up_disks(self, names: Sequence[str]) -> None:
+        for name in names:
+            destination, is_running = self._add_backup_path(name), name in self.list_running_names()
+            self.log_action(f"back up to {destination.name}:", [name])
+            if is_running:
+                self._group.send_signal(name, signal.SIGSTOP)
+            _copy_directory(self._group.directory / name, destination)
+            if is_running:
+                self._group.send_signal(name, signal.SIGCONT)
+
+    def _add_backup_path(self, name: str) -> Path:
+        path = self._group.directory / "backups" / f"{name}{next(self._backup_numbers)}"
+        path.parent.mkdir(exist_ok=True)
+        self._backups[name].append(path)
+        return path
+
+    def _evict_backups(self) -> None:
+        self.lost_disks.clear()
+        for backups in self._backups.values():
+            while len(backups) > _MAX_BACKUP_COUNT:
+                shutil.rmtree(backups.pop(self._rng.randrange(len(backups))))
+
+    async def _wait_for_next_step(self) -> None:
+        """Wait for some of the supervisors' steps, which change their directories, and a delay."""
+        deadline = time.monotonic() + _TRANSITION_TIMEOUT_S
+        for _ in range(self._rng.choice([0, 0, 1, 2, 3, 4, 6])):
+            entries = self._list_directories()
+            while self._list_directories() == entries and time.monotonic() < deadline:
+                await asyncio.sleep(0.002)
+        await asyncio.sleep(self._rng.choice([0, 0, 0.1, 0.5, 2]) * self._rng.random())
+
+    def _list_directories(self) -> set[str]:
+        paths: set[str] = set()
+        for name in self._group.names:
+            with contextlib.suppress(FileNotFoundError):
+                paths.update(entry.path for entry in os.scandir(self._group.directory / name))
+        return paths
+
+
+def _copy_directory(source: Path, destination: Path) -> None:
+    """A system call that began before SIGSTOP can still remove a file, so `cp` gets a retry."""
+    command = ["cp", "-aT", "--sparse=always", str(source), str(destination)]
+    if subprocess.run(command, capture_output=True).returncode:
+        shutil.rmtree(destination)
+        subprocess.run(command, check=True)
