@@ -127,12 +127,13 @@ async def test_faulty_attempts_move_and_their_node_loses_rank(cluster, start_nod
         assert len(node.list_received(Grant)) <= MAX_HARMED_COUNT
 
 
-async def test_node_that_calls_every_request_invalid_loses_rank(cluster, start_node):
+@pytest.mark.parametrize("tenant_count", [1, 2])
+async def test_node_that_calls_every_request_invalid_loses_rank(cluster, start_node, tenant_count):
     failure_count = 0
     async with start_node(send_stop(StopReason.INVALID_REQUEST)) as node:
         for index in range(3 * MAX_HARMED_COUNT):
             try:
-                await asyncio.to_thread(complete_request, cluster, index % 2)
+                await asyncio.to_thread(complete_request, cluster, index % tenant_count)
             except openai.APIError:
                 failure_count += 1
         assert 0 < failure_count == len(node.list_received(Grant)) <= MAX_HARMED_COUNT

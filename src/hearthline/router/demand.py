@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from hearthline.journal.records import Mode, Prompt
 from hearthline.protocol.messages import Priority
+from hearthline.router.link_health import HEALTHY_RTT_S
 from hearthline.router.pools import Pool
 
 TARGET_FIRST_TOKEN_S = 0.8
@@ -12,13 +13,13 @@ _DEADLINE_OVERHEAD_S = 0.2
 _DEADLINE_TOKENS_PER_S = 3500
 _BACKGROUND_DEADLINE_S = 10.0
 _PREFILL_SLACK = 1.25
-_HEALTHY_RTT_S = 0.06
 
 
 @dataclass(slots=True)
 class Demand:
     """Its times are monotonic."""
 
+    tenant: str
     model: str
     prompt: Prompt
     started_at: float
@@ -48,4 +49,4 @@ def compute_deadline_s(pool: Pool | None, prompt_tokens: int, mode: Mode) -> flo
 
 def compute_link_delay_s(rtt_s: float) -> float:
     """Return how much slow links add to a default deadline."""
-    return 3 * max(0.0, rtt_s - _HEALTHY_RTT_S)
+    return 3 * max(0.0, rtt_s - HEALTHY_RTT_S)

@@ -83,6 +83,7 @@ class Mover:
         pool = self._context.fleet.get_pool(info.model)
         is_urgent = deadline_factor < _NON_INTERACTIVE_DEADLINE_FACTOR
         return Demand(
+            info.tenant,
             info.model,
             prompt,
             now,

@@ -136,7 +136,8 @@ def compute_cost(
     The wait is cheap until it nears the target. Prefill time costs more as a GPU fills, because it
     pauses the other streams, and most on a fast GPU, because long prompts can go nowhere else.
     """
-    wait_s = first_token_at - demand.started_at + gpu.node.reputation.get_penalty_s(now)
+    penalty_s = gpu.node.reputation.get_penalty_s(now, demand.tenant)
+    wait_s = first_token_at - demand.started_at + penalty_s
     urgency = 1.0 if demand.is_interactive else _NON_INTERACTIVE_URGENCY
     speed = min(gpu.state.prefill_tokens_per_s, pool.best_prefill_rate) / pool.mean_prefill_rate
     occupancy = (used_slots + 1) / max(gpu.state.allowed_slots, used_slots + 1)

@@ -154,6 +154,7 @@ class SubmissionHandler:
             raise RequestError(failures.ROUTER_STALLED)
         admission = self._admit_request(submission, pool)
         demand = Demand(
+            submission.tenant,
             submission.model,
             submission.prompt,
             submission.received_at,
