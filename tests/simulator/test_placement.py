@@ -166,3 +166,13 @@ def test_burst_fills_every_slot_although_a_lagging_router_keeps_its_holds(seed, 
     assert Counter(map(get_status, records)) == Counter(completed=16, busy=request_count - 16)
     refusals = [record.calls[0] for record in records if get_status(record) == "busy"]
     assert all(call.ended_at - call.started_at < 0.4 for call in refusals)
+
+
+@pytest.mark.parametrize(("seed", "request_count"), [(0, 96), (1, 96), (2, 96), (3, 120)])
+def test_burst_finds_the_last_slots_of_a_fleet_that_was_idle(seed, request_count):
+    cluster = create_metro(12, (replace(FAST, share=1.0, slots=8),), seed=seed)
+    requests = [create_request(i, 0.3 * i, prompt_tokens=10) for i in range(request_count)]
+    records = run_requests(cluster, requests).history.requests
+    assert Counter(map(get_status, records)) == Counter(completed=96, busy=request_count - 96)
+    refusals = [record.calls[0] for record in records if get_status(record) == "busy"]
+    assert all(call.ended_at - call.started_at < 0.25 for call in refusals)

@@ -7,6 +7,7 @@ from hearthline.protocol.messages import Priority
 from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand, compute_link_delay_s
 from hearthline.router.fleet import Fleet
 from hearthline.router.link_health import GRAY_RTT_S
+from hearthline.router.node_link import Gpu
 from hearthline.router.pools import Pool
 from hearthline.router.ranking import (
     ROUND_COUNT,
@@ -35,6 +36,8 @@ _BUSY_AFTER_S = 0.13
 _ABOVE_SHARE_BUSY_AFTER_S = 0.04
 _ACCEPTED_QUEUE_S = 0.5
 _FREE_BACKLOG_MS = 300
+_PRE_BURST_OCCUPANCY = 0.25
+"""Only a burst fills a class of GPUs from this within a second or two. An overload is slower."""
 
 
 class Placer:
@@ -74,8 +77,9 @@ class _Search:
         if demand.priority is not Priority.ACCEPTED:
             # Slow links or GPUs stretch a deadline, but never delay a refusal.
             self._refuse_at = min(self._refuse_at, demand.started_at + TARGET_FIRST_TOKEN_S)
-        self._rtt_s = self._round_s = 0.0
+        self._rtt_s = self._round_s = self._input_wait_s = 0.0
         self._search_timeout_at = -math.inf
+        self._is_burst = False
         self._update_timeouts()
 
     async def run(self) -> Reservation | None:
@@ -93,7 +97,8 @@ class _Search:
                 break
             if self._reservations.offer:
                 continue
-            now, is_contended = self._get_time(), self._is_contended()
+            self._is_burst = self._is_burst or self._detect_burst()
+            now, is_contended = self._get_time(), self._is_burst or self._is_contended()
             if is_contended:
                 self._extend_search(now + self._round_s)
             has_time = now + self._rtt_s < self._search_timeout_at
@@ -149,9 +154,12 @@ class _Search:
     def _stretch_deadline(self) -> None:
         """Allow for links that turned gray too recently for the deadline to include them.
 
-        A stall of this router delays the first reply too, so a link must have confirmed the delay.
+        A stall of this router or a lost segment delays the first reply too. So the stall is
+        subtracted, and a link must have confirmed the delay.
         """
-        first_reply_s = self._reservations.get_first_reply_s()
+        input_wait_s = self._fleet.loop_lag.get_input_wait_s(self._get_time())
+        self._input_wait_s = max(self._input_wait_s, input_wait_s)
+        first_reply_s = self._reservations.get_first_reply_s() - self._input_wait_s
         if first_reply_s <= GRAY_RTT_S or not self._demand.is_deadline_default:
             return
         rtts_s = [gpu.node.health.rtt_s for gpu in self._reservations.by_gpu]
@@ -160,6 +168,15 @@ class _Search:
         if rtt_s > GRAY_RTT_S and added_delay_s > 0:
             self._demand.deadline_at += added_delay_s
             self._link_delay_s += added_delay_s
+
+    def _detect_burst(self) -> bool:
+        """Return whether the asked GPUs have only just filled, so that others may be free still."""
+        reservations, demand = self._reservations, self._demand
+        if demand.priority is not Priority.NEW or demand.is_above_share:
+            return False
+        pending_count = len(reservations.unanswered) + len(reservations.queued)
+        filled_count = sum(map(_has_just_filled, reservations.by_gpu))
+        return 2 * filled_count > len(reservations.by_gpu) - pending_count
 
     def _is_contended(self) -> bool:
         """Return whether the fleet has room, and only other requests' holds are in the way."""
@@ -172,6 +189,8 @@ class _Search:
     def _is_undecided(self) -> bool:
         """Return whether a refusal would be due to slow links or to holds, and not to load."""
         reservations = self._reservations
+        if self._is_burst:
+            return not reservations.is_settled()
         asked_count = len(reservations.by_gpu)
         is_new = self._demand.priority is Priority.NEW
         return 2 * len(reservations.unanswered) > asked_count or (
@@ -201,7 +220,8 @@ class _Search:
         reservations, cached_tokens = self._reservations, self._cached_tokens
         is_silent = len(reservations.unanswered) == len(reservations.by_gpu) > 0
         is_retry = is_silent or (reservations.offer is not None and round_number >= ROUND_COUNT)
-        search_round = Round(min(round_number, ROUND_COUNT), self._rtt_s, is_retry)
+        is_sweep = self._is_burst and not reservations.offer and round_number >= ROUND_COUNT
+        search_round = Round(min(round_number, ROUND_COUNT), self._rtt_s, is_retry, is_sweep)
         excluded = reservations.list_excluded_gpus()
         costs = choose_gpus(
             self._pool, self._demand, cached_tokens, excluded, search_round, now, self._rng
@@ -251,6 +271,12 @@ class _Search:
 
 def _compute_round_s(rtt_s: float) -> float:
     return _ROUND_RTT_COUNT * rtt_s + _ROUND_SLACK_S
+
+
+def _has_just_filled(gpu: Gpu) -> bool:
+    # The latest pool may have been built during the burst.
+    used_slots = min(gpu.class_used_slots, gpu.earlier_class_used_slots)
+    return gpu.is_full and used_slots < _PRE_BURST_OCCUPANCY * gpu.state.allowed_slots
 
 
 def _count_free_gpus(reservations: Iterable[Reservation]) -> int:

@@ -82,4 +82,5 @@ def _update_class_load(members: Sequence[Gpu]) -> None:
     used_slots = sum([state.used_slots for state in states]) / len(states)
     full_share = sum([state.used_slots >= state.allowed_slots for state in states]) / len(states)
     for gpu in members:
+        gpu.earlier_class_used_slots = gpu.class_used_slots
         gpu.class_used_slots, gpu.class_full_share = used_slots, full_share

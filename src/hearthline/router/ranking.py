@@ -19,6 +19,7 @@ ROUND_COUNT = 3
 _SAMPLE_SIZE = 8
 _MIN_RESERVATION_COUNT = 2
 _MAX_RESERVATION_COUNT = 6
+_SWEEP_RESERVATION_COUNT = 8
 _MAX_MISS_CHANCE = 0.1
 """A first round reserves until the chance that no GPU makes a good offer is below this."""
 _MIN_BUSY_CHANCE = 0.05
@@ -61,6 +62,8 @@ class Round:
     """The typical round trip, as far as the search knows."""
     is_retry: bool
     """A retry asks few GPUs, or the holds of rival requests would spoil every answer."""
+    is_sweep: bool
+    """A sweep looks for a burst's last slots: it asks many GPUs, and none known to be full."""
 
 
 def choose_gpus(
@@ -113,11 +116,12 @@ def choose_gpus(
     # Each pull holds a slot and inflates other predictions, so an easy request asks only two GPUs.
     chosen: dict[Gpu, float] = {}
     miss_chance = 1.0
+    min_count = _SWEEP_RESERVATION_COUNT if search_round.is_sweep else _MIN_RESERVATION_COUNT
     for gpu in sorted(ranks, key=ranks.__getitem__)[: _MAX_RESERVATION_COUNT * search_round.number]:
         chosen[gpu] = costs[gpu]
         miss_chance *= miss_chances[gpu]
         is_enough = search_round.is_retry or miss_chance < _MAX_MISS_CHANCE**search_round.number
-        if is_enough and len(chosen) >= _MIN_RESERVATION_COUNT:
+        if is_enough and len(chosen) >= min_count:
             break
     return chosen
 
@@ -191,4 +195,4 @@ def _sample_gpus(
         ]
     if search_round.number > 1 or pool.full_share > _SPILL_FULL_SHARE or not pool.primary.gpus:
         sample += pool.neighbours.sample_gpus(count, min_rate, rng)
-    return sample
+    return [gpu for gpu in sample if not gpu.is_full] if search_round.is_sweep else sample

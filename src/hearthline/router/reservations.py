@@ -120,8 +120,7 @@ class ReservationSet:
         return [
             gpu
             for gpu, reservation in self.by_gpu.items()
-            if reservation.handle in gpu.node.receivers
-            or gpu.state.used_slots >= gpu.state.allowed_slots
+            if reservation.handle in gpu.node.receivers or gpu.is_full
         ]
 
     def get_first_reply_s(self) -> float:
