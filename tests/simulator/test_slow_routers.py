@@ -7,9 +7,10 @@ import pytest
 from hearthline.journal import keys
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.store import QueueTimeoutError
+from hearthline.protocol.messages import Finish
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
-from hearthline.testbed.scenario import Event, Metro
+from hearthline.testbed.scenario import Event, Links, Metro
 from hearthline.testbed.simulator.journal import SimulatedStore
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
@@ -50,24 +51,72 @@ def test_router_whose_ticks_are_all_late_keeps_its_links():
     assert [link.is_open for link in links] == [True] * 4
 
 
-@pytest.mark.parametrize(
-    ("lookup_s", "expected_code"), [(0.3, "fleet_busy"), (1.5, "journal_unavailable")]
-)
-def test_slow_lookup_of_a_key_does_not_delay_a_refusal(monkeypatch, lookup_s, expected_code):
-    monkeypatch.setattr(RequestJournal, "read_claim", lambda *_: asyncio.sleep(lookup_s))
-    cluster = create_cluster(events=(Event(0, "reclaim", share=1),))
-    get_wall_time, router_id = cluster.runtime.get_wall_time, next(iter(cluster.routers))
-    call = Call("submit", router_id, 0)
-    recorder = CallRecorder(
-        RequestRecord("r0", METRO, "tenant", 500, 90, True, 0, 0), call, get_wall_time
-    )
+@pytest.mark.parametrize("stall_s", [0.1, 0.17, 0.3])
+@pytest.mark.parametrize("gray_share", [0, 0.25])
+def test_router_lag_stretches_no_deadline(stall_s, gray_share):
+    links = Links(rtt_ms=30, gray_share=gray_share)
+    cluster = create_cluster(metros=(Metro(METRO, nodes=4, routers=1),), links=links)
+    (program,) = cluster.routers.values()
 
-    async def submit_keyed_request():
-        await asyncio.sleep(3)
-        async with asyncio.timeout(0.9):
+    async def starve_router():
+        for _ in range(round(5 / stall_s)):
+            program.pause()
+            await asyncio.sleep(stall_s)
+            program.resume()
+            await asyncio.sleep(0.01)
+
+    requests = [create_request(i, 200 * i, output_tokens=5, prompt_tokens=50) for i in range(30)]
+    records = run_requests(cluster, requests, starve_router).history.requests
+    assert {record.deadline_ms for record in records} == {800}
+
+
+def submit_keyed_requests(cluster, *delays_s):
+    """Submit one request after each delay, all with one key, and return their records."""
+    get_wall_time, router_id = cluster.runtime.get_wall_time, next(iter(cluster.routers))
+    records = []
+
+    async def submit_requests():
+        for delay_s in delays_s:
+            await asyncio.sleep(delay_s)
+            call = Call("submit", router_id, get_wall_time())
+            records.append(RequestRecord("r0", METRO, "tenant", 500, 90, True, 0, 0, calls=[call]))
+            recorder = CallRecorder(records[-1], call, get_wall_time)
             await cluster.transport.submit(
                 router_id, create_request(), "r0", recorder, idempotency_key="key"
             )
+            call.ended_at = get_wall_time()
 
-    run_requests(cluster, [], submit_keyed_request)
+    run_requests(cluster, [], submit_requests)
+    return records
+
+
+@pytest.mark.parametrize(
+    ("event", "lookup_s", "expected_code"),
+    [
+        (Event(0, "reclaim", share=1), 0.3, "fleet_busy"),
+        (Event(0, "reclaim", share=1), 1.5, "journal_unavailable"),
+        (Event(2, "pause", role="router", share=1, for_s=0.99), 1.5, "router_stalled"),
+        (Event(2.95, "partition", share=1, for_s=2), 0.09, "fleet_busy"),
+        (Event(2.95, "partition", share=1, for_s=2), 1.5, "journal_unavailable"),
+    ],
+)
+def test_slow_lookup_of_a_key_does_not_delay_a_refusal(monkeypatch, event, lookup_s, expected_code):
+    """A reclaim ends the search at once, and a partition makes it use all of its 800 ms."""
+    monkeypatch.setattr(RequestJournal, "read_claim", lambda *_: asyncio.sleep(lookup_s))
+    (call,) = submit_keyed_requests(create_cluster(events=(event,)), 3)[0].calls
     assert call.error_code == expected_code
+    assert call.ended_at - call.started_at < 0.81
+
+
+def test_repeat_attaches_after_a_search_that_used_all_of_its_time():
+    cluster = create_cluster()
+
+    def delay_links(link, message):
+        if isinstance(message, Finish):
+            for node_id in cluster.homes:
+                cluster.hosts[node_id].rtt_s = 1.0
+
+    cluster.fabric.observers.append(delay_links)
+    first, repeat = submit_keyed_requests(cluster, 0, 0)
+    assert repeat.request_id == first.request_id is not None
+    assert repeat.acknowledged_at - repeat.calls[0].started_at == pytest.approx(0.8, abs=0.05)

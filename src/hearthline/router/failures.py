@@ -22,6 +22,9 @@ JOURNAL_UNAVAILABLE = Failure(
 JOURNAL_FULL = Failure(
     503, "journal_unavailable", "The journal is near its quota and takes no new requests."
 )
+KEY_EXPIRED = Failure(
+    503, "journal_unavailable", "The Idempotency-Key expired during its lookup. Send it again."
+)
 METRO_UNAVAILABLE = Failure(
     503, "metro_unavailable", "No router of the metro that accepted this request is reachable."
 )

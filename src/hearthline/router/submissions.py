@@ -1,20 +1,18 @@
 """From a client's submission to an acknowledged request. A refusal writes nothing."""
 
 import asyncio
-import hashlib
 from collections import defaultdict
-from http import HTTPStatus
 
 from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S
 from hearthline.journal.records import Mode, Record, RequestInfo, Work
 from hearthline.journal.requests import DuplicateKeyError, VersionedRecord
-from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Priority
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
 from hearthline.router import failures
 from hearthline.router.context import RouterContext
 from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand, compute_deadline_s
+from hearthline.router.key_lookup import KeyLookup
 from hearthline.router.lifecycle import OwnedRequest
 from hearthline.router.overload import Admission, Load, OverloadControl, measure_occupancy
 from hearthline.router.ownership import OwnedRequests
@@ -30,8 +28,6 @@ _CERTAIN_OVERFLOW_RATIO = 2
 """A prompt estimated at this many contexts is refused at once. Below it, an engine decides."""
 _MAX_LOAD_REFUSAL_S = 0.5
 """A search that fails later than this has waited for slow links, which shedding cannot help."""
-_MIN_LOOKUP_TIMEOUT_S = 0.1
-"""For the idempotency key of a request whose search has used all the time for a busy reply."""
 _TOLERATED_LATENESS_S = 0.15
 """Only a stall of the router makes a search end this much too late."""
 
@@ -46,37 +42,39 @@ class SubmissionHandler:
 
     async def submit(self, submission: Submission) -> RequestInfo | str:
         """Return the accepted request, or the ID of the first one with its idempotency key."""
-        idempotency_hash = _hash_idempotency_key(submission)
-        lookup_timeout_s = None
+        is_keyed = submission.idempotency_key is not None
+        lookup = KeyLookup(self._context, submission) if is_keyed else None
         try:
-            offer, deadline_s = await self._place_request(submission)
-            return await self._accept_request(submission, offer, deadline_s, idempotency_hash)
-        except DuplicateKeyError:
-            # Reported only if the key has expired since.
-            failure = failures.FLEET_BUSY
-        except RequestError as error:
-            failure = error.failure
-            if failure.status == HTTPStatus.TOO_MANY_REQUESTS:
-                elapsed_s = self._context.runtime.get_time() - submission.received_at
-                lookup_timeout_s = max(TARGET_FIRST_TOKEN_S - elapsed_s, _MIN_LOOKUP_TIMEOUT_S)
-        if failure is failures.FLEET_BUSY:
-            failure = self._classify_missing_offer()
-        if idempotency_hash and failure is not failures.JOURNAL_UNAVAILABLE:
-            try:
-                async with asyncio.timeout(lookup_timeout_s):
-                    claim = await self._context.journal.read_claim(idempotency_hash)
-            except (StoreUnavailableError, TimeoutError):
-                claim, failure = None, failures.JOURNAL_UNAVAILABLE
-            if claim and claim.body_hash == submission.body_hash:
-                return claim.request_id
-            failure = failures.KEY_REUSED if claim else failure
-        self._context.metrics.refusals.labels(failure.code).inc()
-        raise RequestError(failures.add_retry_delay(failure, self._context.runtime.add_jitter))
+            result: RequestInfo | Failure | str = await self._try_request(submission, lookup)
+            if lookup and isinstance(result, Failure):
+                result = await lookup.resolve_refusal(result)
+        finally:
+            if lookup:
+                lookup.cancel()
+        if not isinstance(result, Failure):
+            return result
+        self._context.metrics.refusals.labels(result.code).inc()
+        raise RequestError(failures.add_retry_delay(result, self._context.runtime.add_jitter))
 
     def abandon(self, request_id: str) -> None:
         request = self._requests.get_request(request_id)
         if request and not request.info.idempotency_hash:
             request.fail(failures.CLIENT_GONE)
+
+    async def _try_request(
+        self, submission: Submission, lookup: KeyLookup | None
+    ) -> RequestInfo | Failure:
+        try:
+            offer, deadline_s = await self._place_request(submission)
+            if lookup:
+                lookup.cancel()  # The creation checks the key, and may find a newer claim.
+            idempotency_hash = lookup.idempotency_hash if lookup else b""
+            return await self._accept_request(submission, offer, deadline_s, idempotency_hash)
+        except DuplicateKeyError:
+            return failures.KEY_EXPIRED  # Reported only if the lookup no longer finds the key.
+        except RequestError as error:
+            is_busy = error.failure is failures.FLEET_BUSY
+            return self._classify_missing_offer() if is_busy else error.failure
 
     def _classify_missing_offer(self) -> Failure:
         """Busy means load. If the cause may be this router, its client should try another."""
@@ -229,10 +227,3 @@ class SubmissionHandler:
         context.metrics.accepted.inc()
         context.hedge_budget.record_acceptance()
         return info
-
-
-def _hash_idempotency_key(submission: Submission) -> bytes:
-    if submission.idempotency_key is None:
-        return b""
-    scoped_key = f"{submission.tenant}\n{submission.idempotency_key}"
-    return hashlib.sha256(scoped_key.encode(errors="surrogatepass")).digest()
