@@ -27,7 +27,6 @@ class RouterContext:
     fleet: Fleet
     placer: Placer
     metrics: Metrics = field(default_factory=Metrics)
-    loop_lag: LoopLag = field(default_factory=LoopLag)
     commit_lag: CommitLag = field(default_factory=CommitLag)
     hedge_budget: HedgeBudget = field(default_factory=HedgeBudget)
     has_journal_space: bool = True
@@ -49,6 +48,10 @@ class RouterContext:
         if self.is_starting:
             ready_at = max(self._ready_at, self.runtime.get_time() + _REDIAL_GAP_S)
             self._ready_at = min(ready_at, self._started_at + _MAX_START_S)
+
+    @property
+    def loop_lag(self) -> LoopLag:
+        return self.fleet.loop_lag
 
     @property
     def is_starting(self) -> bool:

@@ -13,6 +13,7 @@ from hearthline.router.link_health import Reputation
 from hearthline.router.node_link import TICK_INTERVAL_S, Gpu, NodeLink
 from hearthline.router.pools import Pool
 from hearthline.router.prefixes import MAX_PREFIX_COUNT, PrefixIndex
+from hearthline.router.saturation import LoopLag
 from hearthline.runtime import Runtime
 
 MAX_MODEL_COUNT = 1000
@@ -36,6 +37,8 @@ class Fleet:
         """Nodes that keep their attempts and get no new ones."""
         self.is_mostly_silent = False
         """Most links are silent, so the fault is probably on this router's side."""
+        self.loop_lag = LoopLag()
+        """The router's own delay, which no link must be blamed for."""
         self._metro = metro
         self._runtime = runtime
         self._links: dict[NodeLink, None] = {}
@@ -49,7 +52,8 @@ class Fleet:
         self._neighbour_addresses: list[Sequence[str]] = []
 
     def accept_link(self, link: Link) -> NodeLink:
-        node = NodeLink(link, self, self._reputations[link.peer.name], self._runtime.get_time)
+        reputation, get_time = self._reputations[link.peer.name], self._runtime.get_time
+        node = NodeLink(link, self, reputation, get_time, self.loop_lag.get_input_wait_s)
         self._links[node] = None
         return node
 

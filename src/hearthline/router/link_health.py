@@ -5,15 +5,22 @@ Both are judged on the connection that carries requests and tokens.
 
 import math
 
+HEALTHY_RTT_S = 0.06
+"""Only a slower median link stretches a default deadline."""
 GRAY_RTT_S = 0.15
 UNRESPONSIVE_AFTER_S = 0.5
-"""A probe that is this much later than the usual round trip marks its link unresponsive."""
+"""A probe that is this much later than the usual round trip marks its link unresponsive.
+
+A link is gray once a probe is that late, or a slow one and its confirmation are together.
+"""
 
 _PROBE_INTERVAL_S = 1.0
 _GRAY_SAMPLE_COUNT = 2
 _HEALED_SAMPLE_COUNT = 3
 _RTT_SMOOTHING = 0.25
 _PENALTY_HALF_LIFE_S = 10.0
+_TENANT_PENALTY_LIFETIME_S = 10 * _PENALTY_HALF_LIFE_S
+_FAULT_PENALTY_S = 0.5
 _MAX_PENALTY_S = 8.0
 _TOLERATED_LATENESS_S = 0.15
 _SLOW_OUTPUT_PENALTY_S = 2.0
@@ -26,9 +33,12 @@ class LinkHealth:
     """Round-trip times of one link. A probe is a ping or a reservation; one is timed at a time."""
 
     __slots__ = (
+        "_fast_sample_count",
+        "_last_elapsed_s",
         "_last_sample_s",
-        "_opposing_sample_count",
         "_probe_sent_at",
+        "_slow_sample_count",
+        "_slow_since",
         "is_gray",
         "is_unresponsive",
         "next_probe_at",
@@ -44,8 +54,10 @@ class LinkHealth:
         self.probe_handle: int | None = None
         self.next_probe_at = -math.inf
         self._probe_sent_at = 0.0
-        self._last_sample_s = math.inf
-        self._opposing_sample_count = 0
+        self._last_sample_s = self._last_elapsed_s = math.inf
+        self._fast_sample_count = self._slow_sample_count = 0
+        self._slow_since = math.inf
+        """When the probe of the first of the consecutive slow samples was sent."""
 
     def start_probe(self, handle: int, now: float) -> None:
         if self.probe_handle is None:
@@ -58,28 +70,50 @@ class LinkHealth:
         return max(0.0, now - self._probe_sent_at - self.rtt_s)
 
     def check_probe(self, now: float) -> None:
+        """Judge the unanswered probe, since lost segments can delay its reply without limit."""
         if self.get_overdue_s(now) > UNRESPONSIVE_AFTER_S:
             self.is_unresponsive = True
+        slow_since = min(self._slow_since, self._probe_sent_at)
+        if now - slow_since - self.rtt_s > UNRESPONSIVE_AFTER_S:
+            self.is_gray, self._fast_sample_count = True, 0
 
-    def finish_probe(self, now: float) -> None:
-        sample_s = now - self._probe_sent_at
+    def finish_probe(self, now: float, input_wait_s: float = 0.0) -> None:
+        """`input_wait_s` is the longest that the reply may have waited for the router's loop."""
+        elapsed_s = now - self._probe_sent_at
+        # That wait neither raises an estimate above `HEALTHY_RTT_S`, nor lowers a higher one.
+        sample_s = min(elapsed_s, max(elapsed_s - input_wait_s, self.rtt_s, HEALTHY_RTT_S))
         is_first = self._last_sample_s == math.inf
         # The lower of two samples ignores a single retransmission or scheduling delay.
         filtered_s = min(sample_s, self._last_sample_s)
-        self._last_sample_s = sample_s
-        self.probe_handle, self.is_unresponsive = None, False
-        is_opposing = (sample_s > GRAY_RTT_S) != self.is_gray
-        self._opposing_sample_count = self._opposing_sample_count + 1 if is_opposing else 0
-        if self._opposing_sample_count >= (
-            _HEALED_SAMPLE_COUNT if self.is_gray else _GRAY_SAMPLE_COUNT
-        ):
-            self.is_gray, self._opposing_sample_count, self.rtt_s = not self.is_gray, 0, filtered_s
-        elif is_first or filtered_s < self.rtt_s / 2:
+        has_changed = self._update_verdict(is_slow=sample_s > GRAY_RTT_S)
+        if has_changed or is_first or filtered_s < self.rtt_s / 2:
             self.rtt_s = filtered_s
         else:
             self.rtt_s += _RTT_SMOOTHING * (filtered_s - self.rtt_s)
-        needs_confirmation = is_first or self._opposing_sample_count
+        needs_confirmation = (
+            is_first
+            or self._slow_sample_count == 1
+            or (self.is_gray and self._fast_sample_count)
+            # The lag may have hidden a slow link. One repeat adds little to a saturated router.
+            or self._last_elapsed_s <= GRAY_RTT_S < elapsed_s
+        )
+        self._last_sample_s, self._last_elapsed_s = sample_s, elapsed_s
+        self.probe_handle, self.is_unresponsive = None, False
         self.next_probe_at = now if needs_confirmation else now + _PROBE_INTERVAL_S
+
+    def _update_verdict(self, *, is_slow: bool) -> bool:
+        """Count a sample, and return whether it confirms a change of the link."""
+        if is_slow:
+            self._slow_sample_count, self._fast_sample_count = self._slow_sample_count + 1, 0
+            self._slow_since = min(self._slow_since, self._probe_sent_at)
+            has_changed = self._slow_sample_count == _GRAY_SAMPLE_COUNT
+        else:
+            self._slow_sample_count, self._fast_sample_count = 0, self._fast_sample_count + 1
+            self._slow_since = math.inf
+            has_changed = self.is_gray and self._fast_sample_count == _HEALED_SAMPLE_COUNT
+        if has_changed:
+            self.is_gray = is_slow
+        return has_changed
 
 
 class Reputation:
@@ -96,6 +130,7 @@ class Reputation:
         "_refusal_count",
         "_refusals_by_tenant",
         "_refused_tenants",
+        "_tenant_penalties",
         "_updated_at",
     )
 
@@ -109,14 +144,18 @@ class Reputation:
         self._lost_at = -math.inf
         self._banned_until = -math.inf
         self._refused_tenants: set[str] = set()
+        self._tenant_penalties: dict[str, tuple[float, float]] = {}
+        """A penalty and its time, for each tenant that the node has refused recently."""
 
     def is_banned(self, now: float) -> bool:
         return now < self._banned_until
 
-    def get_penalty_s(self, now: float) -> float:
-        if not self._penalty_s:
-            return 0.0
-        return self._penalty_s * math.exp2((self._updated_at - now) / _PENALTY_HALF_LIFE_S)
+    def get_penalty_s(self, now: float, tenant: str | None = None) -> float:
+        """Return the penalty for every request, plus that for the requests of `tenant`."""
+        penalty_s = self._penalty_s and _decay_penalty(self._penalty_s, self._updated_at, now)
+        if tenant in self._tenant_penalties:
+            penalty_s += _decay_penalty(*self._tenant_penalties[tenant], now)
+        return penalty_s
 
     def record_first_token(self, lateness_s: float, now: float) -> None:
         if lateness_s > _TOLERATED_LATENESS_S:
@@ -128,7 +167,7 @@ class Reputation:
 
     def record_fault(self, now: float) -> None:
         """Count an attempt that the node pulled and did not serve. Repeats double the penalty."""
-        self._add_penalty(0.5 + self.get_penalty_s(now), now)
+        self._add_penalty(_FAULT_PENALTY_S + self.get_penalty_s(now), now)
 
     def record_loss(self, granted_at: float, now: float) -> None:
         """Count an attempt lost to a power cut or a closed link, as far as the router can tell.
@@ -142,8 +181,9 @@ class Reputation:
     def record_refusal(self, tenant: str, now: float) -> None:
         """Count a request that the node called invalid.
 
-        One tenant's requests may all be invalid, so a penalty needs a second one. A refusal is
-        believed if another node, which completes requests, has refused that tenant too.
+        A refusal is believed if another node, which completes requests, has refused that tenant
+        too. Otherwise it costs rank for that tenant's requests. They may all be invalid, so a
+        penalty for every request needs a second tenant.
         """
         others = [
             (reputation, refused_at)
@@ -154,6 +194,7 @@ class Reputation:
             self._refusals_by_tenant[tenant] = [*others[-1:], (self, now)]
         if others:
             return
+        self._add_tenant_penalty(tenant, now)
         self._refused_tenants.add(tenant)
         self._refusal_count += 1
         if self._refusal_count > _TOLERATED_REFUSAL_COUNT and len(self._refused_tenants) > 1:
@@ -173,3 +214,14 @@ class Reputation:
     def _add_penalty(self, penalty_s: float, now: float) -> None:
         self._penalty_s = min(self.get_penalty_s(now) + penalty_s, _MAX_PENALTY_S)
         self._updated_at = now
+
+    def _add_tenant_penalty(self, tenant: str, now: float) -> None:
+        penalties = self._tenant_penalties
+        previous_s = _decay_penalty(*penalties.pop(tenant, (0.0, now)), now)
+        penalties[tenant] = min(2 * previous_s + _FAULT_PENALTY_S, _MAX_PENALTY_S), now
+        while now - penalties[oldest := next(iter(penalties))][1] > _TENANT_PENALTY_LIFETIME_S:
+            del penalties[oldest]
+
+
+def _decay_penalty(penalty_s: float, updated_at: float, now: float) -> float:
+    return penalty_s * math.exp2((updated_at - now) / _PENALTY_HALF_LIFE_S)

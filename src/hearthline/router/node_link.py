@@ -66,6 +66,7 @@ class Gpu:
     __slots__ = (
         "class_full_share",
         "class_used_slots",
+        "earlier_class_used_slots",
         "index",
         "info",
         "node",
@@ -81,8 +82,14 @@ class Gpu:
         self.state_at = 0.0
         self.class_used_slots = 0.0
         """The mean of `used_slots` over GPUs of similar speed."""
+        self.earlier_class_used_slots = 0.0
+        """The same in the previous pool."""
         self.class_full_share = 0.0
         """The share of those GPUs that have no free slot."""
+
+    @property
+    def is_full(self) -> bool:
+        return self.state.used_slots >= self.state.allowed_slots
 
 
 class NodeLink:
@@ -92,6 +99,7 @@ class NodeLink:
         "_accepts_compression",
         "_counted_since",
         "_fleet",
+        "_get_input_wait_s",
         "_get_time",
         "_last_handle",
         "_message_count",
@@ -111,6 +119,7 @@ class NodeLink:
         fleet: FleetListener,
         reputation: Reputation,
         get_time: Callable[[], float],
+        get_input_wait_s: Callable[[float], float],
     ) -> None:
         self.link = link
         self.node_id = link.peer.name
@@ -123,6 +132,7 @@ class NodeLink:
         self._accepts_compression = False
         self._fleet = fleet
         self._get_time = get_time
+        self._get_input_wait_s = get_input_wait_s
         self._last_handle = 0
         self._message_count = 0
         self._counted_since = get_time()
@@ -139,7 +149,10 @@ class NodeLink:
         if self.silent_tick_count > _TIMEOUT_TICK_COUNT:
             self.link.close(f"no message for {LINK_TIMEOUT_S:g} s")
         elif self.health.probe_handle is not None:
+            was_gray = self.health.is_gray
             self.health.check_probe(now)
+            if was_gray != self.health.is_gray:
+                self._fleet.handle_gray_change(self)
         elif now >= self.health.next_probe_at:
             self.send_ping(now)
 
@@ -228,7 +241,7 @@ class NodeLink:
         now, health = self._get_time(), self.health
         if handle == health.probe_handle:
             was_gray, was_unresponsive = health.is_gray, health.is_unresponsive
-            health.finish_probe(now)
+            health.finish_probe(now, self._get_input_wait_s(now))
             if was_gray != health.is_gray:
                 self._fleet.handle_gray_change(self)
             if was_unresponsive:

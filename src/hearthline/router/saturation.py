@@ -9,6 +9,7 @@ from hearthline.runtime import Runtime
 
 _INTERVAL_S = 0.05
 _GAIN = 0.25
+_PROMPT_LAG_S = 0.01
 _STALL_SAMPLE_COUNT = 6
 """A connection that waited in the backlog is read several loop iterations after a stall."""
 _MIN_REQUEST_COUNT = 100
@@ -50,6 +51,15 @@ class LoopLag(_MeanLag):
     def get_stall_s(self, now: float) -> float:
         """Return the length of a stall that has just ended, whether or not the timer has run."""
         return max(*self._recent_lags_s, now - self._due_at)
+
+    def get_input_wait_s(self, now: float) -> float:
+        """Return the longest that input read at `now` may have waited, or 0 if the loop is prompt.
+
+        Input is read between any two samples, and a stall may begin an interval before one is due.
+        """
+        if self._recent_lags_s[-1] + max(0.0, now - self._due_at) < _PROMPT_LAG_S:
+            return 0.0
+        return now - self._due_at + self._recent_lags_s[-1] + 2 * _INTERVAL_S
 
     def compute_shed_share(self, request_count: int) -> float:
         """Return the share of new requests to refuse, with `request_count` in progress."""
