@@ -113,6 +113,26 @@ async def test_watermark_waits_for_a_response_in_flight(open_mock_store):
     assert (await store.get_watermark()).revision == (await write).revision
 
 
+async def test_watermark_does_not_wait_for_a_later_batch(open_mock_store):
+    is_released = asyncio.Event()
+
+    async def answer_only_deletes(request):
+        if b"request_range" in await request.read():
+            is_released.set()
+            await hang(request)
+        await is_released.wait()
+        return await succeed(request)
+
+    store, _ = await open_mock_store(answer_only_deletes)
+    earlier = asyncio.create_task(store.transact(Transaction(deletes=[b"key"])))
+    watermark = asyncio.create_task(store.get_watermark())
+    await asyncio.sleep(0.01)
+    later = asyncio.create_task(store.transact(Transaction(reads=[b"key"], is_urgent=True)))
+    assert (await watermark).revision == (await earlier).revision
+    await asyncio.sleep(0.01)
+    assert later.cancel()
+
+
 async def test_slow_cluster_gets_one_copy_of_a_batch(open_mock_store):
     async def succeed_slowly(request):
         await asyncio.sleep(MAX_TRY_TIMEOUT_S + 0.1)

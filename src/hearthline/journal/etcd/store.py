@@ -91,8 +91,7 @@ class EtcdStore:
 
     async def get_watermark(self) -> CommitWatermark | None:
         """Return the latest commit seen, including any whose response is still on its way."""
-        for queue in self._queues:
-            await queue.wait_for_started_batches()
+        await asyncio.gather(*(queue.wait_for_started_batches() for queue in self._queues))
         return self._watermark
 
     async def close(self) -> None:
