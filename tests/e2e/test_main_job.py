@@ -231,6 +231,13 @@ def test_background_response_is_polled_to_completion(client, other_client):
     assert_single_run(client.responses.retrieve(created.id).output_text, 30)
 
 
+def test_repeated_background_call_returns_the_current_state(client, other_client):
+    request = build_response_request(background=True, extra_headers=create_key_header())
+    response_id = client.responses.create(**request).id
+    wait_until(lambda: client.responses.retrieve(response_id).status == "completed")
+    assert other_client.responses.create(**request) == client.responses.retrieve(response_id)
+
+
 def test_background_response_is_cancelled(client, other_client):
     request = build_response_request(ENDLESS_TOKEN_COUNT, background=True)
     response_id = client.responses.create(**request).id

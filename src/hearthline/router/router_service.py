@@ -8,7 +8,7 @@ from hearthline.router.context import RouterContext
 from hearthline.router.queries import Operation, Query
 from hearthline.router.readers import find_cursor_conflict
 from hearthline.router.resolver import Resolver
-from hearthline.router.service import Cursor, Sink, Submission, get_info
+from hearthline.router.service import Cursor, Sink, Submission
 from hearthline.router.submissions import SubmissionHandler
 from hearthline.router.tenants import Tenants
 
@@ -43,11 +43,11 @@ class RouterService:
     def list_models(self) -> list[str]:
         return self._context.fleet.list_models()
 
-    async def submit(self, submission: Submission) -> RequestInfo:
+    async def submit(self, submission: Submission) -> RequestInfo | Outcome:
         accepted = await self._submissions.submit(submission)
         if isinstance(accepted, RequestInfo):
             return accepted
-        return get_info(await self.describe(submission.tenant, accepted))
+        return await self.describe(submission.tenant, accepted)
 
     def abandon(self, request_id: str) -> None:
         self._submissions.abandon(request_id)

@@ -61,10 +61,10 @@ class RequestService(Protocol):
 
     def list_models(self) -> list[str]: ...
 
-    async def submit(self, submission: Submission) -> RequestInfo:
+    async def submit(self, submission: Submission) -> RequestInfo | Outcome:
         """Admit, place and commit a request. After the return, its ID may go to the client.
 
-        A repeated idempotency key returns the first request's information.
+        A repeated idempotency key returns the first request's current state, as `describe` does.
         """
 
     def abandon(self, request_id: str) -> None:

@@ -96,11 +96,12 @@ class Endpoints(abc.ABC):
         except RecursionError:
             message = "The request body is nested too deeply."
             raise create_invalid_request_error(message, code="invalid_json") from None
-        info = await self._service.submit(submission)
+        state = await self._service.submit(submission)
+        info = get_info(state)
         if is_streaming:
             return await self._serve_stream(request, info, Cursor(is_fresh=True), -1)
         if info.mode is Mode.BACKGROUND:
-            return await self._create_state_response(info)
+            return await self._create_state_response(state)
         return await self._wait_for_outcome(info)
 
     async def _handle_retrieve(self, request: web.Request) -> web.StreamResponse:

@@ -54,7 +54,7 @@ class _Handler:
             idempotency_key=key,
             body_hash=hashlib.sha256(body).digest() if key else b"",
         )
-        info = await self._service.submit(submission)
+        info = get_info(await self._service.submit(submission))
         if mode is Mode.STREAMING:
             await self._serve_stream(info, Cursor(is_fresh=True))
         elif info.mode is Mode.BACKGROUND:
