@@ -24,7 +24,7 @@ def run_process(main: Coroutine[Any, Any, _T]) -> _T:
     # The default threshold causes collections of about 50 ms while streams ramp up.
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)
-    return uvloop.run(main, loop_factory=_create_loop)
+    return uvloop.run(main, loop_factory=create_loop)
 
 
 def run_until_signal(main: Coroutine[Any, Any, _T]) -> _T | None:
@@ -54,10 +54,18 @@ def watch_stop_signals() -> asyncio.Queue[signal.Signals]:
     return received
 
 
-def _create_loop() -> uvloop.Loop:
+def create_loop() -> uvloop.Loop:
+    """Return a loop that does not log a peer's disconnect as an error."""
+    logging.getLogger("asyncio").addFilter(_should_log_record)
     loop = uvloop.new_event_loop()
     loop.set_exception_handler(_handle_loop_error)
     return loop
+
+
+def _should_log_record(record: logging.LogRecord) -> bool:
+    # After a peer's FIN, uvloop's TLS transport warns of writes for one iteration in which its
+    # `is_closing` is still false, so a writer cannot avoid them. `connection_lost` follows.
+    return record.msg != "SSL connection is closed"
 
 
 def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

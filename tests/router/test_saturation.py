@@ -10,6 +10,7 @@ import uvloop
 
 from hearthline.protocol.listener import Listener
 from hearthline.router.context import RouterContext
+from hearthline.router.reservations import ReservationSet
 from hearthline.router.saturation import CommitLag, LoopLag
 from hearthline.runtime import Runtime
 
@@ -63,6 +64,24 @@ def test_router_with_few_requests_sheds_nothing():
     assert measure_shed_share([1] * 40, request_count=10) == 0
 
 
+@pytest.mark.parametrize("waiter", ["lag sample", "search"])
+async def test_expired_timer_waits_for_partly_read_input(waiter):
+    deferred_calls, loop_lag = asyncio.Queue(), LoopLag()
+    runtime = Runtime(call_after_input=deferred_calls.put_nowait)
+    task = asyncio.create_task(
+        loop_lag.run(runtime)
+        if waiter == "lag sample"
+        else ReservationSet(None, runtime, None).wait_until(bool, runtime.get_time())
+    )
+    finish_input = await asyncio.wait_for(deferred_calls.get(), 5)
+    await asyncio.sleep(0.02)
+    assert not (task.done() or loop_lag.mean_lag_s)
+    finish_input()
+    await asyncio.sleep(0)
+    assert task.done() if waiter == "search" else loop_lag.get_stall_s(0) >= 0.02
+    task.cancel()
+
+
 def start_writes(commit_lag: CommitLag, count: int, now: float) -> None:
     for index in range(count):
         commit_lag.start_write(f"r{index}", now)
@@ -113,5 +132,5 @@ def test_stall_is_remembered_while_the_backlog_is_read_and_then_forgotten(monkey
 
     monkeypatch.setattr("hearthline.router.saturation.asyncio", SimpleNamespace(sleep=sleep))
     with pytest.raises(TimeoutError):
-        uvloop.run(loop_lag.run(SimpleNamespace(get_time=lambda: clock_s[0])))
+        uvloop.run(loop_lag.run(Runtime(get_time=lambda: clock_s[0])))
     assert stalls_s == [0, 6, 6, 6, 6, 6, 6, 0, 0]

@@ -10,11 +10,14 @@ import logging
 import select
 import socket
 import ssl
-from collections.abc import Callable
+import weakref
+from collections.abc import Callable, Iterable
+from typing import cast
 
 import aiofastnet
 
 from hearthline.protocol.addresses import split_address
+from hearthline.protocol.sliced_reader import SlicedReader
 
 _BACKLOG = 4096
 _ERROR_PAUSE_S = 0.1
@@ -26,7 +29,10 @@ _logger = logging.getLogger(__name__)
 
 
 class Listener:
-    """By default it empties its backlog. A lower `accept_limit` leaves time for other work."""
+    """By default it empties its backlog. A lower `accept_limit` leaves time for other work.
+
+    If `reader` is given, it reads the connections, and `accept_limit` applies to each pass.
+    """
 
     def __init__(
         self,
@@ -34,11 +40,15 @@ class Listener:
         create_protocol: Callable[[], asyncio.Protocol],
         ssl_context: ssl.SSLContext | None,
         accept_limit: int = _BACKLOG,
+        reader: SlicedReader | None = None,
     ) -> None:
+        self.transports = weakref.WeakSet[asyncio.Transport]()
+        """Of the accepted connections, which outlive `close`."""
         self._accept_limit = accept_limit
         self._create_protocol = create_protocol
         self._ssl_context = ssl_context
         self._loop = asyncio.get_running_loop()
+        self._reader = reader or self._loop
         self._tasks: set[asyncio.Task[None]] = set()
         family, *_, socket_address = socket.getaddrinfo(*split_address(address))[0]
         self._socket = socket.create_server(socket_address, family=family, backlog=_BACKLOG)
@@ -49,14 +59,15 @@ class Listener:
         self._resume_accepting()
 
     def close(self) -> None:
-        self._loop.remove_reader(self._socket)
+        if self._socket.fileno() >= 0:
+            self._reader.remove_reader(self._socket.fileno())
         self._socket.close()
         for task in self._tasks:
             task.cancel()
 
     def _resume_accepting(self) -> None:
         if self._socket.fileno() >= 0:
-            self._loop.add_reader(self._socket, self._accept_connections)
+            self._reader.add_reader(self._socket.fileno(), self._accept_connections)
 
     def _accept_connections(self) -> None:
         accepted_count = 0
@@ -68,7 +79,7 @@ class Listener:
             except OSError as error:
                 # Out of descriptors, the socket would stay readable and the loop would spin.
                 _logger.warning("cannot accept a connection", extra={"error": str(error)})
-                self._loop.remove_reader(self._socket)
+                self._reader.remove_reader(self._socket.fileno())
                 self._loop.call_later(_ERROR_PAUSE_S, self._resume_accepting)
                 return
             if self._ssl_context and _has_peer_closed(connection):
@@ -85,18 +96,26 @@ class Listener:
         buffer_bytes = _TLS_BUFFER_BYTES if self._ssl_context else None
         try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
-                await aiofastnet.connect_accepted_socket(
-                    self._loop,
+                transport, _ = await aiofastnet.connect_accepted_socket(
+                    cast(asyncio.AbstractEventLoop, self._reader),
                     self._create_protocol,
                     connection,
                     ssl=self._ssl_context,
                     ssl_incoming_bio_size=buffer_bytes,
                     ssl_outgoing_bio_size=buffer_bytes,
                 )
+            self.transports.add(transport)
         except OSError as error:
             # The client left, or failed the TLS handshake. The traceback holds the transport,
             # which holds the error: a cycle with the TLS buffers.
             error.__traceback__ = None
+
+
+async def abort_transports(transports: Iterable[asyncio.Transport]) -> None:
+    """End shutdowns that wait for a peer: aiofastnet prints an error for each one left at exit."""
+    for transport in list(transports):
+        transport.abort()
+    await asyncio.sleep(0)  # A transport closes its socket in the loop's next iteration.
 
 
 def _has_peer_closed(connection: socket.socket) -> bool:

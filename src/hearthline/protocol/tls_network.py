@@ -16,14 +16,15 @@ from hearthline.protocol.credentials import (
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.framing import MAX_FRAME_BYTES, FrameDecoder, encode_frame
 from hearthline.protocol.link import HandlerFactory, Identity, LinkHandler
-from hearthline.protocol.listener import Listener
+from hearthline.protocol.listener import Listener, abort_transports
 from hearthline.protocol.messages import Goodbye, Message
+from hearthline.protocol.sliced_reader import SlicedReader
 
 CONNECT_TIMEOUT_S = 5.0
 MAX_WRITE_BUFFER_BYTES = 4 * MAX_FRAME_BYTES
 """A link whose peer leaves more than this unread is closed."""
 
-_HANDSHAKES_PER_ITERATION = 8
+_HANDSHAKES_PER_PASS = 8
 """Each takes a few ms, and all of a metro's homes dial a restarted router within a second."""
 _SHUTDOWN_TIMEOUT_S = 1.0
 _MAX_REASON_LENGTH = 500
@@ -142,13 +143,12 @@ class TlsNetwork:
                 local_addr=self._source_address,
             )
 
-    def listen(self, address: str, create_handler: HandlerFactory) -> Listener:
+    def listen(
+        self, address: str, create_handler: HandlerFactory, reader: SlicedReader | None = None
+    ) -> Listener:
         ssl_context = create_server_context(self._credentials_directory)
         create_link = functools.partial(_TlsLink, create_handler, self._transports)
-        return Listener(address, create_link, ssl_context, _HANDSHAKES_PER_ITERATION)
+        return Listener(address, create_link, ssl_context, _HANDSHAKES_PER_PASS, reader)
 
     async def abort_connections(self) -> None:
-        """End TLS shutdowns in progress: aiofastnet prints an error for each one left at exit."""
-        for transport in list(self._transports):
-            transport.abort()
-        await asyncio.sleep(0)  # A transport closes its socket in the loop's next iteration.
+        await abort_transports(self._transports)

@@ -133,6 +133,7 @@ class Router:
         while True:
             slept_at = context.runtime.get_time()
             await asyncio.sleep(TICK_INTERVAL_S)
+            await context.runtime.wait_for_input()
             now = context.runtime.get_time()
             if now - slept_at > SESSION_TIMEOUT_S:
                 context.resumed_at = now

@@ -15,7 +15,8 @@ from hearthline.journal.stores import open_store
 from hearthline.process import watch_stop_signals
 from hearthline.protocol.authority import check_identity
 from hearthline.protocol.link import Identity, Role
-from hearthline.protocol.listener import Listener
+from hearthline.protocol.listener import Listener, abort_transports
+from hearthline.protocol.sliced_reader import SlicedReader
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.api import create_application
@@ -36,10 +37,12 @@ async def serve_router(
     read_config: Callable[[], RouterConfig], create_placer: type[Placer] = Placer
 ) -> None:
     """Serve until a signal. SIGTERM drains first, and SIGHUP calls `read_config` again."""
-    config, runtime = read_config(), Runtime()
+    config, link_reader = read_config(), SlicedReader()
+    runtime = Runtime(call_after_input=link_reader.call_after_pass)
     stop_signals = watch_stop_signals()
     server_logger.addFilter(is_safe_to_log)
     async with contextlib.AsyncExitStack() as stack:
+        stack.callback(link_reader.close)
         try:
             identity = Identity(Role.ROUTER, config.router_id, config.metro)
             check_identity(config.credentials_directory, identity)
@@ -54,7 +57,7 @@ async def serve_router(
             if config.enrolment:
                 enrolment, ssl_context = create_enrolment_server(router, config.enrolment)
                 await _serve_http(stack, enrolment, config.enrolment.address, ssl_context)
-            link_listener = network.listen(config.link_address, router.accept_link)
+            link_listener = network.listen(config.link_address, router.accept_link, link_reader)
         except (OSError, ValueError) as error:
             raise ConfigError(f"router {config.router_id} cannot start: {error}") from error
         router.start(manage_garbage(router.requests.__len__), manage_huge_pages())
@@ -111,6 +114,8 @@ async def _serve_http(
         shutdown_timeout=_HTTP_SHUTDOWN_TIMEOUT_S,
     )
     await runner.setup()
-    stack.push_async_callback(runner.cleanup)
     assert runner.server
-    stack.callback(Listener(address, runner.server, ssl_context).close)
+    listener = Listener(address, runner.server, ssl_context)
+    stack.push_async_callback(abort_transports, listener.transports)
+    stack.push_async_callback(runner.cleanup)
+    stack.callback(listener.close)

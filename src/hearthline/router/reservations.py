@@ -1,6 +1,7 @@
 """The reservations of one placement, and the pulls that answer them."""
 
 import asyncio
+import functools
 import math
 from collections.abc import Callable
 
@@ -78,6 +79,7 @@ class ReservationSet:
         self._created_at = runtime.get_time()
         self._answered_at = math.inf
         self._get_time = runtime.get_time
+        self._call_after_input = runtime.call_after_input
         self._price_pull = price_pull
         self._is_done: Callable[[], object] = bool
         self._waiter: asyncio.Future[None] | None = None
@@ -148,7 +150,9 @@ class ReservationSet:
             return
         loop = asyncio.get_running_loop()
         self._is_done, self._waiter = is_done, loop.create_future()
-        timer = loop.call_later(timeout_at - self._get_time(), self._wake_waiter)
+        # The deferred call can outlive this wait, and must not end the next one.
+        wake_waiter = functools.partial(_resolve_future, self._waiter)
+        timer = loop.call_later(timeout_at - self._get_time(), self._call_after_input, wake_waiter)
         try:
             await self._waiter
         finally:
@@ -189,5 +193,10 @@ class ReservationSet:
         self.queued.pop(reservation, None)
 
     def _wake_waiter(self) -> None:
-        if self._waiter and not self._waiter.done():
-            self._waiter.set_result(None)
+        if self._waiter:
+            _resolve_future(self._waiter)
+
+
+def _resolve_future(future: asyncio.Future[None]) -> None:
+    if not future.done():
+        future.set_result(None)

@@ -69,6 +69,7 @@ class LoopLag(_MeanLag):
         while True:
             self._due_at = runtime.get_time() + _INTERVAL_S
             await asyncio.sleep(_INTERVAL_S)
+            await runtime.wait_for_input()
             lag_s = runtime.get_time() - self._due_at
             self._recent_lags_s.append(lag_s)
             self.record_lag(lag_s)
