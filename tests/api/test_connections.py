@@ -3,6 +3,7 @@
 import asyncio
 import json
 import socket
+import time
 
 import aiohttp
 import pytest
@@ -42,6 +43,14 @@ async def test_connection_is_reusable_after_a_stream(port):
     await reader.readuntil(b"data: [DONE]\n\n\r\n0\r\n\r\n")
     writer.write(b"GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n")
     assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
+    writer.close()
+
+
+async def test_submission_includes_its_wait_in_the_socket(port, service):
+    reader, writer = await send_raw_request(port, STREAMED_REQUEST)
+    time.sleep(0.2)
+    await reader.readline()
+    assert 0.18 < service.submissions[0].waited_s < 30
     writer.close()
 
 

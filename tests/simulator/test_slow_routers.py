@@ -3,11 +3,14 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.journal import keys
+from hearthline.journal.records import Mode
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.store import QueueTimeoutError
 from hearthline.protocol.messages import Finish
+from hearthline.router.submissions import SubmissionHandler
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import Event, Links, Metro
@@ -68,6 +71,31 @@ def test_router_lag_stretches_no_deadline(stall_s, gray_share):
     requests = [create_request(i, 200 * i, output_tokens=5, prompt_tokens=50) for i in range(30)]
     records = run_requests(cluster, requests, starve_router).history.requests
     assert {record.deadline_ms for record in records} == {800}
+
+
+@pytest.mark.parametrize(
+    ("mode", "deadline_ms", "waited_s", "expected_code"),
+    [
+        (Mode.STREAMING, None, 0.5, None),
+        (Mode.STREAMING, None, 0.9, "router_stalled"),
+        (Mode.STREAMING, 400, 0.7, "router_stalled"),
+        (Mode.BACKGROUND, None, 2, None),
+        (Mode.BACKGROUND, 900, 2, "router_stalled"),
+    ],
+)
+def test_request_that_waited_in_its_socket_past_its_deadline_is_not_started(
+    monkeypatch, mode, deadline_ms, waited_s, expected_code
+):
+    submit = SubmissionHandler.submit
+
+    def submit_after_wait(handler, submission):
+        changes = {"mode": mode, "deadline_ms": deadline_ms, "waited_s": waited_s}
+        return submit(handler, replace(submission, **changes))
+
+    monkeypatch.setattr(SubmissionHandler, "submit", submit_after_wait)
+    run = run_requests(create_cluster(), [create_request(output_tokens=5, prompt_tokens=50)])
+    assert run.history.requests[0].calls[0].error_code == expected_code
+    assert (len(run.history.engine_runs), run.leaks) == (0 if expected_code else 1, {})
 
 
 def submit_keyed_requests(cluster, *delays_s):

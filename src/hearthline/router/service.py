@@ -28,6 +28,8 @@ class Submission(msgspec.Struct, frozen=True):
     idempotency_key: str | None = None
     body_hash: bytes = b""
     """Identifies the client's request, if it has an `idempotency_key`."""
+    waited_s: float = 0.0
+    """How long its last byte had been in the socket at `received_at`, as far as is known."""
 
 
 class Cursor(msgspec.Struct):

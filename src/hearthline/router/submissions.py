@@ -148,7 +148,9 @@ class SubmissionHandler:
         default_s = compute_deadline_s(pool, submission.prompt.token_count, submission.mode)
         deadline_s = submission.deadline_ms / 1000 if submission.deadline_ms else default_s
         # The request may have waited in a socket for all of a stall, unseen by `received_at`.
-        if context.loop_lag.get_stall_s(submission.received_at) > max(deadline_s, default_s):
+        # `waited_s` also covers a series of short stalls, but not a wait for a TLS handshake.
+        waited_s = max(context.loop_lag.get_stall_s(submission.received_at), submission.waited_s)
+        if waited_s > max(deadline_s, TARGET_FIRST_TOKEN_S):
             raise RequestError(failures.ROUTER_STALLED)
         admission = self._admit_request(submission, pool)
         demand = Demand(
@@ -163,7 +165,7 @@ class SubmissionHandler:
             expects_room=admission is Admission.LONG_SEARCH,
             is_deadline_default=not submission.deadline_ms,
         )
-        offer = await self._find_timely_offer(demand)
+        offer = await self._find_timely_offer(demand, submission.waited_s)
         # Tight deadlines, missing links and slow links are not the fleet's load.
         is_timely = context.runtime.get_time() - submission.received_at < _MAX_LOAD_REFUSAL_S
         if offer or (deadline_s >= default_s and context.knows_fleet and is_timely):
@@ -172,7 +174,7 @@ class SubmissionHandler:
             raise RequestError(failures.FLEET_BUSY)
         return offer, demand.deadline_at - demand.started_at
 
-    async def _find_timely_offer(self, demand: Demand) -> Reservation | None:
+    async def _find_timely_offer(self, demand: Demand, waited_s: float) -> Reservation | None:
         """Search, and drop an offer that a stall of the router has made too late."""
         self._placing_count += 1
         try:
@@ -182,11 +184,14 @@ class SubmissionHandler:
         if not self._context.placer.sheds_load:
             return offer
         now = self._context.runtime.get_time()
-        if offer and offer.predict_first_token(now) > demand.deadline_at + _TOLERATED_LATENESS_S:
+        refuse_by = max(demand.deadline_at, demand.started_at + TARGET_FIRST_TOKEN_S)
+        due_at = (demand.deadline_at if offer else refuse_by) - waited_s
+        has_stalled = now > due_at + _TOLERATED_LATENESS_S
+        late_at = demand.deadline_at + _TOLERATED_LATENESS_S
+        if offer and (has_stalled or offer.predict_first_token(now) > late_at):
             offer.release()
             offer = None
-        refuse_by = max(demand.deadline_at, demand.started_at + TARGET_FIRST_TOKEN_S)
-        if now > refuse_by + _TOLERATED_LATENESS_S:
+        if has_stalled:
             raise RequestError(failures.ROUTER_STALLED)
         return offer
 

@@ -21,6 +21,7 @@ from hearthline.router.api.errors import (
 )
 from hearthline.router.api.event_stream import EventStream, Renderer
 from hearthline.router.api.prompts import build_prompt
+from hearthline.router.api.socket_wait import measure_socket_wait_s
 from hearthline.router.readers import write_new_events
 from hearthline.router.service import Cursor, RequestService, Submission, get_info
 from hearthline.runtime import Runtime
@@ -91,8 +92,9 @@ class Endpoints(abc.ABC):
         tenant = authenticate(self._service, request)
         headers = inputs.parse_create_headers(request)
         body = await inputs.read_body(request)
+        waited_s = measure_socket_wait_s(request.transport)
         try:
-            submission, is_streaming = self._build_submission(tenant, headers, body)
+            submission, is_streaming = self._build_submission(tenant, headers, body, waited_s)
         except RecursionError:
             message = "The request body is nested too deeply."
             raise create_invalid_request_error(message, code="invalid_json") from None
@@ -126,7 +128,7 @@ class Endpoints(abc.ABC):
         return web.json_response({"id": request_id, "object": self.deleted_object, "deleted": True})
 
     def _build_submission(
-        self, tenant: str, headers: inputs.CreateHeaders, body: bytes
+        self, tenant: str, headers: inputs.CreateHeaders, body: bytes, waited_s: float
     ) -> tuple[Submission, bool]:
         """Return the submission, and whether the client asked for a stream."""
         received_at = self._runtime.get_time()
@@ -138,6 +140,7 @@ class Endpoints(abc.ABC):
             prompt=build_prompt(tenant, parsed.engine_request, parsed.engine_body),
             mode=parsed.mode,
             received_at=received_at,
+            waited_s=waited_s,
             deadline_ms=headers.deadline_ms,
             include_usage=parsed.include_usage,
             api_context=parsed.api_context,
