@@ -6,23 +6,43 @@ from types import SimpleNamespace
 import pytest
 
 from hearthline.journal.supervisor import progress
+from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
+from hearthline.journal.supervisor.decisions import Member
 from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.progress import STALL_TIMEOUT_S, ProgressMonitor
 
 LEADER_ID, LEADER_INDEX = 7, 100
 
 
-class GroupWithLeader:
+class FakeGroup:
+    def __init__(self):
+        self.leader = "b", SimpleNamespace(leader=LEADER_ID, raft_index=LEADER_INDEX)
+        self.listed_ids = {}
+        """The ID of replica `a` according to each replica whose etcd responds."""
+
     def get_endpoint(self, name):
         return name
 
     async def find_leader(self):
-        return "b", SimpleNamespace(leader=LEADER_ID, raft_index=LEADER_INDEX)
+        return self.leader
+
+    async def fetch_members(self, name):
+        member_id = self.listed_ids.get(name)
+        return member_id and [Member(member_id, ["http://127.0.0.1:11"])]
 
 
 @pytest.fixture
-def monitor(tmp_path):
-    return ProgressMonitor("a", ReplicaDisk(tmp_path), GroupWithLeader())
+def group():
+    return FakeGroup()
+
+
+@pytest.fixture
+def monitor(tmp_path, group):
+    replicas = tuple(
+        ReplicaConfig(name, *(f"127.0.0.1:{number}{offset}" for offset in range(3)))
+        for number, name in enumerate("abc", start=1)
+    )
+    return ProgressMonitor(SupervisorConfig("a", tmp_path, replicas), ReplicaDisk(tmp_path), group)
 
 
 async def measure_timeout_s(monitor, etcd_pid, is_voter=False, write_files=lambda _: None):
@@ -71,3 +91,15 @@ async def test_voter_stalls_only_behind_its_own_leader(monitor, monkeypatch, sta
 
     monkeypatch.setattr(progress, "fetch_status", fetch_status)
     assert await measure_timeout_s(monitor, 1, is_voter=True) == expected_s
+
+
+@pytest.mark.parametrize(
+    ("listed_ids", "expected_s"),
+    [({"a": 1, "b": 1}, None), ({"a": 1, "b": 2}, STALL_TIMEOUT_S), ({"b": 1}, STALL_TIMEOUT_S)],
+    ids=["waits for others", "outdated member ID", "no response"],
+)
+async def test_start_without_a_leader_stalls_only_if_it_cannot_vote(
+    monitor, group, listed_ids, expected_s
+):
+    group.leader, group.listed_ids = None, listed_ids
+    assert await measure_timeout_s(monitor, 1) == expected_s

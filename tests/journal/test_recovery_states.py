@@ -118,10 +118,12 @@ def test_copy_waits_for_an_election_that_the_others_can_hold():
     assert list_copy_sources(own, others, 3, True, is_election_overdue=True) == others
 
 
-@pytest.mark.parametrize(
-    ("member_id", "voter_id", "expected"),
-    [(VOTER_ID, VOTER_ID, False), (REMOVED_ID, VOTER_ID, True), (REMOVED_ID, None, False)],
-)
-def test_complete_log_is_shortened_only_to_become_a_voter(member_id, voter_id, expected):
+@pytest.mark.parametrize(("member_id", "expected"), [(VOTER_ID, False), (REMOVED_ID, True)])
+def test_complete_log_is_shortened_only_to_become_a_voter(member_id, expected):
     own = create_report(LogPosition(4, 11), member_id)
-    assert should_replace_log(own, create_report(LAST_WRITE), voter_id) is expected
+    assert should_replace_log(own, create_report(LAST_WRITE), VOTER_ID) is expected
+
+
+def test_empty_replica_says_which_replicas_it_waits_for():
+    others = [create_report(LAST_WRITE, is_running=True)]
+    assert "a majority is 2" in find_start_blocker(create_report(None), others, 3, True)

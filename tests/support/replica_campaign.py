@@ -45,10 +45,10 @@ class CampaignSettings:
 class RoundResult:
     bad_disk_count: int
     wait_reasons: list[str] = field(default_factory=list)
-    write_recovery_s: float = 0.0
-    """From the return of the last replica until a write is acknowledged."""
+    outages_s: list[float] = field(default_factory=list)
+    """From each return of replicas to a group without a leader, until a write is acknowledged."""
     full_recovery_s: float = 0.0
-    """From the return of the last replica until all vote."""
+    """The longest time from a return of replicas until all that are present vote."""
     acknowledged_count: int = 0
 
 
@@ -109,6 +109,7 @@ class _Campaign:
     async def _wait_for_recovery(self, result: RoundResult) -> bool:
         """Return True once writes commit and the running replicas vote; False if they may wait."""
         started_at = changed_at = time.monotonic()
+        is_outage = not await self.client.find_leader()
         first_index, previous_reason = len(self.load.acknowledged_at), None
         while True:
             write_count = len(self.load.acknowledged_at)
@@ -116,9 +117,10 @@ class _Campaign:
             statuses, now = await self._fetch_statuses(), time.monotonic()
             is_committing = len(self.load.acknowledged_at) > write_count
             if is_committing and all(item and item.phase is Phase.VOTER for item in statuses):
-                result.write_recovery_s = self.load.acknowledged_at[first_index] - started_at
-                result.full_recovery_s = now - started_at
-                self.injector.log_action(f"recovered in {result.full_recovery_s:.1f} s")
+                if is_outage:
+                    result.outages_s.append(self.load.acknowledged_at[first_index] - started_at)
+                result.full_recovery_s = max(result.full_recovery_s, now - started_at)
+                self.injector.log_action(f"recovered in {now - started_at:.1f} s")
                 return True
             reason = await self._find_wait_reason(is_committing) if all(statuses) else None
             if reason != previous_reason:

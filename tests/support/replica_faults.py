@@ -13,6 +13,8 @@ from collections.abc import Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 
+import psutil
+
 from tests.support.journal import ReplicaGroup
 
 _MAX_BACKUP_COUNT = 6
@@ -74,10 +76,18 @@ class ReplicaFaultInjector:
         self.start_or_resume([name])
 
     def _pause(self, names: Sequence[str]) -> None:
-        self.log_action("pause", names)
-        for name in self._group.processes.keys() & names:
-            self._group.send_signal(name, signal.SIGSTOP)
+        for name in names:
+            target = self._rng.choice(["both", "both", "supervisor", "etcd"])
+            if name not in self._group.processes:
+                continue
+            self.log_action(f"pause {target}:", [name])
             self._paused_names.add(name)
+            supervisor = psutil.Process(self._group.processes[name].pid)
+            if target != "etcd":
+                supervisor.suspend()
+            for child in supervisor.children() if target != "supervisor" else ():
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    child.suspend()
 
     def _kill(self, names: Sequence[str]) -> None:
         self.log_action("kill", names)
@@ -104,12 +114,12 @@ class ReplicaFaultInjector:
 
     def _back_up_disks(self, names: Sequence[str]) -> None:
         for name in names:
-            destination, is_running = self._add_backup_path(name), name in self.list_running_names()
+            destination = self._add_backup_path(name)
             self.log_action(f"back up to {destination.name}:", [name])
-            if is_running:
+            if name in self._group.processes:
                 self._group.send_signal(name, signal.SIGSTOP)
             _copy_directory(self._group.directory / name, destination)
-            if is_running:
+            if name in self.list_running_names():
                 self._group.send_signal(name, signal.SIGCONT)
 
     def _add_backup_path(self, name: str) -> Path:

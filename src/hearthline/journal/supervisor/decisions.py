@@ -73,12 +73,14 @@ def find_start_blocker(
     `others` are the reports of the supervisors that responded. `has_watermark` means that every
     router reported its watermark. `is_election_overdue` ends a wait that only saves work.
     """
+    blocker = _find_recovery_blocker([own, *others], replica_count, has_watermark)
     if own.position is None:
-        return "this replica has no voter's log, so it needs a complete one (or a first bootstrap)"
+        reason = "this replica has no voter's log, so it needs a copy (or a first bootstrap)"
+        return f"{reason}; {blocker}" if blocker else reason
     serving_count = sum(other.is_serving for other in others)
     if serving_count >= count_majority(replica_count) and not is_election_overdue:
         return "a majority of the replicas is running and should elect a leader"
-    if blocker := _find_recovery_blocker([own, *others], replica_count, has_watermark):
+    if blocker:
         return blocker
     if has_watermark:
         return _check_watermark(own, own.position, others, replica_count)
@@ -116,13 +118,13 @@ def list_copy_sources(
     return [source for source in sources if source.position == sources[0].position]
 
 
-def should_replace_log(own: DiskReport, source: DiskReport, voter_id: int | None) -> bool:
+def should_replace_log(own: DiskReport, source: DiskReport, voter_id: int) -> bool:
     """Return whether `own` takes a copy from `source`, whose membership lists it as `voter_id`.
 
     A voter's complete log is never shortened, because its last entries may be committed.
     """
     is_ahead = own.has_marker and (own.position or EMPTY_LOG) > (source.position or EMPTY_LOG)
-    return voter_id is not None and not (is_ahead and own.member_id == voter_id)
+    return not (is_ahead and own.member_id == voter_id)
 
 
 def has_copy_source(reports: Sequence[DiskReport]) -> bool:

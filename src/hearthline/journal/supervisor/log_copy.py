@@ -18,10 +18,13 @@ class LogCopier:
         self._disk = disk
         self._group = group
 
-    async def fetch_voter_id(self, source_name: str) -> int | None:
-        """Return this replica's member ID, if the etcd of `source_name` lists it as a voter."""
-        members = await self._group.fetch_members(source_name)
-        return map_voter_ids(members or (), self._config).get(self._config.name)
+    async def fetch_voter_id(self, source_name: str) -> int:
+        """Return this replica's ID in the membership of `source_name`, or raise `OSError`."""
+        if not (members := await self._group.fetch_members(source_name)):
+            raise OSError("its etcd does not respond")
+        if not (voter_id := map_voter_ids(members, self._config).get(self._config.name)):
+            raise OSError("it does not list this replica as a voter, so other voters must return")
+        return voter_id
 
     async def copy_log(self, own: DiskReport, source: DiskReport, marker: bytes) -> None:
         """Install a verified copy of the data of `source`, or raise `OSError`."""
@@ -31,8 +34,8 @@ class LogCopier:
             await self._download_files(source.name, election)
             # The source may have been replaying earlier memberships when the download began.
             voter_id = await self.fetch_voter_id(source.name)
-            if not (voter_id and should_replace_log(own, source, voter_id)):
-                raise OSError("its etcd stopped, or its membership changed")
+            if not should_replace_log(own, source, voter_id):
+                raise OSError("its membership changed during the download")
             await asyncio.to_thread(self._install_copy, source, marker, voter_id)
         except OSError:  # Not on cancellation, after which the thread may still install the files.
             await asyncio.to_thread(self._disk.delete_incoming_copy)

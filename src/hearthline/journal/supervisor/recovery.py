@@ -59,7 +59,10 @@ class LeaderlessRecovery:
         if blocker or self._has_start_failed:
             for source in decisions.list_copy_sources(own, others, *conditions):
                 try:
-                    if await self._replace_log(own, source, marker):
+                    voter_id = await self._copier.fetch_voter_id(source.name)
+                    if decisions.should_replace_log(own, source, voter_id):
+                        self._set_phase(Phase.WAITING, f"no leader: copying from {source.name}")
+                        await self._copier.copy_log(own, source, marker)
                         self._set_phase(
                             Phase.STARTING, f"starting from a copy, based on {evidence}"
                         )
@@ -76,15 +79,6 @@ class LeaderlessRecovery:
             self._set_phase(Phase.WAITING, f"no leader: {blocker}")
             return None
         return [_RESTART_FLAG]
-
-    async def _replace_log(self, own: DiskReport, source: DiskReport, marker: bytes) -> bool:
-        """Return whether this replica now has a copy of the log of `source`."""
-        voter_id = await self._copier.fetch_voter_id(source.name)
-        if not decisions.should_replace_log(own, source, voter_id):
-            return False
-        self._set_phase(Phase.WAITING, f"no leader: copying the log of {source.name}")
-        await self._copier.copy_log(own, source, marker)
-        return True
 
     async def _fetch_reports(self, marker: bytes) -> tuple[DiskReport, list[DiskReport]]:
         other_reports = asyncio.gather(

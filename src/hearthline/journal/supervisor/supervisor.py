@@ -49,7 +49,7 @@ class Supervisor:
         self._bootstrap_token: str | None = None
         self._is_recovery_forced = False
         self._recovery = LeaderlessRecovery(config, disk, group, self.report_disk, self._set_phase)
-        self._progress = ProgressMonitor(config.name, disk, group)
+        self._progress = ProgressMonitor(config, disk, group)
 
     async def run(self) -> None:
         """Supervise etcd, and return if a signal from elsewhere ends it."""
