@@ -7,7 +7,7 @@ import socket
 
 import pytest
 
-from hearthline.protocol.sliced_reader import MIN_SLICE_S, SlicedReader
+from hearthline.protocol.sliced_reader import HOLD_S, MIN_SLICE_S, ONSET_LAG_S, SlicedReader
 from hearthline.runtime import Runtime
 
 SOCKET_COUNT = 12
@@ -20,7 +20,7 @@ class Sockets:
     def __init__(self, stack):
         self.now = 0.0
         self.read_indexes = []
-        self.reader = stack.enter_context(contextlib.closing(SlicedReader(lambda: self.now)))
+        self.reader = SlicedReader(lambda: self.now)
         self.receivers, self.senders = [], []
         for index in range(SOCKET_COUNT):
             receiver, sender = map(stack.enter_context, socket.socketpair())
@@ -28,6 +28,8 @@ class Sockets:
             self.senders.append(sender)
             sender.send(b"x")
             self.reader.add_reader(receiver.fileno(), functools.partial(self.read_byte, index))
+        stack.callback(self.reader.close)
+        self.reader.update_mode(2 * ONSET_LAG_S)
 
     def read_byte(self, index):
         self.receivers[index].recv(1, socket.MSG_DONTWAIT)
@@ -66,6 +68,17 @@ async def test_other_callbacks_run_between_slices(open_sockets):
 async def test_slice_lasts_as_long_as_the_other_work(open_sockets, other_work_s, expected_counts):
     sockets = open_sockets()
     assert await sockets.count_reads_by_iteration(other_work_s) == expected_counts
+
+
+@pytest.mark.parametrize(("elapsed_s", "expected_counts"), [(HOLD_S / 2, [3] * 4), (HOLD_S, [12])])
+async def test_slicing_ends_some_time_after_the_lag(open_sockets, elapsed_s, expected_counts):
+    sockets = open_sockets()
+    sockets.now += elapsed_s
+    await sockets.count_reads_by_iteration()
+    sockets.reader.update_mode(ONSET_LAG_S / 2)
+    for sender in sockets.senders:
+        sender.send(b"x")
+    assert await sockets.count_reads_by_iteration() == expected_counts
 
 
 async def test_socket_that_stays_readable_gets_one_read_in_each_pass(open_sockets):

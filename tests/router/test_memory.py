@@ -1,11 +1,11 @@
-"""A router's garbage collection policy and its use of huge pages."""
+"""A router's garbage collection policy."""
 
 import gc
 import weakref
 
 import pytest
 
-from hearthline.router.memory import collapse_heap_pages, collect_excess_garbage
+from hearthline.router.memory import collect_excess_garbage
 
 
 class Cycle:
@@ -30,10 +30,3 @@ def test_garbage_is_collected_only_beyond_what_requests_explain(
         Cycle()
     collect_excess_garbage(request_count)
     assert (reference() is None) == is_collected
-
-
-async def test_collapse_keeps_the_content_of_the_heap(monkeypatch):
-    monkeypatch.setattr("hearthline.router.memory._PAUSE_FACTOR", 0)  # The test's heap is large.
-    texts = [str(index) for index in range(200_000)]
-    await collapse_heap_pages()
-    assert all(int(text) == index for index, text in enumerate(texts))

@@ -6,6 +6,7 @@ over the readable sockets spans as many iterations as it needs. See journal/io-s
 """
 
 import asyncio
+import math
 import select
 import time
 from collections import deque
@@ -13,6 +14,12 @@ from collections.abc import Callable
 from typing import Any
 
 MIN_SLICE_S = 0.001
+ONSET_LAG_S = 0.0015
+"""Below this mean lag of the loop, iterations are short anyway, and slices would cost 5% of CPU."""
+HOLD_S = 5.0
+"""Slicing outlasts the lag by this much, because a change of mode visits every socket."""
+
+_MODE_INTERVAL_S = 0.1
 
 
 class SlicedReader:
@@ -26,6 +33,9 @@ class SlicedReader:
         self._get_time = get_time
         self._loop = asyncio.get_running_loop()
         self._epoll = select.epoll()
+        self._is_slicing = False
+        """Whether the descriptors are registered with `_epoll`, or else with the event loop."""
+        self._lagged_at = -math.inf
         self._callbacks: dict[int, Callable[[], object]] = {}
         self._unread: deque[tuple[int, int]] = deque()
         """The rest of the current pass. It has at most one event for each descriptor."""
@@ -38,17 +48,40 @@ class SlicedReader:
 
     def add_reader(self, descriptor: int, callback: Callable[[], object]) -> None:
         """`callback` must tolerate a call when `descriptor` has no data."""
-        if descriptor not in self._callbacks:
+        if not self._is_slicing:
+            self._loop.add_reader(descriptor, callback)
+        elif descriptor not in self._callbacks:
             self._epoll.register(descriptor, select.EPOLLIN)
         self._callbacks[descriptor] = callback
 
     def remove_reader(self, descriptor: int) -> None:
-        if self._callbacks.pop(descriptor, None):
+        if self._callbacks.pop(descriptor, None) is None:
+            return
+        if self._is_slicing:
             self._epoll.unregister(descriptor)
+        else:
+            self._loop.remove_reader(descriptor)
+
+    async def follow_lag(self, get_lag_s: Callable[[], float]) -> None:
+        while True:
+            await asyncio.sleep(_MODE_INTERVAL_S)
+            self.update_mode(get_lag_s())
+
+    def update_mode(self, lag_s: float) -> None:
+        """Slice while `lag_s` exceeds `ONSET_LAG_S`, and for `HOLD_S` afterwards."""
+        now = self._get_time()
+        if lag_s > ONSET_LAG_S:
+            self._lagged_at = now
+        should_slice = now - self._lagged_at < HOLD_S
+        if should_slice != self._is_slicing:
+            callbacks = self._remove_readers()
+            self._is_slicing = should_slice
+            for descriptor, callback in callbacks.items():
+                self.add_reader(descriptor, callback)
 
     def close(self) -> None:
         """Stop reading. The sockets and the event loop stay open."""
-        self._callbacks.clear()
+        self._remove_readers()
         self._loop.remove_reader(self._epoll.fileno())
         self._epoll.close()
 
@@ -58,6 +91,12 @@ class SlicedReader:
             self._pass_callbacks.append(callback)
         else:
             callback()
+
+    def _remove_readers(self) -> dict[int, Callable[[], object]]:
+        callbacks = self._callbacks.copy()
+        for descriptor in callbacks:
+            self.remove_reader(descriptor)
+        return callbacks
 
     def _start_pass(self) -> None:
         if not self._unread:

@@ -24,7 +24,7 @@ from hearthline.router.api.errors import is_safe_to_log
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.enrolment import create_enrolment_server
-from hearthline.router.memory import manage_garbage, manage_huge_pages
+from hearthline.router.memory import manage_garbage
 from hearthline.router.placement import Placer
 from hearthline.runtime import Runtime
 
@@ -60,7 +60,10 @@ async def serve_router(
             link_listener = network.listen(config.link_address, router.accept_link, link_reader)
         except (OSError, ValueError) as error:
             raise ConfigError(f"router {config.router_id} cannot start: {error}") from error
-        router.start(manage_garbage(router.requests.__len__), manage_huge_pages())
+        router.start(
+            manage_garbage(router.requests.__len__),
+            link_reader.follow_lag(lambda: router.context.loop_lag.mean_lag_s),
+        )
         stack.push_async_callback(router.stop)
         stack.callback(link_listener.close)
         loop = asyncio.get_running_loop()
