@@ -53,7 +53,8 @@ async def restart_until_learner(group, name):
     group.start(name)
     directory = group.directory / name
     await wait_for_result(
-        lambda: (directory / "learner").exists() and (directory / "etcd").exists(), 0.001
+        lambda: (directory / "learner").exists() and (directory / "etcd/member/snap").exists(),
+        0.001,
     )
 
 
@@ -274,6 +275,17 @@ async def test_old_disk_never_elects_a_lagging_replica_that_was_paused(start_gro
     )
     group.kill("a")
     group.send_signal("c", signal.SIGCONT)
+    await assert_recovered(group, load)
+
+
+async def test_replica_rejoins_while_another_is_paused(start_group):
+    """Without a log, etcd would wait for the paused member's version."""
+    group, load = await start_group(5)
+    group.send_signal("e", signal.SIGSTOP)
+    group.kill("a")
+    group.start("a")
+    await group.wait_for_phase("a", Phase.VOTER)
+    group.send_signal("e", signal.SIGCONT)
     await assert_recovered(group, load)
 
 

@@ -21,7 +21,7 @@ from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.group import Group
 from hearthline.journal.supervisor.log_copy import LogCopier
 from hearthline.journal.supervisor.manifest import Manifest, read_manifest
-from hearthline.journal.supervisor.raft_log import commit_whole_log, read_log_tail, reassign_log
+from hearthline.journal.supervisor.raft_log import commit_whole_log, read_log_tail
 from hearthline.journal.supervisor.server import serve_replica
 from hearthline.protocol.authority import Authority
 from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
@@ -131,6 +131,10 @@ async def copy_own_log(group, store, directory, transform_chunk=None):
         async def find_leader(self):
             return None
 
+        async def fetch_members(self, name):
+            (member,) = await super().fetch_members(name)
+            return [msgspec.structs.replace(member, member_id=5)]
+
         async def stream_file(self, name, path, size_bytes):
             async for chunk in super().stream_file(name, path, size_bytes):
                 is_transformed = transform_chunk and path.endswith(".wal")
@@ -147,7 +151,6 @@ async def copy_own_log(group, store, directory, transform_chunk=None):
 
 async def test_copied_log_has_the_same_entries_a_new_term_and_no_vote(group, store, tmp_path):
     marker = await copy_own_log(group, store, tmp_path)
-    reassign_log(tmp_path / "etcd", member_id=5)
     original = read_log_tail(group.directory / "a" / "etcd")
     copy = ReplicaDisk(tmp_path).read_voter_log(marker)
     assert (copy.position, copy.commit_index) == (original.position, original.commit_index)
@@ -160,10 +163,10 @@ async def test_damaged_or_changing_data_is_not_installed(group, store, tmp_path)
         return chunk.replace(b"value", b"VALUE")
 
     async def change_database(chunk):
-        directory = group.directory / "a" / "etcd"
-        version = read_manifest(directory).database_version
+        disk = ReplicaDisk(group.directory / "a")
+        version = read_manifest(disk).database_version
         await write_value(store, b"other")
-        await wait_for_result(lambda: read_manifest(directory).database_version != version)
+        await wait_for_result(lambda: read_manifest(disk).database_version != version)
         return chunk
 
     for transform_chunk, message in (

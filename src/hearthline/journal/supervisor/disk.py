@@ -10,12 +10,22 @@ lock        held by the supervisor
 import contextlib
 import fcntl
 import shutil
+import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 from hearthline.config import ConfigError
-from hearthline.journal.supervisor.raft_log import LogTail, read_log_tail
+from hearthline.journal.supervisor.raft_log import (
+    LogTail,
+    create_empty_log,
+    list_segments,
+    read_log_tail,
+)
 from hearthline.protocol.files import sync_directory
+
+_TIMESTAMP_RESOLUTION_NS = 10**9
+"""A file can change again within this time without getting a new change time."""
 
 
 class ReplicaDisk:
@@ -27,6 +37,8 @@ class ReplicaDisk:
         self.incoming_directory = data_directory / "incoming"
         self._learner_path = data_directory / "learner"
         self._replaced_directory = data_directory / "replaced"
+        self._tail_lock = threading.Lock()
+        self._cached_tail: tuple[object, LogTail | None] = (None, None)
 
     @contextlib.contextmanager
     def hold_lock(self) -> Iterator[None]:
@@ -47,7 +59,7 @@ class ReplicaDisk:
     def read_voter_log(self, marker: bytes = b"") -> LogTail | None:
         """Return None for an empty disk and for a learner's."""
         try:
-            tail = read_log_tail(self.etcd_directory, marker)
+            tail = self._read_cached_tail(marker)
         except FileNotFoundError:  # A rejoin has just moved the directory.
             return None
         return None if self._learner_path.exists() else tail
@@ -68,8 +80,7 @@ class ReplicaDisk:
 
     def install_incoming_copy(self) -> None:
         """Make `incoming/` durable, and then this replica's voter data."""
-        for path in (*self.incoming_directory.rglob("*"), self.incoming_directory):
-            sync_directory(path)  # It syncs a regular file too.
+        _sync_tree(self.incoming_directory)
         self._vacate_etcd_directory()
         self.incoming_directory.rename(self.etcd_directory)
         self.mark_as_voter()
@@ -83,6 +94,12 @@ class ReplicaDisk:
         self.delete_incoming_copy()
         self._vacate_etcd_directory()
 
+    def create_learner_log(self, member_id: int, cluster_id: int) -> None:
+        """Call this after `prepare_learner`."""
+        self.etcd_directory.mkdir(mode=0o700)
+        create_empty_log(self.etcd_directory, member_id, cluster_id)
+        _sync_tree(self.etcd_directory)
+
     def mark_as_voter(self) -> None:
         """Call this before requesting promotion, which may succeed without a response."""
         self._learner_path.unlink(missing_ok=True)
@@ -91,6 +108,20 @@ class ReplicaDisk:
     def delete_replaced_data(self) -> None:
         if self._replaced_directory.exists():
             shutil.rmtree(self._replaced_directory)
+
+    def _read_cached_tail(self, marker: bytes) -> LogTail | None:
+        """Parsing can take seconds, and every waiting replica polls the same unchanged log."""
+        with self._tail_lock:
+            started_at_ns = time.time_ns()
+            times_ns = {
+                path: path.stat().st_ctime_ns for path in list_segments(self.etcd_directory)
+            }
+            key, tail = self._cached_tail
+            if key != (marker, times_ns):
+                tail = read_log_tail(self.etcd_directory, marker)
+                if started_at_ns - max(times_ns.values(), default=0) > _TIMESTAMP_RESOLUTION_NS:
+                    self._cached_tail = (marker, times_ns), tail
+            return tail
 
     def _vacate_etcd_directory(self) -> None:
         self._delete_redundant_data()
@@ -106,3 +137,8 @@ class ReplicaDisk:
                 shutil.rmtree(self.etcd_directory)
             else:
                 self.delete_replaced_data()
+
+
+def _sync_tree(directory: Path) -> None:
+    for path in (*directory.rglob("*"), directory):
+        sync_directory(path)  # It syncs a regular file too.

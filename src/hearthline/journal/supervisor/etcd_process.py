@@ -18,6 +18,9 @@ from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
 
+RESTART_FLAG = "--initial-cluster-state=existing"
+"""For a start from a log. With this state, etcd cannot create a group if it finds none."""
+
 _PR_SET_PDEATHSIG = 1
 _STOP_TIMEOUT_S = 1.0
 _INHERITED_VARIABLES = ("GOMAXPROCS", "GOGC", "GOMEMLIMIT", "ETCD_UNSUPPORTED_ARCH")

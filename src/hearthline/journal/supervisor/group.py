@@ -108,8 +108,10 @@ class Group:
         url = f"{self._config.format_url(self._config.get_replica(name).peer_address)}/members"
         return await self._fetch_json(url, list[_PeerMember], _STATUS_TIMEOUT)
 
-    async def fetch_manifest(self, name: str) -> Manifest | None:
-        url = self._format_supervisor_url(self._config.get_replica(name), "files")
+    async def fetch_manifest(self, name: str, marker: bytes) -> Manifest | None:
+        url = self._format_supervisor_url(
+            self._config.get_replica(name), f"files?marker={marker.hex()}"
+        )
         return await self._fetch_json(url, Manifest, _REQUEST_TIMEOUT)
 
     async def stream_file(self, name: str, path: str, size_bytes: int) -> AsyncIterator[bytes]:

@@ -7,7 +7,7 @@ from hearthline.journal.supervisor.decisions import EMPTY_LOG, DiskReport, shoul
 from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.group import Group
 from hearthline.journal.supervisor.membership import map_voter_ids
-from hearthline.journal.supervisor.raft_log import read_log_tail, reassign_log
+from hearthline.journal.supervisor.raft_log import reassign_log
 
 _LEADER_POLL_INTERVAL_S = 0.5
 
@@ -31,7 +31,7 @@ class LogCopier:
         await asyncio.to_thread(self._disk.prepare_incoming_copy)
         election = asyncio.create_task(self._wait_for_leader())
         try:
-            await self._download_files(source.name, election)
+            await self._download_files(source.name, marker, election)
             # The source may have been replaying earlier memberships when the download began.
             voter_id = await self.fetch_voter_id(source.name)
             if not should_replace_log(own, source, voter_id):
@@ -43,8 +43,10 @@ class LogCopier:
         finally:
             election.cancel()
 
-    async def _download_files(self, source_name: str, election: asyncio.Task[None]) -> None:
-        if not (manifest := await self._group.fetch_manifest(source_name)):
+    async def _download_files(
+        self, source_name: str, marker: bytes, election: asyncio.Task[None]
+    ) -> None:
+        if not (manifest := await self._group.fetch_manifest(source_name, marker)):
             raise OSError("its supervisor sent no list of files")
         for name, size_bytes in manifest.file_sizes.items():
             path = self._disk.incoming_directory / name
@@ -54,15 +56,14 @@ class LogCopier:
                     if election.done():
                         raise OSError("a leader was elected meanwhile")
                     await asyncio.to_thread(file.write, chunk)
-        latest = await self._group.fetch_manifest(source_name)
+        latest = await self._group.fetch_manifest(source_name, marker)
         if not latest or latest.database_version != manifest.database_version:
             raise OSError("its database changed during the download")
 
     def _install_copy(self, source: DiskReport, marker: bytes, voter_id: int) -> None:
         """Verify the copy itself: the disk of `source` may have changed since its report."""
-        reassign_log(self._disk.incoming_directory, voter_id)
-        tail = read_log_tail(self._disk.incoming_directory, marker)
-        if not (tail and tail.position) or tail.position < (source.position or EMPTY_LOG):
+        tail = reassign_log(self._disk.incoming_directory, voter_id, marker)
+        if (tail.position or EMPTY_LOG) < (source.position or EMPTY_LOG):
             raise OSError(f"the copy ends before the reported {source.position}")
         if marker and not tail.has_marker:
             raise OSError("the copy lacks the last write that the routers saw commit")

@@ -5,13 +5,13 @@ Files that are read between two equal database versions are therefore what a cra
 """
 
 import hashlib
-import re
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 
-from hearthline.journal.supervisor.raft_log import read_log_tail
+from hearthline.journal.supervisor.disk import ReplicaDisk
+from hearthline.journal.supervisor.raft_log import TAIL_SEGMENT_COUNT, list_segments
 
 FILE_PATTERN = r"member/(?:snap/db|snap/[0-9a-f-]+\.snap(?:\.db)?|wal/[0-9a-f-]+\.wal)"
 _DATABASE_HEADER_BYTES = 128 << 10
@@ -24,18 +24,31 @@ class Manifest(msgspec.Struct, frozen=True):
     """How many bytes to copy, by path below etcd's data directory."""
 
 
-def read_manifest(etcd_directory: Path) -> Manifest:
-    """Raise `FileNotFoundError` if there is no data, or if etcd removes a file meanwhile."""
-    with (etcd_directory / "member/snap/db").open("rb") as database:
+def read_manifest(disk: ReplicaDisk, marker: bytes = b"") -> Manifest:
+    """Raise `FileNotFoundError` if there is no voter's data, or if etcd removes a file meanwhile.
+
+    With the `marker` of the last disk report, the log is not parsed again.
+    """
+    database_path = disk.etcd_directory / "member/snap/db"
+    with database_path.open("rb") as database:
         database_version = hashlib.sha256(database.read(_DATABASE_HEADER_BYTES)).digest()
-    names = (str(path.relative_to(etcd_directory)) for path in etcd_directory.glob("member/*/*"))
+    snapshots = sorted(database_path.parent.glob("*.snap"))
+    if not (tail := disk.read_voter_log(marker)):
+        raise FileNotFoundError(f"{disk.etcd_directory} has no voter's log")
+    segments = [path for path in list_segments(disk.etcd_directory) if path <= tail.segment_path]
+    # etcd replays the log from a snapshot on, and the marker is in the last segments.
+    first_index = min(map(_parse_entry_index, snapshots), default=0)
+    while len(segments) > TAIL_SEGMENT_COUNT and _parse_entry_index(segments[1]) <= first_index:
+        del segments[0]
+    paths = [database_path, *database_path.parent.glob("*.snap.db"), *snapshots, *segments]
+    sizes = {path: path.stat().st_size for path in paths}
+    sizes[tail.segment_path] = tail.end_offset  # The rest is preallocated space.
     file_sizes = {
-        name: (etcd_directory / name).stat().st_size
-        for name in names
-        if re.fullmatch(FILE_PATTERN, name)
+        str(path.relative_to(disk.etcd_directory)): size for path, size in sizes.items() if size
     }
-    if not (tail := read_log_tail(etcd_directory)):
-        raise FileNotFoundError(f"{etcd_directory} has no Raft log")
-    # The rest of the last segment is preallocated space.
-    file_sizes[str(tail.segment_path.relative_to(etcd_directory))] = tail.end_offset
-    return Manifest(database_version, {name: size for name, size in file_sizes.items() if size})
+    return Manifest(database_version, file_sizes)
+
+
+def _parse_entry_index(path: Path) -> int:
+    """Return the last entry of a snapshot, or the first of a segment, from its file name."""
+    return int(path.stem.partition("-")[2], 16)

@@ -19,8 +19,17 @@ class RejoinBlockedError(Exception):
     """Another replica's rejoin comes first. The message says which."""
 
 
+class _Header(msgspec.Struct):
+    cluster_id: int
+
+
+class _AddResponse(msgspec.Struct):
+    header: _Header
+    member: Member
+
+
 class _Response(msgspec.Struct):
-    """The fields that this module reads from any of its calls."""
+    """The fields that this module reads from its other calls."""
 
     members: Sequence[Member] = ()
     succeeded: bool = False
@@ -46,12 +55,12 @@ async def remove_own_member(leader: Endpoint, config: SupervisorConfig) -> None:
             await call_method(leader, b"cluster/member/remove", {"ID": own.member_id}, object)
 
 
-async def add_own_learner(leader: Endpoint, config: SupervisorConfig) -> dict[str, str]:
-    """Add this replica under a new member ID, and return every member's peer URL by name."""
+async def add_own_learner(leader: Endpoint, config: SupervisorConfig) -> tuple[int, int]:
+    """Add this replica as a learner, and return its new member ID and the cluster ID."""
     peer_url = config.format_url(config.own_replica.peer_address)
     parameters = {"peerURLs": [peer_url], "isLearner": True}
-    response = await call_method(leader, b"cluster/member/add", parameters, _Response)
-    return map_peer_urls(response.members, config)
+    response = await call_method(leader, b"cluster/member/add", parameters, _AddResponse)
+    return response.member.member_id, response.header.cluster_id
 
 
 def map_peer_urls(members: Sequence[Member], config: SupervisorConfig) -> dict[str, str]:

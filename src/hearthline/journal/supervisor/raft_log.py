@@ -5,6 +5,7 @@ protobuf record (type, running CRC-32C, payload) and padding to 8 bytes.
 """
 
 import os
+import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,12 +16,20 @@ import google_crc32c
 from hearthline.journal.supervisor.decisions import LogPosition
 
 _METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = range(1, 6)
+_LOG_DIRECTORY = "member/wal"
+_SEGMENT_BYTES = 64_000_000
+"""etcd preallocates a segment, so that syncing an entry does not also sync the file's size."""
 _LENGTH_BYTES = 8
 _LENGTH_BITS = 56
 _HAS_PADDING = 0x80
+_RECORD_HEADER = re.compile(
+    rb"\x08([\x01-\x05])\x10[\x80-\xff]*+.(?:\x1a[\x80-\xff]*+.)?", re.DOTALL
+)
+"""The type, the checksum and the payload's length, each as a tag and a varint."""
+_CHECKSUM_OFFSET = 3
 _PAYLOAD_TAG = bytes([3 << 3 | 2])
 _READ_BUFFER_BYTES = 1 << 20
-_SEGMENT_COUNT = 2
+TAIL_SEGMENT_COUNT = 2
 """The newest segment may have no entries yet."""
 _TERM_INCREMENT = 1000
 """A copied log skips this many terms, so that its new owner cannot vote twice in a term that its
@@ -44,7 +53,7 @@ class LogTail:
 
 def read_log_tail(etcd_directory: Path, marker: bytes = b"") -> LogTail | None:
     """Return None if there is no log. It is safe to read the log of a running member."""
-    paths = _list_segments(etcd_directory)[-_SEGMENT_COUNT:]
+    paths = list_segments(etcd_directory)[-TAIL_SEGMENT_COUNT:]
     if not paths:
         return None
     tail = LogTail(paths[-1])
@@ -62,63 +71,98 @@ def commit_whole_log(etcd_directory: Path) -> None:
     tail = read_log_tail(etcd_directory)
     if not (tail and tail.position):
         raise FileNotFoundError(f"{etcd_directory} has no Raft log")
-    term = max(tail.term, tail.position.term)
-    state = _encode_integers(term, tail.vote, tail.position.entry_index)
-    with tail.segment_path.open("r+b") as file:
-        file.truncate(tail.end_offset)
-        file.seek(tail.end_offset)
-        _write_record(file, _STATE_RECORD, state, tail.checksum)
-        file.flush()
-        os.fsync(file.fileno())
+    _append_state(tail, max(tail.term, tail.position.term), tail.vote, tail.position.entry_index)
 
 
-def reassign_log(etcd_directory: Path, member_id: int) -> None:
-    """Turn a copy of another member's log into the log of `member_id`. The caller syncs it."""
-    paths = _list_segments(etcd_directory)
-    if not (tail := read_log_tail(etcd_directory)) or not tail.position:
-        raise FileNotFoundError(f"{etcd_directory} has no Raft log")
-    cursor, checksum = LogTail(tail.segment_path), 0
-    for path in paths:
+def create_empty_log(etcd_directory: Path, member_id: int, cluster_id: int) -> None:
+    """Write what etcd writes when it joins a group. The caller syncs it.
+
+    Without a log, etcd asks the other members for these IDs. A paused one then delays it by up to
+    20 s, and a lagging one reports an outdated membership.
+    """
+    path = etcd_directory / _LOG_DIRECTORY / f"{0:016x}-{0:016x}.wal"
+    path.parent.mkdir(mode=0o700, parents=True)
+    with path.open("xb") as file:
+        os.posix_fallocate(file.fileno(), 0, _SEGMENT_BYTES)
+        checksum = 0
+        for record_type, payload in (
+            (_CHECKSUM_RECORD, b""),
+            (_METADATA_RECORD, _encode_integers(member_id, cluster_id)),
+            (_SNAPSHOT_RECORD, _encode_integers(0, 0)),
+        ):
+            checksum = _write_record(file, record_type, payload, checksum)
+
+
+def reassign_log(etcd_directory: Path, member_id: int, marker: bytes = b"") -> LogTail:
+    """Turn a copy of another member's log into the log of `member_id`, and return its tail."""
+    cursor, checksum = LogTail(etcd_directory), 0
+    for path in list_segments(etcd_directory):
         output_path = path.with_suffix(".tmp")
         with output_path.open("wb") as file:
             for record_type, payload in _read_records(path, cursor):
                 if record_type == _METADATA_RECORD:
-                    (_, cluster_id), _ = _decode_integers(payload, 2)
+                    _, cluster_id = _decode_integers(payload, 2)
                     payload = _encode_integers(member_id, cluster_id)
                 checksum = _write_record(file, record_type, payload, checksum)
-            if path == tail.segment_path:
-                term = max(tail.term, tail.position.term) + _TERM_INCREMENT
-                state = _encode_integers(term, 0, tail.commit_index)
-                _write_record(file, _STATE_RECORD, state, checksum)
         # New checksums would hide the damage from etcd.
         if cursor.end_offset != path.stat().st_size:
             raise OSError(f"{path.name} has an invalid record at offset {cursor.end_offset}")
         output_path.replace(path)
+    tail = read_log_tail(etcd_directory, marker)
+    if not (tail and tail.position):
+        raise FileNotFoundError(f"{etcd_directory} has no Raft log")
+    _append_state(tail, max(tail.term, tail.position.term) + _TERM_INCREMENT, 0, tail.commit_index)
+    with tail.segment_path.open("r+b") as file:
+        os.posix_fallocate(file.fileno(), 0, _SEGMENT_BYTES)
+    return tail
 
 
-def _list_segments(etcd_directory: Path) -> list[Path]:
-    return sorted((etcd_directory / "member" / "wal").glob("*.wal"))
+def list_segments(etcd_directory: Path) -> list[Path]:
+    return sorted((etcd_directory / _LOG_DIRECTORY).glob("*.wal"))
+
+
+def _append_state(tail: LogTail, term: int, vote: int, commit_index: int) -> None:
+    with tail.segment_path.open("r+b") as file:
+        file.truncate(tail.end_offset)
+        file.seek(tail.end_offset)
+        _write_record(
+            file, _STATE_RECORD, _encode_integers(term, vote, commit_index), tail.checksum
+        )
+        file.flush()
+        os.fsync(file.fileno())
 
 
 def _read_segment(path: Path, marker: bytes, tail: LogTail) -> None:
+    """A segment can have 600,000 records, so only the last entry and state are decoded."""
     snapshot: LogPosition | None = None
+    last_entry = last_state = b""
+
+    def decode_last_records() -> None:
+        if last_entry:
+            _, term, entry_index = _decode_integers(last_entry, 3)
+            tail.position = LogPosition(term, entry_index)
+        if last_state:
+            tail.term, tail.vote, tail.commit_index = _decode_integers(last_state, 3)
+
     for record_type, payload in _read_records(path, tail):
         if record_type == _ENTRY_RECORD:
-            (_, term, entry_index), _ = _decode_integers(payload, 3)
-            tail.position = LogPosition(term, entry_index)
+            last_entry = payload
             if marker and marker in payload:
                 tail.has_marker = True
-        elif record_type == _METADATA_RECORD:
-            (tail.member_id,), _ = _decode_integers(payload, 1)
-        elif record_type == _SNAPSHOT_RECORD:
-            (entry_index, term), _ = _decode_integers(payload, 2)
-            snapshot = LogPosition(term, entry_index)
         elif record_type == _STATE_RECORD:
-            (tail.term, tail.vote, tail.commit_index), _ = _decode_integers(payload, 3)
-            # A snapshot from the leader replaces the log once the commit index reaches it.
-            if snapshot and snapshot.entry_index <= tail.commit_index:
-                tail.position = max(tail.position or snapshot, snapshot)
-                snapshot = None
+            last_state = payload
+            if snapshot:
+                decode_last_records()
+                # A snapshot from the leader replaces the log once the commit index reaches it.
+                if snapshot.entry_index <= tail.commit_index:
+                    tail.position = max(tail.position or snapshot, snapshot)
+                    snapshot, last_entry = None, b""
+        elif record_type == _METADATA_RECORD:
+            (tail.member_id,) = _decode_integers(payload, 1)
+        elif record_type == _SNAPSHOT_RECORD:
+            entry_index, term = _decode_integers(payload, 2)
+            snapshot = LogPosition(term, entry_index)
+    decode_last_records()
 
 
 def _read_records(path: Path, tail: LogTail) -> Iterator[tuple[int, bytes]]:
@@ -129,20 +173,18 @@ def _read_records(path: Path, tail: LogTail) -> Iterator[tuple[int, bytes]]:
         while True:
             length = int.from_bytes(file.read(_LENGTH_BYTES), "little")
             flags, size = divmod(length, 1 << _LENGTH_BITS)
-            if not 0 < size < file_size or len(record := file.read(size)) < size:
+            padded_size = size + (flags & 7)
+            if size > file_size or len(record := file.read(padded_size)) < padded_size:
                 return
-            try:
-                (record_type, checksum), offset = _decode_integers(record, 2)
-                payload = record[_decode_varint(record, offset + 1)[1] :] if offset < size else b""
-            except IndexError:
+            if not (header := _RECORD_HEADER.match(record, 0, size)):
                 return
+            record_type, payload = header[1][0], record[header.end() : size]
+            checksum, _ = _decode_varint(record, _CHECKSUM_OFFSET)
             is_intact = checksum == google_crc32c.extend(tail.checksum, payload)
             if not (is_intact or record_type == _CHECKSUM_RECORD):
                 return
-            if len(file.read(flags & 7)) < flags & 7:
-                return
             tail.checksum = checksum
-            tail.end_offset += _LENGTH_BYTES + size + (flags & 7)
+            tail.end_offset += _LENGTH_BYTES + padded_size
             yield record_type, payload
 
 
@@ -158,13 +200,13 @@ def _write_record(file: BinaryIO, record_type: int, payload: bytes, checksum: in
     return checksum
 
 
-def _decode_integers(message: bytes, count: int) -> tuple[list[int], int]:
-    """Return fields 1 to `count`, which etcd always writes and in order, and the next offset."""
+def _decode_integers(message: bytes, count: int) -> list[int]:
+    """Return fields 1 to `count`, which etcd always writes and in order."""
     values, offset = [], 0
     for _ in range(count):
         value, offset = _decode_varint(message, offset + 1)
         values.append(value)
-    return values, offset
+    return values
 
 
 def _decode_varint(message: bytes, offset: int) -> tuple[int, int]:

@@ -7,14 +7,12 @@ from hearthline.journal.supervisor import decisions, membership
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.decisions import DiskReport
 from hearthline.journal.supervisor.disk import ReplicaDisk
-from hearthline.journal.supervisor.etcd_process import format_membership_flags
+from hearthline.journal.supervisor.etcd_process import RESTART_FLAG, format_membership_flags
 from hearthline.journal.supervisor.group import Group, Phase
 from hearthline.journal.supervisor.log_copy import LogCopier
 
 _ELECTION_TIMEOUT_S = 3.0
 """After this long without a leader, a replica no longer relies on the others to elect one."""
-_RESTART_FLAG = "--initial-cluster-state=existing"
-"""With this state, etcd cannot create a group if it finds no log after all."""
 
 
 class LeaderlessRecovery:
@@ -66,7 +64,7 @@ class LeaderlessRecovery:
                         self._set_phase(
                             Phase.STARTING, f"starting from a copy, based on {evidence}"
                         )
-                        return [_RESTART_FLAG]
+                        return [RESTART_FLAG]
                 except OSError as error:
                     blocker = blocker and f"cannot copy the log of {source.name}: {error}"
         if not blocker:
@@ -78,7 +76,7 @@ class LeaderlessRecovery:
         if blocker:
             self._set_phase(Phase.WAITING, f"no leader: {blocker}")
             return None
-        return [_RESTART_FLAG]
+        return [RESTART_FLAG]
 
     async def _fetch_reports(self, marker: bytes) -> tuple[DiskReport, list[DiskReport]]:
         other_reports = asyncio.gather(

@@ -60,12 +60,12 @@ def _create_application(supervisor: Supervisor, disk: ReplicaDisk) -> web.Applic
         return web.json_response(body=msgspec.json.encode(supervisor.get_status()))
 
     async def send_disk_report(request: web.Request) -> web.Response:
-        report = await supervisor.report_disk(bytes.fromhex(request.query.get("marker", "")))
+        report = await supervisor.report_disk(_parse_marker(request))
         return web.json_response(body=msgspec.json.encode(report))
 
-    async def send_manifest(_: web.Request) -> web.Response:
+    async def send_manifest(request: web.Request) -> web.Response:
         try:
-            manifest = await asyncio.to_thread(read_manifest, disk.etcd_directory)
+            manifest = await asyncio.to_thread(read_manifest, disk, _parse_marker(request))
         except FileNotFoundError as error:
             raise web.HTTPNotFound(text=str(error)) from error
         return web.json_response(body=msgspec.json.encode(manifest))
@@ -90,6 +90,10 @@ def _create_application(supervisor: Supervisor, disk: ReplicaDisk) -> web.Applic
     application.router.add_post("/bootstrap", accept_bootstrap)
     application.router.add_post("/force-recovery", accept_forced_recovery)
     return application
+
+
+def _parse_marker(request: web.Request) -> bytes:
+    return bytes.fromhex(request.query.get("marker", ""))
 
 
 @web.middleware

@@ -16,7 +16,11 @@ from hearthline.journal.supervisor import membership
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.decisions import EMPTY_LOG, DiskReport
 from hearthline.journal.supervisor.disk import ReplicaDisk
-from hearthline.journal.supervisor.etcd_process import format_membership_flags, run_etcd
+from hearthline.journal.supervisor.etcd_process import (
+    RESTART_FLAG,
+    format_membership_flags,
+    run_etcd,
+)
 from hearthline.journal.supervisor.group import Group, Phase, SupervisorStatus
 from hearthline.journal.supervisor.progress import ProgressMonitor
 from hearthline.journal.supervisor.raft_log import commit_whole_log
@@ -124,12 +128,13 @@ class Supervisor:
         try:
             await membership.remove_own_member(leader, self._config)
             await asyncio.to_thread(self._disk.prepare_learner)
-            peer_urls = await membership.add_own_learner(leader, self._config)
+            member_id, cluster_id = await membership.add_own_learner(leader, self._config)
+            await asyncio.to_thread(self._disk.create_learner_log, member_id, cluster_id)
         except (OSError, StoreUnavailableError, membership.RejoinBlockedError) as error:
             self._set_phase(Phase.WAITING, f"cannot rejoin yet: {error}")
             return None
         self._set_phase(Phase.LEARNER, "catching up with the leader")
-        return format_membership_flags("existing", peer_urls)
+        return [RESTART_FLAG]
 
     async def _run_member(self, flags: list[str]) -> int | None:
         """Run etcd and return its exit code, or None if this supervisor stops it."""
