@@ -72,6 +72,7 @@ def test_router_lag_is_not_link_delay_and_costs_one_more_probe():
         repeat_count += health.next_probe_at == 0.4
     assert (health.is_gray, repeat_count) == (False, 1)
     assert health.rtt_s <= HEALTHY_RTT_S
+    assert health.response_s == pytest.approx(0.4)
 
 
 def test_router_lag_does_not_heal_a_gray_link():

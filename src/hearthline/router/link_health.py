@@ -43,11 +43,14 @@ class LinkHealth:
         "is_unresponsive",
         "next_probe_at",
         "probe_handle",
+        "response_s",
         "rtt_s",
     )
 
     def __init__(self) -> None:
         self.rtt_s = 0.0
+        self.response_s = 0.0
+        """`rtt_s` with the router's lag. It paces searches and ranks GPUs, and sets no deadline."""
         self.is_gray = False
         self.is_unresponsive = True
         """Also true until the first sample."""
@@ -83,13 +86,11 @@ class LinkHealth:
         # That wait neither raises an estimate above `HEALTHY_RTT_S`, nor lowers a higher one.
         sample_s = min(elapsed_s, max(elapsed_s - input_wait_s, self.rtt_s, HEALTHY_RTT_S))
         is_first = self._last_sample_s == math.inf
+        is_new = self._update_verdict(is_slow=sample_s > GRAY_RTT_S) or is_first
         # The lower of two samples ignores a single retransmission or scheduling delay.
-        filtered_s = min(sample_s, self._last_sample_s)
-        has_changed = self._update_verdict(is_slow=sample_s > GRAY_RTT_S)
-        if has_changed or is_first or filtered_s < self.rtt_s / 2:
-            self.rtt_s = filtered_s
-        else:
-            self.rtt_s += _RTT_SMOOTHING * (filtered_s - self.rtt_s)
+        self.rtt_s = _update_estimate(self.rtt_s, min(sample_s, self._last_sample_s), is_new=is_new)
+        response_s = min(elapsed_s, self._last_elapsed_s)
+        self.response_s = _update_estimate(self.response_s, response_s, is_new=is_new)
         needs_confirmation = (
             is_first
             or self._slow_sample_count == 1
@@ -221,6 +222,13 @@ class Reputation:
         penalties[tenant] = min(2 * previous_s + _FAULT_PENALTY_S, _MAX_PENALTY_S), now
         while now - penalties[oldest := next(iter(penalties))][1] > _TENANT_PENALTY_LIFETIME_S:
             del penalties[oldest]
+
+
+def _update_estimate(estimate_s: float, sample_s: float, *, is_new: bool) -> float:
+    """Smooth small changes, and follow large ones at once."""
+    if is_new or sample_s < estimate_s / 2 or estimate_s <= GRAY_RTT_S < sample_s:
+        return sample_s
+    return estimate_s + _RTT_SMOOTHING * (sample_s - estimate_s)
 
 
 def _decay_penalty(penalty_s: float, updated_at: float, now: float) -> float:

@@ -125,7 +125,7 @@ class _Search:
         change as its wait for the first reply.
         """
         self._pool = self._fleet.get_pool(self._demand.model) or self._pool
-        typical_rtt_s = self._pool.typical_rtt_s
+        typical_rtt_s = self._pool.typical_response_s
         observed_rtt_s = max(typical_rtt_s, self._reservations.get_first_reply_s())
         # Rounds that nobody answers back off, since each may hold slots and is only a guess.
         self._round_s = _compute_round_s(observed_rtt_s)

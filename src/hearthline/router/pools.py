@@ -71,6 +71,7 @@ class Pool:
         capped_sum = sum(rates[:best_index]) + rates[best_index] * (len(rates) - best_index)
         self.mean_prefill_rate = capped_sum / len(rates)
         self.typical_rtt_s = statistics.median([gpu.node.health.rtt_s for gpu in reference])
+        self.typical_response_s = statistics.median([g.node.health.response_s for g in reference])
         for members in classes.values():
             _update_class_load(members)
         self.full_share = sum([gpu.class_full_share for gpu in reference]) / len(reference)

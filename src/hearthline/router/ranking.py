@@ -100,8 +100,8 @@ def choose_gpus(
             or gpu.info.context_tokens < context_tokens
         ):
             continue
-        # A link that has lost a segment, or is turning gray, delays the reservation and the grant.
-        start_at += 2 * health.get_overdue_s(now)
+        # A lost segment, a link that is turning gray, or the router's lag delays both round trips.
+        start_at += 2 * max(health.get_overdue_s(now), health.response_s - health.rtt_s)
         first_token_at = max(start_at, gpu.state_at + state.backlog_ms / 1000) + prefill_s
         report_weight = math.exp((gpu.state_at - now) / _REPORT_LIFETIME_S)
         used_slots = report_weight * state.used_slots + (1 - report_weight) * gpu.class_used_slots
@@ -155,7 +155,8 @@ def compute_cost(
 
 def is_worth_another_round(pool: Pool, demand: Demand, first_token_at: float, now: float) -> bool:
     """Return whether an offer is slow, and an idle fast GPU would beat it even a round later."""
-    fastest_at = now + 2 * pool.typical_rtt_s + demand.prompt.token_count / pool.best_prefill_rate
+    prefill_s = demand.prompt.token_count / pool.best_prefill_rate
+    fastest_at = now + 2 * pool.typical_response_s + prefill_s
     wait_s = first_token_at - demand.started_at
     return (
         demand.is_interactive
