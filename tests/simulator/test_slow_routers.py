@@ -54,38 +54,42 @@ def test_router_whose_ticks_are_all_late_keeps_its_links():
     assert [link.is_open for link in links] == [True] * 4
 
 
+async def starve_routers(cluster, stall_s):
+    """For about 5 s, let the routers run for only 10 ms between stalls."""
+    for _ in range(round(5 / stall_s)):
+        for program in cluster.routers.values():
+            program.pause()
+        await asyncio.sleep(stall_s)
+        for program in cluster.routers.values():
+            program.resume()
+        await asyncio.sleep(0.01)
+
+
 @pytest.mark.parametrize("stall_s", [0.1, 0.17, 0.3])
 @pytest.mark.parametrize("gray_share", [0, 0.25])
 def test_router_lag_stretches_no_deadline(stall_s, gray_share):
     links = Links(rtt_ms=30, gray_share=gray_share)
     cluster = create_cluster(metros=(Metro(METRO, nodes=4, routers=1),), links=links)
-    (program,) = cluster.routers.values()
-
-    async def starve_router():
-        for _ in range(round(5 / stall_s)):
-            program.pause()
-            await asyncio.sleep(stall_s)
-            program.resume()
-            await asyncio.sleep(0.01)
-
     requests = [create_request(i, 200 * i, output_tokens=5, prompt_tokens=50) for i in range(30)]
-    records = run_requests(cluster, requests, starve_router).history.requests
-    assert {record.deadline_ms for record in records} == {800}
+    run = run_requests(cluster, requests, lambda: starve_routers(cluster, stall_s))
+    assert {record.deadline_ms for record in run.history.requests} == {800}
 
 
 @pytest.mark.parametrize(
-    ("mode", "deadline_ms", "waited_s", "expected_code"),
+    ("mode", "deadline_ms", "waited_s", "arrival_s", "expected_code"),
     [
-        (Mode.STREAMING, None, 0.5, None),
-        (Mode.STREAMING, None, 0.9, "router_stalled"),
-        (Mode.STREAMING, 400, 0.7, "router_stalled"),
-        (Mode.BACKGROUND, None, 2, None),
-        (Mode.BACKGROUND, 900, 2, "router_stalled"),
+        (Mode.STREAMING, None, 0.5, 3, None),
+        (Mode.STREAMING, None, 0.9, 3, "router_stalled"),
+        (Mode.STREAMING, None, 0.9, 8, None),
+        (Mode.STREAMING, 400, 0.7, 3, "router_stalled"),
+        (Mode.BACKGROUND, None, 2, 3, None),
+        (Mode.BACKGROUND, 900, 2, 3, "router_stalled"),
     ],
 )
 def test_request_that_waited_in_its_socket_past_its_deadline_is_not_started(
-    monkeypatch, mode, deadline_ms, waited_s, expected_code
+    monkeypatch, mode, deadline_ms, waited_s, arrival_s, expected_code
 ):
+    """At 8 s the stalls are over, so the wait is that of a pipelined request."""
     submit = SubmissionHandler.submit
 
     def submit_after_wait(handler, submission):
@@ -93,7 +97,9 @@ def test_request_that_waited_in_its_socket_past_its_deadline_is_not_started(
         return submit(handler, replace(submission, **changes))
 
     monkeypatch.setattr(SubmissionHandler, "submit", submit_after_wait)
-    run = run_requests(create_cluster(), [create_request(output_tokens=5, prompt_tokens=50)])
+    cluster = create_cluster()
+    request = create_request(0, 1000 * arrival_s, output_tokens=5, prompt_tokens=50)
+    run = run_requests(cluster, [request], lambda: starve_routers(cluster, 0.11))
     assert run.history.requests[0].calls[0].error_code == expected_code
     assert (len(run.history.engine_runs), run.leaks) == (0 if expected_code else 1, {})
 

@@ -46,11 +46,15 @@ class LoopLag(_MeanLag):
     def __init__(self) -> None:
         super().__init__(_ONSET_LOOP_LAG_S, _MAX_LOOP_LAG_S)
         self._recent_lags_s: deque[float] = deque([0.0], _STALL_SAMPLE_COUNT)
-        self._due_at = math.inf
+        self._due_at = self._caught_up_at = math.inf
 
     def get_stall_s(self, now: float) -> float:
         """Return the length of a stall that has just ended, whether or not the timer has run."""
         return max(*self._recent_lags_s, now - self._due_at)
+
+    def get_backlog_age_s(self, now: float) -> float:
+        """Return the time since the loop had last caught up with all of its stalls."""
+        return max(0.0, now - self._caught_up_at)
 
     def get_input_wait_s(self, now: float) -> float:
         """Return the longest that input read at `now` may have waited, or 0 if the loop is prompt.
@@ -72,6 +76,8 @@ class LoopLag(_MeanLag):
             await runtime.wait_for_input()
             lag_s = runtime.get_time() - self._due_at
             self._recent_lags_s.append(lag_s)
+            if max(self._recent_lags_s) < _INTERVAL_S:
+                self._caught_up_at = self._due_at
             self.record_lag(lag_s)
 
 

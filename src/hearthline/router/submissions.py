@@ -147,10 +147,12 @@ class SubmissionHandler:
         pool = self._find_pool(submission)
         default_s = compute_deadline_s(pool, submission.prompt.token_count, submission.mode)
         deadline_s = submission.deadline_ms / 1000 if submission.deadline_ms else default_s
-        # The request may have waited in a socket for all of a stall, unseen by `received_at`.
-        # `waited_s` also covers a series of short stalls, but not a wait for a TLS handshake.
-        waited_s = max(context.loop_lag.get_stall_s(submission.received_at), submission.waited_s)
-        if waited_s > max(deadline_s, TARGET_FIRST_TOKEN_S):
+        # A pipelined request also waits in its socket, for the previous response.
+        backlog_age_s = context.loop_lag.get_backlog_age_s(submission.received_at)
+        waited_s = min(submission.waited_s, backlog_age_s)
+        # Its TLS handshake may have waited for all of a stall, unseen by `waited_s`.
+        stall_s = context.loop_lag.get_stall_s(submission.received_at)
+        if max(waited_s, stall_s) > max(deadline_s, TARGET_FIRST_TOKEN_S):
             raise RequestError(failures.ROUTER_STALLED)
         admission = self._admit_request(submission, pool)
         demand = Demand(
@@ -165,7 +167,7 @@ class SubmissionHandler:
             expects_room=admission is Admission.LONG_SEARCH,
             is_deadline_default=not submission.deadline_ms,
         )
-        offer = await self._find_timely_offer(demand, submission.waited_s)
+        offer = await self._find_timely_offer(demand, waited_s)
         # Tight deadlines, missing links and slow links are not the fleet's load.
         is_timely = context.runtime.get_time() - submission.received_at < _MAX_LOAD_REFUSAL_S
         if offer or (deadline_s >= default_s and context.knows_fleet and is_timely):
