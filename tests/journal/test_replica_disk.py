@@ -1,4 +1,4 @@
-"""What a supervisor reads from its data directory."""
+"""What a supervisor reads from and writes to its data directory."""
 
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
@@ -6,6 +6,8 @@ from unittest import mock
 import pytest
 
 from hearthline.journal.supervisor import disk as disk_module
+from hearthline.journal.supervisor import raft_log
+from hearthline.journal.supervisor.decisions import LogPosition
 from hearthline.journal.supervisor.manifest import read_manifest
 from hearthline.journal.supervisor.raft_log import list_segments, read_log_tail
 
@@ -49,3 +51,38 @@ def test_manifest_omits_only_segments_before_every_snapshot(disk, snapshot_index
         (disk.etcd_directory / name).write_bytes(segment.read_bytes())
     expected = ["member/snap/db", *snapshot_names, *names[-expected_count:]]
     assert list(read_manifest(disk).file_sizes) == expected
+
+
+def write_log(directory, positions):
+    """Write a log whose entry (2, 3) contains the marker `<2, 3>`, without preallocated space."""
+    raft_log.create_empty_log(directory, member_id=5, cluster_id=6)
+    entries = [raft_log._encode_integers(0, *item) + b"<%d, %d>" % item for item in positions]
+    state = raft_log._encode_integers(positions[-1][0], 9, 1)
+    raft_log._append_records(read_log_tail(directory), entries, state)
+
+
+@pytest.mark.parametrize(
+    ("source_positions", "marker", "expected"),
+    [
+        ([(1, 1), (1, 2), (1, 3), (2, 4)], b"<1, 3>", True),
+        ([(1, 2), (1, 3), (1, 4), (1, 5), (2, 3), (2, 4)], b"", True),
+        ([(1, 2), (1, 3), (2, 3), (2, 4)], b"<1, 3>", False),
+        ([(1, 1), (1, 2), (1, 3), (2, 2), (2, 3), (2, 4)], b"", False),
+        ([(1, 3), (2, 4)], b"", False),
+        ([(1, 2), (2, 4)], b"", False),
+        ([(1, 2), (1, 3)], b"", False),
+    ],
+    ids=["suffix", "replaced suffix", "no marker", "conflict", "no overlap", "gap", "too short"],
+)
+def test_log_is_extended_only_by_its_own_continuation(tmp_path, source_positions, marker, expected):
+    own, source = tmp_path / "own", tmp_path / "source"
+    write_log(own, [(1, 1), (1, 2)])
+    write_log(source, source_positions)
+    before = read_log_tail(own)
+    assert raft_log.extend_log(own, source, marker, LogPosition(2, 4)) is expected
+    after = read_log_tail(own)
+    if expected:
+        assert (after.position, after.commit_index, after.vote) == ((2, 4), 1, 0)
+        assert after.term > 2
+    else:
+        assert after == before

@@ -132,8 +132,10 @@ async def test_one_of_two_killed_replicas_returns_with_watermark(start_group):
     group.kill("b")
     await load.wait_for_writes()
     group.kill("c")
-    group.start("b")
-    await assert_recovered(group, load)
+    with (database_path := group.directory / "b/etcd/member/snap/db").open("rb") as database:
+        group.start("b")
+        await assert_recovered(group, load)
+        assert database_path.stat().st_ino == os.fstat(database.fileno()).st_ino
     assert (await group.fetch_status("a")).etcd_pid == survivor_pid
 
 

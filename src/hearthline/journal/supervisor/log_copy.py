@@ -1,13 +1,15 @@
 """Replaces this replica's data with another replica's, which etcd itself does only via a leader."""
 
 import asyncio
+from collections.abc import Mapping
 
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.decisions import EMPTY_LOG, DiskReport, should_replace_log
 from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.group import Group
+from hearthline.journal.supervisor.manifest import Manifest
 from hearthline.journal.supervisor.membership import map_voter_ids
-from hearthline.journal.supervisor.raft_log import reassign_log
+from hearthline.journal.supervisor.raft_log import TAIL_SEGMENT_COUNT, extend_log, reassign_log
 
 _LEADER_POLL_INTERVAL_S = 0.5
 
@@ -27,28 +29,61 @@ class LogCopier:
         return voter_id
 
     async def copy_log(self, own: DiskReport, source: DiskReport, marker: bytes) -> None:
-        """Install a verified copy of the data of `source`, or raise `OSError`."""
-        await asyncio.to_thread(self._disk.prepare_incoming_copy)
+        """Give this replica the whole log of `source`, or raise `OSError`."""
         election = asyncio.create_task(self._wait_for_leader())
         try:
-            await self._download_files(source.name, marker, election)
-            # The source may have been replaying earlier memberships when the download began.
-            voter_id = await self.fetch_voter_id(source.name)
-            if not should_replace_log(own, source, voter_id):
-                raise OSError("its membership changed during the download")
-            await asyncio.to_thread(self._install_copy, source, marker, voter_id)
-        except OSError:  # Not on cancellation, after which the thread may still install the files.
+            if not await self._copy_missing_entries(own, source, marker, election):
+                await self._copy_all_files(own, source, marker, election)
+        except OSError:  # Not on cancellation, after which a thread may still install the files.
             await asyncio.to_thread(self._disk.delete_incoming_copy)
             raise
         finally:
             election.cancel()
 
-    async def _download_files(
-        self, source_name: str, marker: bytes, election: asyncio.Task[None]
+    async def _copy_missing_entries(
+        self, own: DiskReport, source: DiskReport, marker: bytes, election: asyncio.Task[None]
+    ) -> bool:
+        """Return whether the last segments of `source` were enough, which saves the database."""
+        is_behind = own.position and source.position and own.position < source.position
+        if (
+            own.has_marker
+            or not is_behind
+            or own.member_id != await self.fetch_voter_id(source.name)
+        ):
+            return False
+        sizes = (await self._fetch_manifest(source.name, marker)).file_sizes
+        segments = sorted(item for item in sizes.items() if item[0].endswith(".wal"))
+        await self._download_files(source.name, dict(segments[-TAIL_SEGMENT_COUNT:]), election)
+        directories = self._disk.etcd_directory, self._disk.incoming_directory
+        min_position = source.position or EMPTY_LOG
+        is_extended = await asyncio.to_thread(extend_log, *directories, marker, min_position)
+        await asyncio.to_thread(self._disk.delete_incoming_copy)
+        return is_extended
+
+    async def _copy_all_files(
+        self, own: DiskReport, source: DiskReport, marker: bytes, election: asyncio.Task[None]
     ) -> None:
+        manifest = await self._fetch_manifest(source.name, marker)
+        await self._download_files(source.name, manifest.file_sizes, election)
+        latest = await self._fetch_manifest(source.name, marker)
+        if latest.database_version != manifest.database_version:
+            raise OSError("its database changed during the download")
+        # The source may have been replaying earlier memberships when the download began.
+        voter_id = await self.fetch_voter_id(source.name)
+        if not should_replace_log(own, source, voter_id):
+            raise OSError("its membership changed during the download")
+        await asyncio.to_thread(self._install_copy, source, marker, voter_id)
+
+    async def _fetch_manifest(self, source_name: str, marker: bytes) -> Manifest:
         if not (manifest := await self._group.fetch_manifest(source_name, marker)):
             raise OSError("its supervisor sent no list of files")
-        for name, size_bytes in manifest.file_sizes.items():
+        return manifest
+
+    async def _download_files(
+        self, source_name: str, file_sizes: Mapping[str, int], election: asyncio.Task[None]
+    ) -> None:
+        await asyncio.to_thread(self._disk.prepare_incoming_copy)
+        for name, size_bytes in file_sizes.items():
             path = self._disk.incoming_directory / name
             path.parent.mkdir(parents=True, exist_ok=True)
             with path.open("wb") as file:
@@ -56,9 +91,6 @@ class LogCopier:
                     if election.done():
                         raise OSError("a leader was elected meanwhile")
                     await asyncio.to_thread(file.write, chunk)
-        latest = await self._group.fetch_manifest(source_name, marker)
-        if not latest or latest.database_version != manifest.database_version:
-            raise OSError("its database changed during the download")
 
     def _install_copy(self, source: DiskReport, marker: bytes, voter_id: int) -> None:
         """Verify the copy itself: the disk of `source` may have changed since its report."""

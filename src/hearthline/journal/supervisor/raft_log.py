@@ -6,14 +6,14 @@ protobuf record (type, running CRC-32C, payload) and padding to 8 bytes.
 
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
 
 import google_crc32c
 
-from hearthline.journal.supervisor.decisions import LogPosition
+from hearthline.journal.supervisor.decisions import EMPTY_LOG, LogPosition
 
 _METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = range(1, 6)
 _LOG_DIRECTORY = "member/wal"
@@ -71,7 +71,8 @@ def commit_whole_log(etcd_directory: Path) -> None:
     tail = read_log_tail(etcd_directory)
     if not (tail and tail.position):
         raise FileNotFoundError(f"{etcd_directory} has no Raft log")
-    _append_state(tail, max(tail.term, tail.position.term), tail.vote, tail.position.entry_index)
+    term = max(tail.term, tail.position.term)
+    _append_records(tail, [], _encode_integers(term, tail.vote, tail.position.entry_index))
 
 
 def create_empty_log(etcd_directory: Path, member_id: int, cluster_id: int) -> None:
@@ -99,35 +100,72 @@ def reassign_log(etcd_directory: Path, member_id: int, marker: bytes = b"") -> L
     for path in list_segments(etcd_directory):
         output_path = path.with_suffix(".tmp")
         with output_path.open("wb") as file:
-            for record_type, payload in _read_records(path, cursor):
+            for record_type, payload in _read_whole_segment(path, cursor):
                 if record_type == _METADATA_RECORD:
                     _, cluster_id = _decode_integers(payload, 2)
                     payload = _encode_integers(member_id, cluster_id)
                 checksum = _write_record(file, record_type, payload, checksum)
-        # New checksums would hide the damage from etcd.
-        if cursor.end_offset != path.stat().st_size:
-            raise OSError(f"{path.name} has an invalid record at offset {cursor.end_offset}")
         output_path.replace(path)
     tail = read_log_tail(etcd_directory, marker)
     if not (tail and tail.position):
         raise FileNotFoundError(f"{etcd_directory} has no Raft log")
-    _append_state(tail, max(tail.term, tail.position.term) + _TERM_INCREMENT, 0, tail.commit_index)
-    with tail.segment_path.open("r+b") as file:
-        os.posix_fallocate(file.fileno(), 0, _SEGMENT_BYTES)
+    _append_in_new_term(tail, [], tail.term)
     return tail
+
+
+def extend_log(
+    etcd_directory: Path, source_directory: Path, marker: bytes, min_position: LogPosition
+) -> bool:
+    """Append the entries that follow a stopped member's last one in another member's segments.
+
+    As in Raft, two logs that share an entry's position share all earlier entries. Return False,
+    and change nothing, unless the appended entries include `marker` and reach `min_position`.
+    """
+    if not (tail := read_log_tail(etcd_directory)) or not tail.position:
+        return False
+    cursor, position, last_state = LogTail(source_directory), tail.position, b""
+    entries: list[bytes] | None = None
+    for path in list_segments(source_directory):
+        for record_type, payload in _read_whole_segment(path, cursor):
+            if record_type == _STATE_RECORD:
+                last_state = payload
+            elif record_type == _ENTRY_RECORD:
+                position = _decode_position(payload)
+                # An entry replaces those from its index on, and is written after them.
+                if position.entry_index <= tail.position.entry_index:
+                    entries = [] if position == tail.position else None
+                elif entries is not None:
+                    offset = position.entry_index - tail.position.entry_index - 1
+                    if offset > len(entries):  # The source skipped entries with a snapshot.
+                        return False
+                    entries[offset:] = [payload]
+    if not (entries and last_state) or position < min_position:
+        return False
+    if not any(marker in entry for entry in entries):
+        return False
+    _append_in_new_term(tail, entries, max(position.term, *_decode_integers(last_state, 1)))
+    return True
 
 
 def list_segments(etcd_directory: Path) -> list[Path]:
     return sorted((etcd_directory / _LOG_DIRECTORY).glob("*.wal"))
 
 
-def _append_state(tail: LogTail, term: int, vote: int, commit_index: int) -> None:
+def _append_in_new_term(tail: LogTail, entries: Sequence[bytes], source_term: int) -> None:
+    term = max(source_term, tail.term, (tail.position or EMPTY_LOG).term) + _TERM_INCREMENT
+    _append_records(tail, entries, _encode_integers(term, 0, tail.commit_index))
+    with tail.segment_path.open("r+b") as file:
+        os.posix_fallocate(file.fileno(), 0, _SEGMENT_BYTES)
+
+
+def _append_records(tail: LogTail, entries: Sequence[bytes], state: bytes) -> None:
+    """`state` comes first, so that a crash cannot leave the entries without their new term."""
     with tail.segment_path.open("r+b") as file:
         file.truncate(tail.end_offset)
         file.seek(tail.end_offset)
-        _write_record(
-            file, _STATE_RECORD, _encode_integers(term, vote, commit_index), tail.checksum
-        )
+        checksum = _write_record(file, _STATE_RECORD, state, tail.checksum)
+        for entry in entries:
+            checksum = _write_record(file, _ENTRY_RECORD, entry, checksum)
         file.flush()
         os.fsync(file.fileno())
 
@@ -139,8 +177,7 @@ def _read_segment(path: Path, marker: bytes, tail: LogTail) -> None:
 
     def decode_last_records() -> None:
         if last_entry:
-            _, term, entry_index = _decode_integers(last_entry, 3)
-            tail.position = LogPosition(term, entry_index)
+            tail.position = _decode_position(last_entry)
         if last_state:
             tail.term, tail.vote, tail.commit_index = _decode_integers(last_state, 3)
 
@@ -163,6 +200,13 @@ def _read_segment(path: Path, marker: bytes, tail: LogTail) -> None:
             entry_index, term = _decode_integers(payload, 2)
             snapshot = LogPosition(term, entry_index)
     decode_last_records()
+
+
+def _read_whole_segment(path: Path, cursor: LogTail) -> Iterator[tuple[int, bytes]]:
+    """Raise `OSError` for a damaged copy, because new checksums would hide the damage from etcd."""
+    yield from _read_records(path, cursor)
+    if cursor.end_offset != path.stat().st_size:
+        raise OSError(f"{path.name} has an invalid record at offset {cursor.end_offset}")
 
 
 def _read_records(path: Path, tail: LogTail) -> Iterator[tuple[int, bytes]]:
@@ -198,6 +242,11 @@ def _write_record(file: BinaryIO, record_type: int, payload: bytes, checksum: in
     length = len(record) | ((_HAS_PADDING | padding) << _LENGTH_BITS if padding else 0)
     file.write(length.to_bytes(_LENGTH_BYTES, "little") + record + bytes(padding))
     return checksum
+
+
+def _decode_position(entry: bytes) -> LogPosition:
+    _, term, entry_index = _decode_integers(entry, 3)
+    return LogPosition(term, entry_index)
 
 
 def _decode_integers(message: bytes, count: int) -> list[int]:
