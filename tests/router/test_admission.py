@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 
 from hearthline.protocol.messages import GpuState
 from hearthline.router.admission import HedgeBudget, TokenBucket
-from hearthline.router.fair_shares import FairShares, compute_fair_level
+from hearthline.router.fair_shares import FairShares, Shedding, compute_fair_level
 from hearthline.router.overload import Admission, Load, OverloadControl, measure_occupancy
 
 CAPACITY_PER_S = 100
@@ -60,7 +60,7 @@ class Fleet:
         is_placed = count < self.slot_count
         if self.prefills:
             is_placed = self.prefills.take_token(CAPACITY_PER_S, 30, self.now)
-        self.control.record_placement(is_placed=is_placed)
+        self.control.record_placement(tenant, is_placed=is_placed)
         if is_placed:
             # A GPU's streams share it, so they run faster while it has free slots.
             slowdown = 0.4 + 0.6 * count / self.slot_count
@@ -172,7 +172,7 @@ def test_stale_reports_of_a_full_fleet_refuse_nothing(pause_s, request_count, ex
     control.update_load(Load(1.0, 4, 4), 0.0)
     for _ in range(400):
         control.admit_request("a", 1.0, 4, 0.0)
-        control.record_placement(is_placed=False)
+        control.record_placement("a", is_placed=False)
     control.update_load(Load(1.0, 4, request_count), pause_s)
     assert control.admit_request("a", 1.0, request_count, pause_s) is expected
 
@@ -230,7 +230,7 @@ def test_neighbours_with_less_than_a_tenth_of_their_slots_free_have_no_room():
 def test_idle_tenant_is_forgotten():
     shares = FairShares()
     shares.admit_request("a", 1.0)
-    shares.update_level(0.5, 0.5, 60, may_shed_less=False)
+    shares.update_level(Shedding(0.5, 0.5, 0.5), 60)
     assert shares.count_tenants() == 0
 
 

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from hearthline.router.placement import Placer
+from hearthline.testbed.load.client import RetryingClient
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.scenario import Burst, GpuClass, Metro, Workload, load_scenario
 from hearthline.testbed.simulator.configs import SimulationSettings
@@ -57,9 +58,6 @@ def figures():
     return simulate_overload()
 
 
-@pytest.mark.xfail(
-    strict=True, reason="97.5%: the onset sheds a tenant at 93% of its share; see docs/promises.md"
-)
 def test_onset_of_an_overload_keeps_fair_shares(figures):
     assert figures["onset"]["within_share_on_time_share"] >= 0.99
 
@@ -96,3 +94,19 @@ def test_stalled_router_starts_no_request_late(stall_s):
     assert "failed" not in map(get_status, run.history.requests)
     codes = {record.calls[0].error_code for record in run.history.requests}
     assert ("router_stalled" in codes) == (stall_s > 0.8)
+
+
+def test_tenant_that_uses_one_router_is_judged_against_the_whole_metro():
+    """It is the largest tenant of that router, and within its share of the fleet."""
+    cluster = create_cluster(gpu_classes=UNIFORM_GPUS, metros=(Metro(METRO, nodes=20, routers=4),))
+    router_ids = {METRO: cluster.plan.metros[METRO].router_ids[:1]}
+    records = []
+
+    async def send_to_one_router():
+        client = RetryingClient(cluster.transport, router_ids, cluster.runtime)
+        requests = create_tenant_requests("quiet", 11, 0, 12)
+        records.extend(await client.replay(requests, cluster.runtime.get_wall_time()))
+
+    run = run_requests(cluster, create_tenant_requests("hot", 36, 0, 12), send_to_one_router)
+    assert {get_status(record) for record in run.history.requests} == {"completed", "busy"}
+    assert {get_status(record) for record in records} == {"completed"}

@@ -138,10 +138,21 @@ class Directory(_Fields, frozen=True, tag=4):
     groups: list[list[str]]
 
 
+class TenantCounts(_Fields, frozen=True):
+    """A tenant's new requests for a model, and its busy replies, since the last `Ping`."""
+
+    model: str
+    tenant: str
+    request_count: _Count
+    refusal_count: _Count
+
+
 class Ping(_Fields, frozen=True, tag=5):
     """From a router, on any link that it has not measured for a second. Answered by `Report`."""
 
     ping_id: int
+    tenant_counts: tuple[TenantCounts, ...] = ()
+    """Only to another router of the same metro."""
 
 
 class Report(_Fields, frozen=True, tag=6):

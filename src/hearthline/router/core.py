@@ -17,6 +17,7 @@ from hearthline.router.context import RouterContext
 from hearthline.router.fleet import Fleet
 from hearthline.router.homes import Homes
 from hearthline.router.journal_maintenance import JournalMaintenance
+from hearthline.router.load_exchange import LoadExchange
 from hearthline.router.node_link import TICK_INTERVAL_S
 from hearthline.router.ownership import OwnedRequests
 from hearthline.router.peers import Peers
@@ -62,7 +63,10 @@ class Router:
         self._peers = Peers(network, runtime)
         self._recovery = Recovery(context, self.requests)
         self._resolver = Resolver(context, self.requests, self._peers, config.journal.retention_s)
-        submissions = SubmissionHandler(context, self.requests, self.tenants)
+        self._load_exchange = LoadExchange(membership, self._peers, self.tenants)
+        submissions = SubmissionHandler(
+            context, self.requests, self.tenants, self._load_exchange.overload_by_model
+        )
         self.service = RouterService(context, self.tenants, submissions, self._resolver)
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
@@ -99,7 +103,9 @@ class Router:
 
     def accept_link(self, link: Link) -> LinkHandler:
         if link.peer.role is Role.ROUTER:
-            return self._peers.accept_link(link, self._resolver.answer_peer)
+            return self._peers.accept_link(
+                link, self._resolver.answer_peer, self._load_exchange.record_counts
+            )
         node = self.context.fleet.accept_link(link)
         if link.peer.role is Role.NODE:
             self.homes.admit_link(link)
@@ -147,6 +153,7 @@ class Router:
             pinged_at = now
             was_mostly_silent = context.fleet.is_mostly_silent
             context.fleet.handle_tick(now)
+            self._load_exchange.send_counts()
             self._peers.handle_tick()
             self.requests.handle_tick(now)
             has_peers = len(context.membership.members) > 1

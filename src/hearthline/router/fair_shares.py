@@ -4,7 +4,8 @@ The fair level is the weighted max-min fair rate: the rate per unit of weight at
 together fill what is not shed. A tenant is refused in proportion to its excess over that level.
 
 The share to shed changes within tenths of a second, and a peak of it must not reach the tenants
-that are within their share on average. So a second, protected level follows the mean share.
+that are within their share on average. So only tenants above a protected level, which follows the
+mean share, are refused. journal/fair-shares.md has the effect of each constant.
 """
 
 import math
@@ -14,13 +15,24 @@ from dataclasses import dataclass
 _SHORT_MEMORY_S = 2.5
 _LONG_MEMORY_S = 8.0
 _FORGOTTEN_RATE_PER_S = 0.01
-_MAX_EXCESS_MULTIPLE = 2.0
-"""A tenant loses at most this multiple of its excess over the protected level."""
-_MAX_UNPROTECTED_SHARE = 0.95
-_TOLERATED_ERROR_COUNT = 2
-"""Standard errors of a rate by which a tenant may exceed the protected level."""
-_MAX_CREDIT_COUNT = 5
+_PROTECTED_LEVEL_RATIO = 1.2
+"""To the mean fair level. A tenant within its share exceeds that level about this much at times."""
+_MAX_REQUIRED_SHARE = 0.95
+_MAX_CREDIT_COUNT = 8
 """Refusals that a tenant is spared after time below the level, as its rate is only an estimate."""
+_CREDIT_GAIN = 4
+
+
+@dataclass(frozen=True, slots=True)
+class Shedding:
+    """Shares of all requests."""
+
+    target_share: float
+    """To refuse now, as far as the tenants above the protected level send that much."""
+    required_share: float
+    """To refuse now, even if the largest protected tenants must contribute."""
+    mean_share: float
+    """Refused on average, which gives the fair level."""
 
 
 @dataclass(slots=True)
@@ -54,10 +66,7 @@ class FairShares:
     def count_tenants(self) -> int:
         return len(self._loads)
 
-    def update_level(
-        self, shed_share: float, mean_shed_share: float, elapsed_s: float, *, may_shed_less: bool
-    ) -> None:
-        """Aim to refuse `shed_share` of the next requests. Shedding less spares doubtful cases."""
+    def update_level(self, shedding: Shedding, elapsed_s: float) -> None:
         short_decay = math.exp(-elapsed_s / _SHORT_MEMORY_S)
         long_decay = math.exp(-elapsed_s / _LONG_MEMORY_S)
         for tenant, load in list(self._loads.items()):
@@ -65,49 +74,54 @@ class FairShares:
             if load.rate_per_s < _FORGOTTEN_RATE_PER_S:
                 del self._loads[tenant]
         self._level = self._protected_level = math.inf
-        if shed_share > 0:
-            demands = [(load.rate_per_s, load.weight) for load in self._loads.values()]
-            offered_per_s = sum(rate for rate, _ in demands)
-            self._level = compute_fair_level(demands, max(0.0, 1 - shed_share) * offered_per_s)
-            # The mean lags at the onset.
-            unprotected_share = min(max(mean_shed_share, shed_share / 2), _MAX_UNPROTECTED_SHARE)
-            protected_per_s = (1 - unprotected_share) * offered_per_s
-            self._protected_level = compute_fair_level(demands, protected_per_s)
-            if may_shed_less:
-                self._add_error_margin(unprotected_share * offered_per_s)
+        if shedding.target_share > 0:
+            self._compute_levels(shedding)
 
-    def admit_request(self, tenant: str, weight: float) -> bool:
+    def record_requests(self, tenant: str, weight: float, count: int) -> None:
         load = self._loads.get(tenant) or self._loads.setdefault(tenant, _TenantLoad(weight))
         load.weight = weight
-        load.recent_count += 1
-        load.rate_per_s += 1 / _LONG_MEMORY_S
+        load.recent_count += count
+        load.rate_per_s += count / _LONG_MEMORY_S
+
+    def admit_request(self, tenant: str, weight: float) -> bool:
+        self.record_requests(tenant, weight, 1)
         if self._level == math.inf:
             return True
+        load = self._loads[tenant]
         rate_per_weight = load.rate_per_s / weight
-        refused_share = min(
-            1 - self._level / rate_per_weight,
-            _MAX_EXCESS_MULTIPLE * (1 - self._protected_level / rate_per_weight),
-        )
-        debt = max(load.refusal_debt + refused_share, -_MAX_CREDIT_COUNT)
+        if rate_per_weight < self._protected_level:
+            added_debt = _CREDIT_GAIN * (1 - self._protected_level / rate_per_weight)
+        else:
+            added_debt = 1 - self._level / rate_per_weight
+        debt = max(load.refusal_debt + added_debt, -_MAX_CREDIT_COUNT)
         load.refusal_debt = debt if debt < 1 else debt - 1
         return debt < 1
 
     def is_above_share(self, tenant: str) -> bool:
         """Judge a tenant whose request has just been admitted."""
         load = self._loads[tenant]
-        return load.refusal_debt > -1 and load.rate_per_s > self._protected_level * load.weight
+        return load.refusal_debt > -1 and load.rate_per_s >= self._protected_level * load.weight
 
-    def _add_error_margin(self, shed_per_s: float) -> None:
-        """Raise the protected level, if the tenants clearly above it can lose `shed_per_s`."""
-        error_per_s = math.sqrt(self._protected_level / (2 * _LONG_MEMORY_S))
-        level = self._protected_level + _TOLERATED_ERROR_COUNT * error_per_s
-        sheddable_per_s = sum(
-            min(load.rate_per_s, _MAX_EXCESS_MULTIPLE * excess_per_s)
-            for load in self._loads.values()
-            if (excess_per_s := load.rate_per_s - level * load.weight) > 0
-        )
-        if sheddable_per_s >= shed_per_s:
-            self._protected_level = level
+    def _compute_levels(self, shedding: Shedding) -> None:
+        demands = [(load.rate_per_s, load.weight) for load in self._loads.values()]
+        demands.sort(key=lambda demand: demand[0] / demand[1], reverse=True)
+        offered_per_s = sum(rate for rate, _ in demands)
+        mean_level = compute_fair_level(demands, (1 - shedding.mean_share) * offered_per_s)
+        protected_level = _PROTECTED_LEVEL_RATIO * mean_level
+        required_per_s = min(shedding.required_share, _MAX_REQUIRED_SHARE) * offered_per_s
+        unprotected: list[tuple[float, float]] = []
+        unprotected_per_s = 0.0
+        for rate, weight in demands:
+            # A protected tenant is added only if that comes closer to `required_per_s`.
+            is_required = not unprotected or unprotected_per_s + rate / 2 < required_per_s
+            if rate / weight < protected_level and not is_required:
+                break
+            protected_level = min(protected_level, rate / weight)
+            unprotected.append((rate, weight))
+            unprotected_per_s += rate
+        self._protected_level = protected_level
+        admitted_per_s = max(0.0, unprotected_per_s - shedding.target_share * offered_per_s)
+        self._level = compute_fair_level(unprotected, admitted_per_s)
 
 
 def compute_fair_level(demands: Iterable[tuple[float, float]], capacity: float) -> float:

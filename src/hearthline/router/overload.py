@@ -2,24 +2,27 @@
 
 In an overload it holds the fleet's occupancy below a headroom, so that an admitted request almost
 always finds a slot, and a refused one waits for no search. All routers read the occupancy from the
-same reports, so they need no coordination. Outside an overload the fleet may fill completely.
+same reports, and no decision waits for another. Outside an overload the fleet may fill completely.
 
 A fleet that runs out of prefill time has free slots. There the failed placements set the share.
-journal/faults.md has the effect of each constant.
+journal/fair-shares.md has the effect of each constant.
 """
 
 import enum
 import math
+from collections import Counter
 from dataclasses import dataclass
 
-from hearthline.router.fair_shares import FairShares
+from hearthline.router.fair_shares import FairShares, Shedding
 from hearthline.router.pools import Pool, Stratum
+
+MAX_SHARED_TENANT_COUNT = 1000
 
 _UPDATE_INTERVAL_S = 0.05
 _LIGHT_LOAD_UPDATE_INTERVAL_S = 0.2
 _LIGHT_LOAD_OCCUPANCY = 0.6
 
-_MIN_HEADROOM = 0.06
+_MIN_HEADROOM = 0.03
 """With a smaller share of free slots, searches begin to miss them."""
 _MAX_HEADROOM = 0.13
 _NEIGHBOUR_HEADROOM = 0.1
@@ -27,12 +30,17 @@ _NEIGHBOUR_HEADROOM = 0.1
 _LAG_HEADROOM_PER_S = 4.0
 """Added for a router's loop lag, which keeps free slots held and delays its refusals."""
 _MAX_LAG_HEADROOM = 0.05
-_ONSET_HEADROOM_GAIN = 0.1
-"""Adds a pulse of headroom after a ramp, while the mean refusal share is still too low."""
-_TARGET_TOLERANCE = 0.8
-"""Within this share of the headroom from its target, the occupancy is under control."""
-_TREND_S = 0.7
-"""The occupancy is extrapolated this far, which makes up for the age of the reports."""
+_LAG_HEADROOM_REFUSAL_SHARE = 0.1
+_MIN_SEARCH_HEADROOM = 0.02
+"""With fewer free slots than this, a longer search would only delay its refusal."""
+_TREND_S = 3.0
+"""The occupancy is extrapolated this far, which is about as long as a request holds its slot."""
+_MAX_TREND = 0.3
+_SLOPE_MEMORY_S = 0.7
+_MIN_RAMP_SLOPE_PER_S = 0.07
+_MIN_RAMP_FLUCTUATIONS_PER_S = 2.0
+_RAMP_HORIZON_S = 1.4
+"""A rise that is levelling off does not reach the target within this time, and sheds nothing."""
 _MIN_RAMP_SLOT_COUNT = 128
 """In a smaller fleet, one burst that fits would look like the start of an overload."""
 _MIN_RAMP_GROWTH = 1.15
@@ -43,17 +51,20 @@ _OVERLOAD_REFUSAL_SHARE = 0.1
 """A smaller excess is left to fail in placement, because the headroom would cost as much."""
 _IGNORED_REFUSAL_COUNT = 3
 _OVERLOAD_HOLD_S = 1.5
-_HOLDING_SHED_SHARE = 0.2
-"""Shedding this much prolongs an overload, whose onset the mean refusal share shows too late."""
 _MAX_PROBE_INTERVAL_S = 0.5
 
 _REFUSAL_MEMORY_S = 2.5
-_REFUSAL_GAIN = 0.8
+_REFUSAL_GAIN = 0.9
 """Below 1, so that routers which see the same occupancy converge on the same share."""
 _OCCUPANCY_GAIN = 6.0
+_REQUIRED_SHED_RATIO = 0.4
+"""The headroom absorbs the rest of a peak of the share to shed, so no protected tenant must."""
 _FAILURE_MEMORY_S = 0.5
 _FAILURE_GAIN = 10.0
 _IGNORED_FAILURE_SHARE = 0.03
+_EARLY_FAILURE_GAIN = 4.0
+"""For unprotected tenants, who need not wait for the mean refusal share to rise."""
+_MAX_EARLY_SHED_SHARE = 0.5
 
 
 class Admission(enum.Enum):
@@ -74,11 +85,18 @@ class Load:
     lag_shed_share: float = 0.0
     """The share to shed because the router's core or the journal is saturated."""
     loop_lag_s: float = 0.0
+    neighbour_gpu_ratio: float = 0.0
+    """Linked GPUs of other metros for each of this metro. Their changes add to `occupancy`."""
+
+    @property
+    def fluctuation(self) -> float:
+        """The standard deviation of the occupancy under a steady load."""
+        return 1 / math.sqrt(self.slot_count + 1)
 
     @property
     def headroom(self) -> float:
-        """The share of slots to keep free. The occupancy of n slots fluctuates by 1/sqrt(n)."""
-        return min(_MIN_HEADROOM + 1 / math.sqrt(self.slot_count + 1), _MAX_HEADROOM)
+        """The share of slots to keep free."""
+        return min(_MIN_HEADROOM + self.fluctuation, _MAX_HEADROOM)
 
 
 @dataclass(slots=True)
@@ -103,13 +121,18 @@ class OverloadControl:
     def __init__(self) -> None:
         self.update_at = -math.inf
         self._shares = FairShares()
+        """Of the fleet, by the requests to all routers."""
+        self._router_shares = FairShares()
+        """Of this router's core and its writes, by its own requests."""
+        self._unsent_request_counts: Counter[str] = Counter()
+        self._unsent_refusal_counts: Counter[str] = Counter()
         self._refusals = _RecentRefusals(_REFUSAL_MEMORY_S, _IGNORED_REFUSAL_COUNT)
-        """Of all requests, whether they were shed or failed in placement."""
+        """Of all routers' requests, whether they were shed or failed in placement."""
         self._failures = _RecentRefusals(_FAILURE_MEMORY_S)
         """Of the requests that were given a search."""
-        self._mean_occupancy = self._mean_request_count = 0.0
+        self._mean_occupancy = self._recent_occupancy = self._mean_request_count = 0.0
         self._shortens_searches = self._has_room = False
-        self._updated_at = self._overloaded_at = self._searched_at = self._ramp_at = -math.inf
+        self._updated_at = self._overloaded_at = self._searched_at = -math.inf
         self._request_count_at_search = 0
 
     def update_load(self, load: Load, now: float) -> None:
@@ -117,77 +140,112 @@ class OverloadControl:
         refusal_share = self._refusals.update_share(elapsed_s)
         failure_share = self._failures.update_share(elapsed_s)
         excess_occupancy, is_ramp = self._predict_excess_occupancy(load, elapsed_s)
-        if is_ramp and now - self._overloaded_at > _OVERLOAD_HOLD_S:
-            self._ramp_at = now
-        excess_occupancy += self._compute_added_headroom(load, refusal_share, now)
+        excess_occupancy += _compute_lag_headroom(load.loop_lag_s, refusal_share)
         if is_ramp or refusal_share > _OVERLOAD_REFUSAL_SHARE:
             self._overloaded_at = now
         is_overloaded = now - self._overloaded_at < _OVERLOAD_HOLD_S
-        by_occupancy = by_failures = 0.0
+        by_occupancy = by_failures = by_early_failures = 0.0
         # A router that has not searched lately asks the nodes instead of trusting their reports.
         if is_overloaded and now - self._searched_at < _MAX_PROBE_INTERVAL_S:
             by_occupancy = _REFUSAL_GAIN * refusal_share + _OCCUPANCY_GAIN * excess_occupancy
-            if by_occupancy > _HOLDING_SHED_SHARE:
+            if by_occupancy > 0:  # Otherwise a slight overload would fill the fleet periodically.
                 self._overloaded_at = now
             excess_failure_share = failure_share - _IGNORED_FAILURE_SHARE
             by_failures = min(refusal_share, _FAILURE_GAIN * excess_failure_share)
+            by_early_failures = min(
+                _MAX_EARLY_SHED_SHARE, _EARLY_FAILURE_GAIN * excess_failure_share
+            )
         self._shortens_searches = by_failures > max(by_occupancy, 0)
         self._has_room = (
             is_overloaded
-            and abs(1 - load.occupancy - load.headroom) < _TARGET_TOLERANCE * load.headroom
+            and excess_occupancy > -load.headroom
+            and load.occupancy < 1 - _MIN_SEARCH_HEADROOM
             and failure_share < _IGNORED_FAILURE_SHARE
         )
-        shed_share = max(by_occupancy, by_failures, load.lag_shed_share)
-        may_shed_less = self._has_room and not load.lag_shed_share
-        self._shares.update_level(shed_share, refusal_share, elapsed_s, may_shed_less=may_shed_less)
-        is_light = not (is_overloaded or shed_share) and load.occupancy < _LIGHT_LOAD_OCCUPANCY
+        required_share = max(_REQUIRED_SHED_RATIO * by_occupancy, by_failures)
+        target_share = max(by_occupancy, by_failures, by_early_failures)
+        self._shares.update_level(Shedding(target_share, required_share, refusal_share), elapsed_s)
+        lag_share = load.lag_shed_share
+        self._router_shares.update_level(Shedding(lag_share, lag_share, lag_share / 2), elapsed_s)
+        is_light = not (is_overloaded or lag_share) and load.occupancy < _LIGHT_LOAD_OCCUPANCY
         self.update_at = now + (_LIGHT_LOAD_UPDATE_INTERVAL_S if is_light else _UPDATE_INTERVAL_S)
 
     def admit_request(
         self, tenant: str, weight: float, request_count: int, now: float
     ) -> Admission:
         self._refusals.request_count += 1
-        if not self._shares.admit_request(tenant, weight):
-            self._refusals.refusal_count += 1
+        self._unsent_request_counts[tenant] += 1
+        has_router_capacity = self._router_shares.admit_request(tenant, weight)
+        if not (self._shares.admit_request(tenant, weight) and has_router_capacity):
+            self._record_refusal(tenant)
             return Admission.REFUSED
         self._searched_at, self._request_count_at_search = now, request_count
         if self._shortens_searches and self._shares.is_above_share(tenant):
             return Admission.SHORT_SEARCH
         return Admission.LONG_SEARCH if self._has_room else Admission.FULL_SEARCH
 
-    def record_placement(self, *, is_placed: bool) -> None:
+    def record_placement(self, tenant: str, *, is_placed: bool) -> None:
         self._failures.request_count += 1
-        self._failures.refusal_count += not is_placed
-        self._refusals.refusal_count += not is_placed
+        if not is_placed:
+            self._failures.refusal_count += 1
+            self._record_refusal(tenant)
 
-    def _compute_added_headroom(self, load: Load, refusal_share: float, now: float) -> float:
-        lag_headroom = min(_LAG_HEADROOM_PER_S * load.loop_lag_s, _MAX_LAG_HEADROOM)
-        # A slight excess must not pay for all of it.
-        lag_weight = min(1.0, max(0.0, refusal_share / _OVERLOAD_REFUSAL_SHARE - 1))
-        ramp_age = (now - self._ramp_at) / _REFUSAL_MEMORY_S
-        pulse = ramp_age * math.exp(-ramp_age) if ramp_age < math.inf else 0.0
-        return lag_weight * lag_headroom + _ONSET_HEADROOM_GAIN * pulse
+    def take_unsent_counts(self) -> list[tuple[str, int, int]]:
+        """Return the largest tenants with their requests and refusals since the last call."""
+        largest = self._unsent_request_counts.most_common(MAX_SHARED_TENANT_COUNT)
+        counts = [(tenant, count, self._unsent_refusal_counts[tenant]) for tenant, count in largest]
+        self._unsent_request_counts.clear()
+        self._unsent_refusal_counts.clear()
+        return counts
+
+    def record_peer_counts(
+        self, tenant: str, weight: float, request_count: int, refusal_count: int
+    ) -> None:
+        self._shares.record_requests(tenant, weight, request_count)
+        self._refusals.request_count += request_count
+        self._refusals.refusal_count += refusal_count
+
+    def _record_refusal(self, tenant: str) -> None:
+        self._refusals.refusal_count += 1
+        self._unsent_refusal_counts[tenant] += 1
+        self._unsent_request_counts.setdefault(tenant, 0)  # Its request may have been sent.
 
     def _predict_excess_occupancy(self, load: Load, elapsed_s: float) -> tuple[float, bool]:
         """Return how far the occupancy will be above its target, and whether a ramp causes that."""
-        headroom = load.headroom
-        gain = 1 - math.exp(-elapsed_s / _TREND_S)
-        self._mean_occupancy += gain * (load.occupancy - self._mean_occupancy)
-        count_gain = 1 - math.exp(-elapsed_s / _REQUEST_COUNT_MEMORY_S)
-        self._mean_request_count += count_gain * (load.request_count - self._mean_request_count)
-        trend = min(load.occupancy - self._mean_occupancy, headroom)
+
+        def update_mean(mean: float, value: float, memory_s: float) -> float:
+            return value + (mean - value) * math.exp(-elapsed_s / memory_s)
+
+        self._mean_occupancy = update_mean(self._mean_occupancy, load.occupancy, _TREND_S)
+        self._recent_occupancy = update_mean(
+            self._recent_occupancy, load.occupancy, _SLOPE_MEMORY_S
+        )
+        self._mean_request_count = update_mean(
+            self._mean_request_count, load.request_count, _REQUEST_COUNT_MEMORY_S
+        )
+        slope_per_s = (load.occupancy - self._recent_occupancy) / _SLOPE_MEMORY_S
+        slope_per_s /= 1 + load.neighbour_gpu_ratio
+        trend = min(load.occupancy - self._mean_occupancy, _MAX_TREND)
         # Requests that ended since the last search freed slots that no report shows yet.
         remaining_share = min(1.0, (load.request_count + 1) / (self._request_count_at_search + 1))
-        target = 1 - headroom
+        target = 1 - load.headroom
         predicted = load.occupancy * remaining_share + trend
         is_ramp = (
             self._mean_occupancy < target < predicted
-            and trend > headroom / 2
+            and slope_per_s > _MIN_RAMP_SLOPE_PER_S
+            and slope_per_s > _MIN_RAMP_FLUCTUATIONS_PER_S * load.fluctuation
+            and load.occupancy + _RAMP_HORIZON_S * slope_per_s > target
             and load.request_count >= _MIN_RAMP_GROWTH * self._mean_request_count
             and load.slot_count >= _MIN_RAMP_SLOT_COUNT
             and self._shares.count_tenants() > 1  # Otherwise the headroom would protect nobody.
         )
         return predicted - target, is_ramp
+
+
+def _compute_lag_headroom(loop_lag_s: float, refusal_share: float) -> float:
+    # A slight excess must not pay for all of it.
+    weight = min(1.0, max(0.0, refusal_share / _LAG_HEADROOM_REFUSAL_SHARE - 1))
+    return weight * min(_LAG_HEADROOM_PER_S * loop_lag_s, _MAX_LAG_HEADROOM)
 
 
 def measure_occupancy(pool: Pool) -> tuple[float, int]:

@@ -11,7 +11,16 @@ from hearthline.journal.requests import OwnershipLostError
 from hearthline.protocol.errors import Failure, ProtocolError, RequestError
 from hearthline.protocol.events import Event
 from hearthline.protocol.link import Link, Network
-from hearthline.protocol.messages import Abort, Call, Message, Ping, Relay, Reply, Report
+from hearthline.protocol.messages import (
+    Abort,
+    Call,
+    Message,
+    Ping,
+    Relay,
+    Reply,
+    Report,
+    TenantCounts,
+)
 from hearthline.router.node_link import TICK_INTERVAL_S
 from hearthline.router.queries import Answer, Query
 from hearthline.router.service import Sink
@@ -25,6 +34,7 @@ _IDLE_TICK_COUNT = round(10.0 / TICK_INTERVAL_S)
 
 QueryHandler: TypeAlias = Callable[[Query, Sink, str], Awaitable[Answer]]
 """Answers a query from a router of the given metro."""
+CountsHandler: TypeAlias = Callable[[Sequence[TenantCounts]], None]
 
 
 class PeerUnavailableError(Exception):
@@ -42,6 +52,7 @@ class _CallerLink:
     def __init__(self, link: Link) -> None:
         self.link = link
         self.is_open = True
+        self.unsent_counts: tuple[TenantCounts, ...] = ()
         self._calls: dict[int, _PendingCall] = {}
         self._last_handle = 0
         self._silent_tick_count = 0
@@ -60,13 +71,14 @@ class _CallerLink:
 
     def handle_tick(self) -> None:
         self._silent_tick_count += 1
-        self._idle_tick_count = 0 if self._calls else self._idle_tick_count + 1
+        counts, self.unsent_counts = self.unsent_counts, ()
+        self._idle_tick_count = 0 if self._calls or counts else self._idle_tick_count + 1
         if self._silent_tick_count > _CALLER_TIMEOUT_TICK_COUNT:
             self.link.close("the peer is silent")
         elif self._idle_tick_count > _IDLE_TICK_COUNT:
             self.link.close("the link is idle")
         else:
-            self.link.send(Ping(0))
+            self.link.send(Ping(0, counts))
 
     def handle_message(self, message: Message) -> None:
         self._silent_tick_count = 0
@@ -99,11 +111,14 @@ class _RelaySink:
 
 
 class _CalleeLink:
-    def __init__(self, link: Link, runtime: Runtime, answer_query: QueryHandler) -> None:
+    def __init__(
+        self, link: Link, runtime: Runtime, answer_query: QueryHandler, record_counts: CountsHandler
+    ) -> None:
         self.link = link
         self.is_open = True
         self._runtime = runtime
         self._answer_query = answer_query
+        self._record_counts = record_counts
         self._tasks: dict[int, asyncio.Task[None]] = {}
         self._silent_tick_count = 0
 
@@ -120,6 +135,7 @@ class _CalleeLink:
             if task := self._tasks.pop(message.handle, None):
                 task.cancel()
         elif isinstance(message, Ping):
+            self._record_counts(message.tenant_counts)
             self.link.send(Report(message.ping_id, []))
         else:
             raise ProtocolError(f"unexpected {type(message).__name__} from a calling router")
@@ -156,17 +172,17 @@ class Peers:
         self._dials: dict[str, asyncio.Task[None]] = {}
         self._links: list[_CallerLink | _CalleeLink] = []
 
-    def accept_link(self, link: Link, answer_query: QueryHandler) -> _CalleeLink:
-        callee = _CalleeLink(link, self._runtime, answer_query)
+    def accept_link(
+        self, link: Link, answer_query: QueryHandler, record_counts: CountsHandler
+    ) -> _CalleeLink:
+        callee = _CalleeLink(link, self._runtime, answer_query, record_counts)
         self._links.append(callee)
         return callee
 
     async def call(self, address: str, query: Query, sink: Sink | None) -> Answer:
         """Ask the router at `address`. The query's cursor advances with each relayed event."""
         if not self._get_open_caller(address):
-            if address not in self._dials:
-                self._dials[address] = self._runtime.spawn_task(self._dial(address))
-            await asyncio.shield(self._dials[address])
+            await asyncio.shield(self._start_dial(address))
         if caller := self._get_open_caller(address):
             reply = await caller.call(query, sink)
             if reply.failure:
@@ -174,6 +190,13 @@ class Peers:
             if reply.answer:
                 return msgspec.msgpack.decode(reply.answer, type=Answer)
         raise PeerUnavailableError
+
+    def send_counts(self, address: str, counts: Sequence[TenantCounts]) -> None:
+        """Add `counts` to this tick's ping. Without a link, drop them and open one."""
+        if caller := self._get_open_caller(address):
+            caller.unsent_counts = tuple(counts)
+        else:
+            self._start_dial(address)
 
     def handle_tick(self) -> None:
         self._links = [peer for peer in self._links if peer.is_open]
@@ -187,6 +210,11 @@ class Peers:
     def _get_open_caller(self, address: str) -> _CallerLink | None:
         caller = self._callers.get(address)
         return caller if caller and caller.is_open else None
+
+    def _start_dial(self, address: str) -> asyncio.Task[None]:
+        if address not in self._dials:
+            self._dials[address] = self._runtime.spawn_task(self._dial(address))
+        return self._dials[address]
 
     async def _dial(self, address: str) -> None:
         def create_caller(link: Link) -> _CallerLink:

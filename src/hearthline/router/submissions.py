@@ -33,11 +33,17 @@ _TOLERATED_LATENESS_S = 0.15
 
 
 class SubmissionHandler:
-    def __init__(self, context: RouterContext, requests: OwnedRequests, tenants: Tenants) -> None:
+    def __init__(
+        self,
+        context: RouterContext,
+        requests: OwnedRequests,
+        tenants: Tenants,
+        overload_by_model: defaultdict[str, OverloadControl],
+    ) -> None:
         self._context = context
         self._requests = requests
         self._tenants = tenants
-        self._overload_by_model: defaultdict[str, OverloadControl] = defaultdict(OverloadControl)
+        self._overload_by_model = overload_by_model
         self._placing_count = 0
 
     async def submit(self, submission: Submission) -> RequestInfo | str:
@@ -139,7 +145,13 @@ class SubmissionHandler:
             loop_lag.compute_shed_share(request_count),
             commit_lag.update_shed_share(self._context.runtime.get_time()),
         )
-        return Load(*measure_occupancy(pool), request_count, shed_share, loop_lag.mean_lag_s)
+        return Load(
+            *measure_occupancy(pool),
+            request_count,
+            shed_share,
+            loop_lag.mean_lag_s,
+            len(pool.neighbours.gpus) / max(1, len(pool.primary.gpus)),
+        )
 
     async def _place_request(self, submission: Submission) -> tuple[Reservation, float]:
         context = self._context
@@ -171,7 +183,8 @@ class SubmissionHandler:
         # Tight deadlines, missing links and slow links are not the fleet's load.
         is_timely = context.runtime.get_time() - submission.received_at < _MAX_LOAD_REFUSAL_S
         if offer or (deadline_s >= default_s and context.knows_fleet and is_timely):
-            self._overload_by_model[submission.model].record_placement(is_placed=bool(offer))
+            overload = self._overload_by_model[submission.model]
+            overload.record_placement(submission.tenant, is_placed=bool(offer))
         if not offer:
             raise RequestError(failures.FLEET_BUSY)
         return offer, demand.deadline_at - demand.started_at
