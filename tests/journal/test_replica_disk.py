@@ -46,7 +46,6 @@ def test_manifest_omits_only_segments_before_every_snapshot(disk, snapshot_index
     (segment,) = list_segments(disk.etcd_directory)
     names = [f"member/wal/{number:016x}-{100 * number:016x}.wal" for number in range(5)]
     snapshot_names = [f"member/snap/{1:016x}-{index:016x}.snap" for index in snapshot_indexes]
-    (disk.etcd_directory / "member/snap").mkdir()
     for name in ("member/snap/db", *snapshot_names, *names):
         (disk.etcd_directory / name).write_bytes(segment.read_bytes())
     expected = ["member/snap/db", *snapshot_names, *names[-expected_count:]]

@@ -53,7 +53,7 @@ async def restart_until_learner(group, name):
     group.start(name)
     directory = group.directory / name
     await wait_for_result(
-        lambda: (directory / "learner").exists() and (directory / "etcd/member/snap").exists(),
+        lambda: (directory / "learner").exists() and (directory / "etcd/member/snap/db").exists(),
         0.001,
     )
 

@@ -76,7 +76,7 @@ class ReplicaDisk:
         """Delete all but one set of data, so that the disk never holds more than two."""
         self.delete_incoming_copy()
         self._delete_redundant_data()
-        self.incoming_directory.mkdir(mode=0o700)
+        _create_etcd_directories(self.incoming_directory)
 
     def install_incoming_copy(self) -> None:
         """Make `incoming/` durable, and then this replica's voter data."""
@@ -96,7 +96,7 @@ class ReplicaDisk:
 
     def create_learner_log(self, member_id: int, cluster_id: int) -> None:
         """Call this after `prepare_learner`."""
-        self.etcd_directory.mkdir(mode=0o700)
+        _create_etcd_directories(self.etcd_directory)
         create_empty_log(self.etcd_directory, member_id, cluster_id)
         _sync_tree(self.etcd_directory)
 
@@ -137,6 +137,11 @@ class ReplicaDisk:
                 shutil.rmtree(self.etcd_directory)
             else:
                 self.delete_replaced_data()
+
+
+def _create_etcd_directories(directory: Path) -> None:
+    for name in ("", "member", "member/snap", "member/wal"):
+        (directory / name).mkdir(mode=0o700)
 
 
 def _sync_tree(directory: Path) -> None:

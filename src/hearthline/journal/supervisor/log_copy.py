@@ -84,9 +84,7 @@ class LogCopier:
     ) -> None:
         await asyncio.to_thread(self._disk.prepare_incoming_copy)
         for name, size_bytes in file_sizes.items():
-            path = self._disk.incoming_directory / name
-            path.parent.mkdir(parents=True, exist_ok=True)
-            with path.open("wb") as file:
+            with (self._disk.incoming_directory / name).open("wb") as file:
                 async for chunk in self._group.stream_file(source_name, name, size_bytes):
                     if election.done():
                         raise OSError("a leader was elected meanwhile")

@@ -63,15 +63,6 @@ async def add_own_learner(leader: Endpoint, config: SupervisorConfig) -> tuple[i
     return response.member.member_id, response.header.cluster_id
 
 
-def map_peer_urls(members: Sequence[Member], config: SupervisorConfig) -> dict[str, str]:
-    """Return every member's peer URL by a unique name, which for this replica is its own."""
-    peer_url = config.format_url(config.own_replica.peer_address)
-    return {
-        config.name if peer_url in member.peer_urls else str(member.member_id): member.peer_urls[0]
-        for member in members
-    }
-
-
 def map_voter_ids(members: Sequence[Member], config: SupervisorConfig) -> dict[str, int]:
     """Return each voter's ID by the name of the replica that has its peer URL."""
     names = {config.format_url(replica.peer_address): replica.name for replica in config.replicas}

@@ -82,7 +82,7 @@ def create_empty_log(etcd_directory: Path, member_id: int, cluster_id: int) -> N
     20 s, and a lagging one reports an outdated membership.
     """
     path = etcd_directory / _LOG_DIRECTORY / f"{0:016x}-{0:016x}.wal"
-    path.parent.mkdir(mode=0o700, parents=True)
+    path.parent.mkdir(parents=True, exist_ok=True)
     with path.open("xb") as file:
         os.posix_fallocate(file.fileno(), 0, _SEGMENT_BYTES)
         checksum = 0

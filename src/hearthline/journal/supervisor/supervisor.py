@@ -33,7 +33,7 @@ _POLL_INTERVAL_S = 0.05
 _RESTART_BACKOFF_S = 1.0
 _LEARNER_TIMEOUT_S = 3.0
 """A learner stops after this long without a leader. It may have been promoted, and then be needed
-with a complete log. And a voter that starts empty must not take the membership from it."""
+with a complete log. And an empty voter of release 0.4 could take the membership from it."""
 _STOP_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT)
 
 
