@@ -144,6 +144,53 @@ Nothing else added margin to a burst without a cost (seeds 1 to 3, with message 
 | Applying the waits seen on a GPU class to its other members | 99.29, 99.33, 99.38% | No gain |
 | One GPU in a late round instead of two, or eight rounds instead of six | 99.46, 99.29, 99.08%; 99.58, 99.54, 99.42% | No gain |
 
+## The last slots of a burst
+
+Bursts of 96 on 96 idle slots lost about one request each. The guess was that other requests' holds ended the search. A log of
+the failed searches showed no pending reservation in any of seven. Each had asked 7 to 10 of the 12 GPUs, found them full, and stopped,
+although the router knew of others with room. The pool, built just before the burst, said that no GPU was full, so two or three
+reservations a round looked sufficient.
+
+Now a search that recognizes a burst asks 8 GPUs not known to be full in each round from the third, and waits for every reply. A
+real overload must not get that search, because its refusals would be slow. Simulated, with 3x on 60 homes and seeds 1 to 36:
+
+| A burst is: most asked GPUs are full, and | Searches of the overload taken for a burst | Onsets with a busy p99 above 150 ms |
+|---|---|---|
+| Never (0.4.0) | 0 | 4 |
+| Under a tenth of all GPUs were full within 1.5 s | Hundreds: one class of GPUs fills long before the fleet | 5 |
+| Their class was under 40% occupied in one of the last two pools | 45 | 4, with the same values |
+| **Under 25%** | 6 | 4, with the same values |
+
+| Burst that exactly fits | Refused before | After |
+|---|---|---|
+| Real processes, 12 homes and 3 routers, three alternating runs of 16 bursts | 10, 12 and 14 of 1,536 | 0, 0 and 0 |
+| Simulated, links of 10 to 45 ms: 12, 40 and 100 homes | 12 of 768, 19 of 640, 15 of 800 | 0 |
+
+A burst that does not fit pays for it: its slowest refusal took 180 ms instead of 158 on 12 homes, and 237 instead of 192 on 100.
+A burst on top of a load above 25% gets the ordinary search.
+
+With this change and [those to links](gray-links.md), the simulated reference at 2x, `quarter/overload.toml` and herding with
+25 routers gave the same figures as before on seeds 21 to 23. With 150 routers, 8 of 9,128 requests were late on seeds 21 to 27, against 3.
+
+## A home that refuses one tenant
+
+A home can recognize a tenant by its cache salt. Refusals of a single tenant cost no rank, because that tenant may have a bad client.
+
+| Rule | Verdict |
+|---|---|
+| Run a refused request on a second home, and penalize the first if it completes | Not built. Engines differ in what they accept, so a tenant could penalize the stricter ones, and a hostile home could complete invalid requests to blame others |
+| **A penalty that applies only to the refused tenant's requests** | Chosen. A bad client can change only its own tenant's ranking |
+| The same, even if another working home refuses that tenant too | Not built. One bad client would put every home at the maximum penalty, which would override load and speed for the tenant's valid requests |
+
+So two hostile homes that both complete other work can still vouch for each other, and a tenant's real invalid request
+excuses a hostile home for 30 s.
+
+## Refusals with an idempotency key
+
+The key was looked up after the search, so a search of 800 ms gave a refusal after up to 900. Looking every key up at the start would
+add a journal read to each accepted request. Ending a keyed search at 700 ms would refuse more on gray links. The lookup now starts when
+the search fails or has run for 500 ms. It still begins after the request arrived, so it sees every claim committed before that.
+
 ## What failed
 
 - **The first rewrite was worse than 0.1.0 at 1x** (p99 750 ms). Better sampling found the fast GPUs for
