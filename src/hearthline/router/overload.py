@@ -50,7 +50,8 @@ _REQUEST_COUNT_MEMORY_S = 2.5
 _OVERLOAD_REFUSAL_SHARE = 0.1
 """A smaller excess is left to fail in placement, because the headroom would cost as much."""
 _IGNORED_REFUSAL_COUNT = 3
-_OVERLOAD_HOLD_S = 1.5
+_OVERLOAD_HOLD_S = 8.0
+"""Outlasts a dip of a slight overload. Nothing is shed while the occupancy is below its target."""
 _MAX_PROBE_INTERVAL_S = 0.5
 
 _REFUSAL_MEMORY_S = 2.5
