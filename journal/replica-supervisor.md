@@ -70,8 +70,8 @@ Random fault runs found this state, and it used to need the operator.
 | Option | Result |
 |---|---|
 | Run `--force-new-cluster` once the watermark proves the log complete | Rejected on paper. The lone voter acknowledges writes from one disk until a learner is promoted, unless the routers are kept out by some further mechanism. |
-| Copy the surviving data directory to the other voter | Rejected on paper. It needs a file transfer, and a rewrite of the member ID and of every checksum in the log. |
-| Start the lost voter with an empty log under its listed member ID | Chosen. etcd does this by itself for an empty directory and the state `existing`. |
+| Copy the surviving data directory to the other voter | Rejected on paper, wrongly. It needs a file transfer, and a rewrite of the member ID and of every checksum in the log. |
+| Start the lost voter with an empty log under its listed member ID | Chosen for release 0.3, and [since replaced](#copying-a-complete-log). etcd does this by itself for an empty directory and the state `existing`. |
 
 An empty log is only the oldest possible disk, which the watermark rule already admits as long as the
 started logs that lack a write are a minority. The empty voter can vote for the complete log and
@@ -91,11 +91,62 @@ Without a watermark we still wait. One log beside an empty disk and a learner lo
 that log is current or a copy from an earlier rejoin, so only the assumption of a single bad disk
 would justify a start, and it would then fail silently with no second log to compare.
 
+## Copying a complete log
+
+A third independent check found that five replicas did not recover from three empty disks and one old one.
+The guess was right: an etcd without a log takes the membership, and its own member ID, from the running peer
+with the lowest URL. When that was the old disk, the empty voter failed with `error validating peerURLs`, or took an
+ID that had been removed and exited, for ever. Our first test stalled in 1 run of 3, because the old disk's etcd must
+also win the race to start. With that order fixed, release 0.4.0 stalled in 3 of 3.
+
+All three checks' findings have one cause: members with outdated or no state ran during the recovery, and etcd
+believes whichever it asks.
+
+| Option | Result |
+|---|---|
+| Start the empty voters first, or stop the old disk after a timeout | Rejected on paper. It is a fourth special case, and stale logs still vote. |
+| Write the empty log ourselves, with the right IDs | Removes this stall, but stale logs still vote. Used for learners, and beside supervisors of release 0.4. |
+| Give a stale log a forged last entry, so that it votes only for the complete one | Rejected on paper. The leader truncates that entry before the log is complete. |
+| Copy the complete log's files, and only then start | Chosen. With a watermark no incomplete log starts, so nothing is counted, ranked or announced. |
+
+This also removed a documented exception to safety. Pause C, let A and B acknowledge writes, roll B back, and kill A as B
+starts. When C resumed, release 0.4.0 elected it and **lost 80 acknowledged writes**. Now B has them before it runs.
+
+- The source keeps running. Without a leader its database does not change, so files read between two equal
+  hashes of bbolt's meta pages are what a crash would leave.
+- The receiver verifies every checksum, writes its own member ID, and looks for the marker in the copy itself.
+- The copy skips 1,000 terms, since the lost disk may have voted in a term that the source never saw.
+- Copying every file made the commonest recovery, by an intact replica that lags, take 11.2 s instead of 5.1 s with
+  700 MB (one run each). Such a replica now appends only the missing entries, under Raft's log matching rule.
+- Without a watermark the ranking stays, because a cold start with intact disks should copy nothing. The copy is
+  the remedy when it elects nobody: when an old disk has a removed ID, or a learner is counted as a voter.
+- An empty disk is now as safe as an old one, so it could recover with a bare majority too. We kept the wait for
+  every replica, which makes it rarer that an absent one holds commits that the group discards.
+
+## Searching for the other stalls
+
+The earlier random faults had one bad disk in a round, and forced a recovery after 15 s, so they could not find
+a stall. `scripts/journal-faults` fails unless the disks themselves are in a documented waiting state. It times
+its faults by changes in the data directories, so that they land between a supervisor's steps, and it keeps copies of
+the disks from all earlier rounds. `tests/journal/test_recovery_states.py` runs the pure rules in every combination of
+ten states for each replica. That model would have missed the first four of these, which depend on etcd or on time.
+
+| Stall in release 0.4.0 | Found by | Fix |
+|---|---|---|
+| Two empty voters that start at once ask each other for their versions, with no timeout. Four groups of four stalled within 5 tries | Random faults on mixed releases, then a goroutine dump | No etcd starts without a log |
+| A paused member delays a rejoin by the same question: 26 s with TLS, and beyond the test's 60 s without | The slowest random round | The supervisor writes the learner's empty log |
+| A former leader returns with commits that the group discarded, and stays a voter that never replicates | Reasoning, then a scripted run | A voter that hears its leader and writes nothing is stopped. It had rejoined after 24 s |
+| Two full segments of small entries, as after days of little traffic, take 6 to 7 s to parse for each poll. Concurrent polls would exceed their 10 s timeout | Reading, then a synthetic log of 570,000 entries | The result is cached while the log is unchanged, and one parse takes 4 s |
+| Without a watermark, four of five replicas wait for ever if one is a learner and one has a removed ID | Random faults | It copies the most advanced log |
+
+The first version of the progress timeout stopped any start that wrote nothing for 20 s. That would have restarted the
+source of a long copy, so without a leader it now applies only if etcd does not respond or the members disagree on its ID.
+
 ## Which process stands for the replica
 
 Stopping the supervisor would leave etcd serving, so `cluster.json` gives etcd's PID. The supervisor
 exits when etcd is killed, the kernel kills etcd when the supervisor dies, and a running voter is
-restarted only by the operator's override, so the PID stays valid.
+restarted only by the operator's override or when it stops replicating, so the PID stays valid.
 
 ## Keeping homes out
 
@@ -110,8 +161,10 @@ that was then filled, all three etcd processes exited; writes resumed, with none
 was freed.
 
 - A replica that dies while rejoining holds the only vacancy until it, or a replacement, returns.
-- A voter that is running but unreachable is invisible to the watermark rule; docs/journal.md states
-  the condition. The rule also assumes that the last acknowledged entry was committed in its own term.
-- A majority lost between deleting the `learner` file and the promotion can leave a learner counted
-  as a voter. That is safe, but without watermarks it may need the operator.
+- A commit that no router saw can be discarded if its other copies were on bad disks; docs/journal.md states what
+  follows. The watermark rule also assumes that the last acknowledged entry was committed in its own term.
+- A log that received the last write inside a snapshot does not show its marker, and a learner's log is never a source.
+- Skipping terms does not help if the same disk is lost again, after an election that the source never heard of.
+- With supervisors of release 0.4 in the group, 2 of 12 groups stalled, both in that release's empty start.
+- The random faults pause processes, and do not partition the network. Their databases are small.
 - These tests kill processes. They do not drop unsynced writes.

@@ -56,8 +56,11 @@ def write_log(directory, positions):
     """Write a log whose entry (2, 3) contains the marker `<2, 3>`, without preallocated space."""
     raft_log.create_empty_log(directory, member_id=5, cluster_id=6)
     entries = [raft_log._encode_integers(0, *item) + b"<%d, %d>" % item for item in positions]
-    state = raft_log._encode_integers(positions[-1][0], 9, 1)
-    raft_log._append_records(read_log_tail(directory), entries, state)
+    state = raft_log._encode_integers(positions[-1][0], 9, positions[-1][1] - 1)
+    tail = read_log_tail(directory)
+    with tail.segment_path.open("r+b") as file:
+        raft_log._append_records(file, tail, entries, state)
+        file.truncate()
 
 
 @pytest.mark.parametrize(
@@ -81,7 +84,7 @@ def test_log_is_extended_only_by_its_own_continuation(tmp_path, source_positions
     assert raft_log.extend_log(own, source, marker, LogPosition(2, 4)) is expected
     after = read_log_tail(own)
     if expected:
-        assert (after.position, after.commit_index, after.vote) == ((2, 4), 1, 0)
+        assert (after.position, after.commit_index, after.vote) == ((2, 4), 3, 0)
         assert after.term > 2
     else:
         assert after == before

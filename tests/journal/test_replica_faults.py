@@ -242,7 +242,7 @@ async def test_old_disk_with_an_outdated_membership_does_not_block_empty_disks(s
     """An etcd without a log takes its member ID from the running peer with the lowest URL."""
     group, load = await start_group(5, has_watermark=True, has_tls=True)
     old_name = min(group.config.replicas, key=lambda replica: replica.peer_address).name
-    *empty_names, _ = (name for name in group.names if name != old_name)
+    *empty_names, intact_name = (name for name in group.names if name != old_name)
     group.back_up_disk(old_name)
     group.kill(empty_names[0])
     group.start(empty_names[0])
@@ -254,7 +254,12 @@ async def test_old_disk_with_an_outdated_membership_does_not_block_empty_disks(s
     group.start(old_name, *empty_names)
     group.set_file_size_limit(0, *empty_names)  # The old disk's replica starts etcd first.
     async with Group(group.config) as client:
-        await wait_for_result(lambda: client.fetch_members(old_name))
+        members = await client.fetch_members(intact_name)
+
+        async def has_current_membership():
+            return await client.fetch_members(old_name) == members
+
+        await wait_for_result(has_current_membership)
     group.set_file_size_limit(resource.RLIM_INFINITY, *empty_names)
     await assert_recovered(group, load)
 

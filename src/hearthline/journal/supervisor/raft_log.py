@@ -14,6 +14,7 @@ from typing import BinaryIO
 import google_crc32c
 
 from hearthline.journal.supervisor.decisions import EMPTY_LOG, LogPosition
+from hearthline.protocol.files import sync_directory
 
 _METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = range(1, 6)
 _LOG_DIRECTORY = "member/wal"
@@ -72,7 +73,10 @@ def commit_whole_log(etcd_directory: Path) -> None:
     if not (tail and tail.position):
         raise FileNotFoundError(f"{etcd_directory} has no Raft log")
     term = max(tail.term, tail.position.term)
-    _append_records(tail, [], _encode_integers(term, tail.vote, tail.position.entry_index))
+    state = _encode_integers(term, tail.vote, tail.position.entry_index)
+    with tail.segment_path.open("r+b") as file:
+        file.truncate(tail.end_offset)
+        _append_records(file, tail, [], state)
 
 
 def create_empty_log(etcd_directory: Path, member_id: int, cluster_id: int) -> None:
@@ -109,7 +113,7 @@ def reassign_log(etcd_directory: Path, member_id: int, marker: bytes = b"") -> L
     tail = read_log_tail(etcd_directory, marker)
     if not (tail and tail.position):
         raise FileNotFoundError(f"{etcd_directory} has no Raft log")
-    _append_in_new_term(tail, [], tail.term)
+    _append_in_new_term(tail, [], tail.term, tail.commit_index)
     return tail
 
 
@@ -143,7 +147,10 @@ def extend_log(
         return False
     if not any(marker in entry for entry in entries):
         return False
-    _append_in_new_term(tail, entries, max(position.term, *_decode_integers(last_state, 1)))
+    # With its own commit index, the member would run with a membership that is many changes old.
+    source_term, _, commit_index = _decode_integers(last_state, 3)
+    commit_index = max(tail.commit_index, min(commit_index, position.entry_index))
+    _append_in_new_term(tail, entries, max(position.term, source_term), commit_index)
     return True
 
 
@@ -151,23 +158,28 @@ def list_segments(etcd_directory: Path) -> list[Path]:
     return sorted((etcd_directory / _LOG_DIRECTORY).glob("*.wal"))
 
 
-def _append_in_new_term(tail: LogTail, entries: Sequence[bytes], source_term: int) -> None:
+def _append_in_new_term(
+    tail: LogTail, entries: Sequence[bytes], source_term: int, commit_index: int
+) -> None:
+    """Replace the last segment atomically, so that no crash leaves `entries` without the state."""
     term = max(source_term, tail.term, (tail.position or EMPTY_LOG).term) + _TERM_INCREMENT
-    _append_records(tail, entries, _encode_integers(term, 0, tail.commit_index))
-    with tail.segment_path.open("r+b") as file:
+    output_path = tail.segment_path.with_suffix(".tmp")
+    with tail.segment_path.open("rb") as segment, output_path.open("wb") as file:
         os.posix_fallocate(file.fileno(), 0, _SEGMENT_BYTES)
+        file.write(segment.read(tail.end_offset))
+        _append_records(file, tail, entries, _encode_integers(term, 0, commit_index))
+    output_path.replace(tail.segment_path)
+    sync_directory(output_path.parent)
 
 
-def _append_records(tail: LogTail, entries: Sequence[bytes], state: bytes) -> None:
-    """`state` comes first, so that a crash cannot leave the entries without their new term."""
-    with tail.segment_path.open("r+b") as file:
-        file.truncate(tail.end_offset)
-        file.seek(tail.end_offset)
-        checksum = _write_record(file, _STATE_RECORD, state, tail.checksum)
-        for entry in entries:
-            checksum = _write_record(file, _ENTRY_RECORD, entry, checksum)
-        file.flush()
-        os.fsync(file.fileno())
+def _append_records(file: BinaryIO, tail: LogTail, entries: Sequence[bytes], state: bytes) -> None:
+    file.seek(tail.end_offset)
+    checksum = tail.checksum
+    for entry in entries:
+        checksum = _write_record(file, _ENTRY_RECORD, entry, checksum)
+    _write_record(file, _STATE_RECORD, state, checksum)
+    file.flush()
+    os.fsync(file.fileno())
 
 
 def _read_segment(path: Path, marker: bytes, tail: LogTail) -> None:

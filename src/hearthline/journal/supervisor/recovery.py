@@ -1,6 +1,7 @@
 """How a stopped replica starts while the group has no leader. `decisions` has the rules."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable
 
 from hearthline.journal.supervisor import decisions, membership
@@ -33,10 +34,13 @@ class LeaderlessRecovery:
         self._set_phase = set_phase
         self._election_deadline: float | None = None
         self._has_start_failed = False
+        self._copy_counts: Counter[str] = Counter()
+        """By source. After a copy that did not start, another source comes first."""
 
     def reset(self) -> None:
         """Call this when the group has had a leader."""
         self._election_deadline, self._has_start_failed = None, False
+        self._copy_counts.clear()
 
     def record_failed_start(self) -> None:
         """Prefer a copy next time: the log may be a removed member's, or damaged."""
@@ -55,12 +59,14 @@ class LeaderlessRecovery:
         blocker = decisions.find_start_blocker(own, others, *conditions)
         evidence = "the routers' watermark" if watermark else "the ranking of the logs"
         if blocker or self._has_start_failed:
-            for source in decisions.list_copy_sources(own, others, *conditions):
+            sources = decisions.list_copy_sources(own, others, *conditions)
+            for source in sorted(sources, key=lambda item: self._copy_counts[item.name]):
                 try:
                     voter_id = await self._copier.fetch_voter_id(source.name)
                     if decisions.should_replace_log(own, source, voter_id):
                         self._set_phase(Phase.WAITING, f"no leader: copying from {source.name}")
                         await self._copier.copy_log(own, source, marker)
+                        self._copy_counts[source.name] += 1
                         self._set_phase(
                             Phase.STARTING, f"starting from a copy, based on {evidence}"
                         )
