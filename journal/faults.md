@@ -71,7 +71,7 @@ shedding started, and every tenant lost about a tenth for 3 s.
 
 ### The second controller: occupancy
 
-All figures are from the simulator, on `quarter/overload.toml`, unless marked. Three measurements shaped it:
+[fair-shares.md](fair-shares.md) has its successor. All figures are from the simulator, on `quarter/overload.toml`, unless marked. Three measurements shaped it:
 
 | Occupancy | 90% | 92% | 94% | 96% | 98% |
 |---|---|---|---|---|---|

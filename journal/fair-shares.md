@@ -1,0 +1,82 @@
+# Fair shares at the onset of an overload
+
+[faults.md](faults.md#overload) has the two earlier controllers. The second is in commit 2b8d63a.
+
+## Problem
+
+Tenants within their share must keep 99%. With 60 homes at 3x, the onset missed that on 5 of 32 simulated seeds, and
+tuning the rule for whom to refuse had not helped. Timelines by half second, and a flatter workload, showed three causes.
+
+1. **Shedding began too late.** The fleet filled with young requests, so few ended in the next seconds. The router then had to
+   shed 45% instead of the later 23%, which is more than the tenants above their share send.
+2. **A router sees only part of a tenant.** With a Zipf exponent of 0.3, those within their share kept 97% even in sustained
+   overload. A tenant that uses one router looks several times larger there than it is.
+3. **Neighbours' room amplifies the occupancy's slope,** so small metros saw onsets that did not exist.
+
+## Method
+
+A full simulation takes 9 s, and a miss is rare. So constants were searched with CMA-ES on a reduced model of 0.1 s a run:
+the real controller, a processor-sharing fleet, stale occupancy and a failure curve. The results were rounded, stripped of each term
+that made no difference, and checked in the full simulator. The model's first versions filled too slowly to show the problem.
+
+All three searches chose a much stronger trend term than had been tried by hand. The journal's earlier attempts had looked
+for the cause in the choice of tenants, and it was mostly in the control of the fleet.
+
+## Options
+
+Full simulator, 60 homes with round trips of 35 to 80 ms, from seed 1. A miss is an onset in which tenants within their share kept under 99%.
+
+| Option | Mean kept | Misses |
+|---|---|---|
+| Release 0.4.0 | 99.66% | 5 of 32 |
+| Only a new choice of tenants: the largest make up for those that are spared | 99.08% | 11 of 32 |
+| That, with counts shared among routers | 99.33% | 9 of 32 |
+| A doubled trend and gain, with a 5% margin above the fair level | 99.59% | 3 of 24 |
+| The same, with only the long average of a tenant's rate | 99.36% | 7 of 24 |
+| Instead, a wider margin, and protected tenants lose requests only near a full fleet | 98.63% | 26 of 40: in a ramp nearly all are protected, so the fleet filled |
+| A trend over 3 s, and refusals that fade in above the protected level | 99.88% | 2 of 32 |
+| Instead, a tenant is protected or not, with a margin of 20%. Simpler | 99.93% | 1 of 32 |
+| **And faster credit, and no protected tenant is added for a small remainder** | 99.98% | 0 of 32 |
+
+Later changes, each by itself:
+
+| Change | Without | With |
+|---|---|---|
+| Share counts among routers. Zipf exponent 0.3, sustained, 8 seeds | 98.88%, 4 misses | 100% |
+| Stay in overload while anything is shed. 2.5x, sustained, 8 seeds | 98.72%, 3 misses | 99.91%, none |
+| Stay for 8 s instead of 1.5 s. The same, on other seeds | 99.36%, 1 miss | 100% |
+| A ramp's slope excludes the neighbours' part, and must exceed the fleet's noise. Worst of five metros of 25 homes, mean of 8 seeds | 94.9% (release 0.4.0: 97.2%) | 99.35% |
+| Unprotected tenants are shed by the recent failures. Long prompts, onset | 88.9% | 92.2% |
+
+Not adopted:
+
+| Idea | Result |
+|---|---|
+| No limit on the trend | In the model, the onset of 8x kept 99.3% instead of 96.4%. But a burst would be shed on a half-empty fleet |
+| Enter an overload at 3% of refusals instead of 10% | 2.5x kept 100%, but the 100-home reference at 2x fell from 99.45% to 99.18% |
+| Require a ramp to reach the target within 1 s instead of 1.4 s | 3 misses of 24, against none |
+| Discount the mean refusal share during a ramp; a credit for new tenants | No gain |
+
+## Result
+
+Commit e275441 against release 0.4.0, on seeds from 201, which no tuning had used. Each cell is the mean share kept, and the number of seeds below 99%.
+[docs/promises.md](../docs/promises.md#overload) has the runs on real processes.
+
+| 3x on 100 homes, except | Seeds | Onset, before | Now | Sustained, before | Now |
+|---|---|---|---|---|---|
+| Nothing | 8 | 99.89%, 0 | 100%, 0 | 99.99%, 0 | 100%, 0 |
+| 60 homes, slow links | 48 | 99.85%, 2 | 99.97%, 0 | 99.95%, 0 | 99.95%, **1** |
+| 20 homes | 8 | 98.15%, 6 | 99.79%, **1** | 97.33%, 6 | 99.18%, **1** |
+| Zipf exponent 0.3 | 8 | 97.85%, 7 | 99.96%, 0 | 98.80%, 4 | 100%, 0 |
+| 200 tenants | 8 | 99.92%, 0 | 99.90%, 0 | 99.99%, 0 | 99.88%, 0 |
+| 2.5x | 8 | 99.93%, 0 | 100%, 0 | 98.89%, 4 | 100%, 0 |
+| 8x on 60 homes | 8 | 91.0%, 6 | **90.3%, 7** | 100%, 0 | 100%, 0 |
+| Prompts of 2,000 to 5,000 tokens | 8 | 89.6%, 8 | **90.8%, 8** | 99.11%, 3 | 99.66%, **1** |
+
+On seeds from 101, before the 8 s hold, both releases missed 1 of 48 onsets with 60 homes and 2 of 8 with 200 tenants. Seeds 7001 to 7016
+of the independent check had 1 miss against 2. So that case became rarer, and is not gone.
+
+**The cost** is earlier refusals of the largest tenants: 5% more busy replies over an overload of 20 s at 3x, and 28% more at 2.5x, where
+goodput is 2% lower. Goodput in the onset of 3x is about 4% lower. The 400-home reference at 2x is the same on three seeds, and 0.2 points better on the fourth.
+
+At 8x, and with long prompts, the fleet is full within a second, which is about the age of a router's view.
