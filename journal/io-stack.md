@@ -73,7 +73,7 @@ Version 1.2.0 needed four workarounds, which is a high price for 5%:
 - It reports an exception class for a peer that closes during the handshake. `process.py` filters that.
 - It sets `TCP_NODELAY` only on sockets whose `proto` is `IPPROTO_TCP`. Until the listener set it, a router's
   small frames waited for a round trip, from the change to aiofastnet through release 0.3.0.
-- An open transport prints an error during interpreter shutdown. `process.py` collects garbage first.
+- An open transport prints an error during interpreter shutdown. The router aborts its transports first.
 
 To return to uvloop's transports, call `loop.connect_accepted_socket` in the listener.
 
@@ -93,7 +93,7 @@ other tenants. Compare only within a pair.
 | Change | ms per request, before → after | Result |
 |---|---|---|
 | A frame goes from its attempt straight to the streams, without a buffer copy; slots on its path | 7.72 → 7.36 | **Kept**: 5% |
-| The heap on huge pages (`MADV_COLLAPSE`), with 17 KiB TLS buffers | 7.40 → 7.09, 7.14 → 6.93 | **Kept**: 4%, for 9 MB |
+| The heap on huge pages (`MADV_COLLAPSE`), with 17 KiB TLS buffers | 7.40 → 7.09, 7.14 → 6.93 | 4%, for 9 MB. Kept through release 0.4.0, then [removed](#busy-replies-near-saturation) |
 | No timer for a read or write that cannot block; structs for frozen dataclasses | 7.09 → 6.87, 6.93 → 6.84 | **Kept**: 2% |
 | The last chunk in one write with the end of the body, and a cheaper prefix index | 6.40 → 6.63, 7.33 → 7.14 | No measurable gain. The first part was kept, because it also saves a resume its second journal read |
 | Three reservations in the first round instead of five | 7.61 → 7.14 | 6%. [Placement](placement.md) now adapts the number |
@@ -139,6 +139,62 @@ second round trip. Those prompts set the p99. Grants from 12 KB up are therefore
 node's `Hello` allows it. For prompts of 4,000 tokens the median time from arrival to the engine fell
 from 78, 81 and 73 ms to 67, 70 and 63 ms, in three simultaneous pairs of runs with 100 homes. Raising
 `initcwnd` would do the same, but needs root on every router. It was not tried.
+
+## Busy replies near saturation
+
+At 3x on `overload.toml` the routers use 0.9 of a core. The sustained busy p99 ranged from 25 to 123 ms, against a goal of 50.
+
+**Where the time went.** A temporary probe split each refusal into the load generator's lag, its connect, the wait
+before the router's handler, the handler and the way back. In three runs of release 0.4.0, the wait before the handler was the
+largest part of all 167 slowest refusals (2%). No refusal followed a failed search, the handler took about 1 ms at p99,
+and the generator's lag was 2 to 7 ms. A sixth of the slowest were on new connections.
+
+A refusal waits for the current iteration of the event loop, is read in the next, and needs two more for aiohttp's
+tasks. Each iteration read every readable link. So a backlog of 20 ms, which is common at that load, became 60 ms or more.
+
+**The change.** `protocol/sliced_reader.py` puts the links in an epoll set of their own, and spreads one pass over it across many
+iterations. Timers that judge a node or measure lag wait for the end of the pass, as they did when a pass was an iteration. The
+links' listener is in the set too, so its limit on handshakes still applies to each pass.
+
+| Sustained busy p99 in ms, alternating runs | Release 0.4.0 | Changed |
+|---|---|---|
+| Slices alone; an overload of 23 s | 69, 70, 26 | 20, 16, 20 |
+| Slices only under lag, and no huge pages; 43 s, so that it includes the sealing of its own outcomes | 44, 42, 49 | 15, 16, 17 |
+
+Goodput was within 1% in each pair, and CPU per request rose by 2 to 5%. In these runs the tenants within their share kept 99.5 to 100%,
+against 99.6 to 100%: a router with slices measures a higher lag, and so sheds for lag more often.
+
+For the slice's length, the five routers of one run had different variants, while another process took 12% of their cores.
+
+| Range of ten routers, in six runs | Busy p99, ms | First token p99, ms | Median of the mean lag, ms |
+|---|---|---|---|
+| No slices | 37 to 174 | 694 to 829 | 2.3 to 9.7 |
+| **1 ms** | 16 to 45 | 688 to 786 | 3.8 to 18.5 |
+| 3 ms | 29 to 51 | 704 to 780 | 3.1 to 16.1 |
+
+**What each switch costs.** Thirty routers, in six runs of the reference metro at 1x, had a balanced mix of three switches. A
+regression of the logarithm of CPU time, with terms for the run and the request count, has standard errors of 0.3 to 0.4 points.
+
+| Switch | CPU | Decision |
+|---|---|---|
+| `TCP_NODELAY` | -0.7% | Kept. It was wrongly suspected of release 0.4.0's added tenth |
+| Slices at all times | +5.1% | So they start only at a mean lag of 1.5 ms. A change of mode takes 4 ms for 400 links |
+| Huge pages, paced as in release 0.4.0 | -1.3% | **Removed** in commit af8c180. The heap grows in an overload, and each new page paused a router for up to 25 ms, once for 108 ms on a shared machine |
+| Huge pages without pacing | -2.1% | So the pacing does not explain that tenth either |
+| Being the first router | +7.8% | See below |
+
+**Wrong guesses.**
+
+- *Sealing makes the first router slow.* Those runs ended before any sealing, and its longest callback takes 3 to 4 ms. The
+  benchmark pins that router to the last core, which on this VM takes all disk interrupts, about 170,000 in an overload run, from etcd.
+  That is the likely cause. It was not isolated, and the pinning was left as it is.
+- *Garbage collection.* No probed interval had one. Forced collections found 92 unreachable objects after the start and
+  1,400 requests, and none after 2,500 more, a quarter of them refused. The pause is still unbounded.
+- *The profile has a peak in an overload.* It is as flat as at 1x: 38% kernel, 44% interpreter.
+
+**What remains.** Slices reorder work and remove none. With 12% of each router's core taken and the hypervisor withholding 5 of
+32 cores as well, the busy p99 was 41 and 66 ms, and only 99.5 and 98.9% of accepted requests met their deadline. Release 0.4.0 had
+95 ms and 99.98% with 4 cores withheld. With 14 cores withheld, both had about 950 ms and violated P4. Shedding from a lower lag was not tried.
 
 ## What would reach the goals
 

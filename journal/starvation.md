@@ -81,13 +81,23 @@ The listener also closes a connection whose peer gave up in the backlog, without
 It was logged when a try cancelled its dial just as the handshake ended: uvloop closes the TCP transport, and
 a callback that is already scheduled then writes to it. Cancelling a dial in each iteration of a slow loop
 reproduced it. Starved runs had 3 to 8 of these errors, and have none since dials outlive tries. A dial that
-reaches its own timeout at that instant can still log one. It loses nothing.
+reaches its own timeout at that instant can still log one. It loses nothing. With uvloop 0.24.0, cancelling a dial in each
+iteration of its handshake no longer reproduces it.
+
+`SSL connection is closed` is another message. After a peer's FIN, uvloop warns of writes for one iteration in which
+`is_closing` is still false, so no caller can avoid them. `process.py` filters it.
+
+## Transports left open at exit
+
+aiofastnet warns from the destructor of an open transport, which is the suspected source of an empty `Error in sys.excepthook`
+at exit. That line did not appear in 18 stops during six kinds of connection churn. They did show that an idle TLS client
+of the API kept its transport open, waiting for a `close_notify`. A router now aborts whatever its HTTP servers leave open.
 
 ## Pauses of the router's own making
 
 | Source | Measured | Change |
 |---|---|---|
-| Huge pages | 13 to 80 ms every 4 s under load, and 260 ms at the start. One new page takes 1 to 14 ms, and a thread does not help, because it shares the core | One page at a time, for at most 1% of the time. The gain of 4% was not measured again |
+| Huge pages | 13 to 80 ms every 4 s under load, and 260 ms at the start. One new page takes 1 to 14 ms, and a thread does not help, because it shares the core | One page at a time, for at most 1% of the time. Later [removed](io-stack.md#busy-replies-near-saturation) |
 | Garbage collection | No run here triggered one. Forced ones took 19 to 82 ms of CPU time for 27,000 to 68,000 objects | The cycles below were removed |
 | Packing 250 outcomes of 1 KB, and encoding the transaction | 3 ms | None |
 

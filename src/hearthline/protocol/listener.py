@@ -23,7 +23,7 @@ _BACKLOG = 4096
 _ERROR_PAUSE_S = 0.1
 _HANDSHAKE_TIMEOUT_S = 10.0
 _TLS_BUFFER_BYTES = 17 << 10
-"""One TLS record. The default of 257 KiB in each direction would become resident on huge pages."""
+"""One TLS record. The default of 257 KiB in each direction is far more than a link needs."""
 
 _logger = logging.getLogger(__name__)
 
