@@ -134,3 +134,13 @@ def test_stall_is_remembered_while_the_backlog_is_read_and_then_forgotten(monkey
     with pytest.raises(TimeoutError):
         uvloop.run(loop_lag.run(Runtime(get_time=lambda: clock_s[0])))
     assert stalls_s == [0, 6, 6, 6, 6, 6, 6, 0, 0]
+
+
+def test_slow_journal_is_forgotten_while_no_request_arrives():
+    start_writes(commit_lag := CommitLag(), 10, now=0)
+    commit_lag.record_try("r0", 0.9)
+    shed_shares = [commit_lag.update_shed_share(0.9 + 0.05 * index) for index in range(10)]
+    assert shed_shares[-1] > 0.5
+    for index in range(10):
+        commit_lag.finish_write(f"r{index}")
+    assert commit_lag.update_shed_share(20.0) == 0

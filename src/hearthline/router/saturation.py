@@ -21,6 +21,8 @@ _ONSET_LOOP_LAG_S = 0.02
 _MAX_LOOP_LAG_S = 0.075
 _ONSET_COMMIT_LAG_S = 0.25
 _MAX_COMMIT_LAG_S = 0.7
+_MAX_COMMIT_SAMPLE_AGE_S = 1.0
+"""Only new requests cause samples, so without them the mean would outlast a slow journal."""
 
 
 class _MeanLag:
@@ -88,6 +90,7 @@ class CommitLag(_MeanLag):
         super().__init__(_ONSET_COMMIT_LAG_S, _MAX_COMMIT_LAG_S)
         self._started_at_by_id: dict[str, float] = {}
         self._last_duration_s = 0.0
+        self._sampled_at = -math.inf
 
     def start_write(self, request_id: str, now: float) -> None:
         self._started_at_by_id[request_id] = now
@@ -109,5 +112,8 @@ class CommitLag(_MeanLag):
 
     def update_shed_share(self, now: float) -> float:
         """Take a sample, and return the share of new requests to refuse."""
+        if now - self._sampled_at > _MAX_COMMIT_SAMPLE_AGE_S:
+            self.mean_lag_s = 0.0
+        self._sampled_at = now
         self.record_lag(self.get_lag_s(now))
         return self._scale_lag()
