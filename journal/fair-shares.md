@@ -57,6 +57,12 @@ Not adopted:
 | Require a ramp to reach the target within 1 s instead of 1.4 s | 3 misses of 24, against none |
 | Discount the mean refusal share during a ramp; a credit for new tenants | No gain |
 
+## A stale mean
+
+Seed 6102 of the random faults got a busy reply on an idle fleet, 24 s after its journal had been slow. The mean commit lag
+decayed with each sample, and only requests cause samples. Its remaining 0.3% met a tenant whose next refusal was due.
+The mean is now dropped after a second without a sample.
+
 ## Result
 
 Commit e275441 against release 0.4.0, on seeds from 201, which no tuning had used. Each cell is the mean share kept, and the number of seeds below 99%.

@@ -225,7 +225,12 @@ Open: a metro that does shed keeps a headroom, which a hot neighbour can take. T
 
 Four runs shared 25 machines for 9 minutes. All records were to be copied at the end, and one load machine's
 were refused, probably for their size. The machines were released before that was noticed, so one metro of the
-power-loss run and half of each burst are unchecked. Copy and check the records after each run.
+power-loss run and half of each burst are unchecked. Copy and check the records after each run. In the two metros with records, all
+20,109 acknowledged requests were fetched again.
+
+The power losses were repeated on 8 machines. At commit 742531c all 14,976 acknowledged requests were fetched again with no
+violation, but the run was invalid, because the routers' machines were saturated with 2 cores each. The same faults with 4 cores
+gave the run in [docs/fleet.md](../docs/fleet.md#power-loss).
 
 ## Earlier results
 
