@@ -118,6 +118,10 @@ starts. When C resumed, release 0.4.0 elected it and **lost 80 acknowledged writ
 - The copy skips 1,000 terms, since the lost disk may have voted in a term that the source never saw.
 - Copying every file made the commonest recovery, by an intact replica that lags, take 11.2 s instead of 5.1 s with
   700 MB (one run each). Such a replica now appends only the missing entries, under Raft's log matching rule.
+  That takes 5.9, 5.6 and 5.6 s, against 5.1, 5.2 and 5.5 s for release 0.4.0, run alternately.
+- Our first version of that append kept the old disk's commit index. The replica then had every write but ran with
+  an outdated membership, and those that copied from it took removed IDs, for ever. **380 random rounds passed with
+  that bug, and the independent check found it.** The append now takes the source's commit index, and sources rotate.
 - Without a watermark the ranking stays, because a cold start with intact disks should copy nothing. The copy is
   the remedy when it elects nobody: when an old disk has a removed ID, or a learner is counted as a voter.
 - An empty disk is now as safe as an old one, so it could recover with a bare majority too. We kept the wait for
@@ -137,7 +141,10 @@ ten states for each replica. That model would have missed the first four of thes
 | A paused member delays a rejoin by the same question: 26 s with TLS, and beyond the test's 60 s without | The slowest random round | The supervisor writes the learner's empty log |
 | A former leader returns with commits that the group discarded, and stays a voter that never replicates | Reasoning, then a scripted run | A voter that hears its leader and writes nothing is stopped. It had rejoined after 24 s |
 | Two full segments of small entries, as after days of little traffic, take 6 to 7 s to parse for each poll. Concurrent polls would exceed their 10 s timeout | Reading, then a synthetic log of 570,000 entries | The result is cached while the log is unchanged, and one parse takes 4 s |
-| Without a watermark, four of five replicas wait for ever if one is a learner and one has a removed ID | Random faults | It copies the most advanced log |
+| Without a watermark, four of five replicas elect nobody if one has no log and one has a removed ID | Random faults | It copies the most advanced log |
+
+Release 0.4.0 stalled in 1 of 110 rounds of seeds 2000 to 2005, so such states are rare even here, and a pass does not
+replace scripted cases.
 
 The first version of the progress timeout stopped any start that wrote nothing for 20 s. That would have restarted the
 source of a long copy, so without a leader it now applies only if etcd does not respond or the members disagree on its ID.
@@ -164,7 +171,8 @@ was freed.
 - A commit that no router saw can be discarded if its other copies were on bad disks; docs/journal.md states what
   follows. The watermark rule also assumes that the last acknowledged entry was committed in its own term.
 - A log that received the last write inside a snapshot does not show its marker, and a learner's log is never a source.
+- A source that is still replaying its log can report a removed ID. That copy fails to start, and is repeated.
 - Skipping terms does not help if the same disk is lost again, after an election that the source never heard of.
-- With supervisors of release 0.4 in the group, 2 of 12 groups stalled, both in that release's empty start.
+- With supervisors of release 0.4 in the group, 2 of 12 groups stalled at commit a100332, both in that release's empty start.
 - The random faults pause processes, and do not partition the network. Their databases are small.
 - These tests kill processes. They do not drop unsynced writes.
