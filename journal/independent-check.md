@@ -1,10 +1,9 @@
 # The independent check
 
-The whole check last ran at commit 63e29b1, with 30,595 requests in 237,924 calls. It found no lost or
-changed outcome, no splice, no stuck key and no breach of a power lease. It found one bug in P4, which is
-fixed, and **one run of 15 did not finish, because five replicas did not recover**: see
-[Open findings](#open-findings). All 300 interface checks passed. After the last fix, four fault runs were
-repeated at commit 030129c with 9,416 requests.
+The whole check last ran at commit 742531c, with 48,903 requests in 224,059 calls. It found no lost or
+changed outcome, no splice, no breach of a power lease and no stalled recovery. **Two findings are open:** a
+refused request can still be billed, and a starved router can start a request late. See
+[Open findings](#open-findings). After the last fix, nine runs passed at commit 8f74852, with 21,193 requests.
 
 ## Problem
 
@@ -102,6 +101,59 @@ At 030129c, the general fault run, the slow journal and the cold upgrade on SQLi
 run reported one regeneration, wrongly. That request was committed as its router stopped, before its grant, and
 ran once, as attempt 2. The rule also counts a 409 for a later replay, and was left as it is.
 
+## The check of release 0.5
+
+Another model wrote a new recorder and checker. Each run has its own network namespace, where nftables partitions
+routers and replicas and drops packets. There are three tenants. Each run ends with a fetch of every ID, a restart with
+one bad disk, a second fetch, and a comparison with the usage export.
+
+| Runs | What happens | At 742531c |
+|---|---|---|
+| Mixed: 3 and 5 replicas, two metros, 25 s of retention | Faults of homes, routers and replicas at once, and bursts of 150 | 3,093 expired replies, none early |
+| Homes | Eight kinds of fault. 30% of the engines ignore cancels | Last excess work 2.68 s after its cut |
+| Routers | Each is drained, interrupted, killed, paused and partitioned. Another run stops routers 24 times | None regenerated. The slowest resume after a kill took 2.58 s |
+| Disks, nine runs | All followers' disks are bad; a disk is copied or lost during a rejoin; a lagging minority is paused; no router has a watermark; logs have snapshots and several segments | All replicas voted again within 17 s |
+| Slow | Round trips of up to 3 s to the journal and 0.9 s to homes, or 0.3 s with 3% loss | The slowest busy reply took 0.82 s at the client |
+| Stalls | All routers pause for 0.17 to 6 s, or get 1% of the time. One pauses during its commits | **Both open findings** |
+| Bursts, overload | Twelve bursts of 96 on 96 slots. One tenant offers about 3x to 24 homes | 0 of 1,152 refused. The other tenants lost 0 of 705 |
+| Upgrades | From 0.4.0: rolling, with 3 and 5 replicas and faults at each mixed stage; cold, on etcd and SQLite | 9,230 requests. One hit the first open finding |
+| Interface | Bad input, the official SDK, pipelining | 24 of 24 |
+
+Five bugs were planted together, and each was reported: a 4.5 s lease (120 violations), a stream that continues on the
+next attempt (25), a 404 for some stored IDs (117), a delete that erases nothing (49), and keys that differ by router (43).
+
+Two to six clusters shared 5 or 9 cores. The recorder lagged by up to 0.97 s and subtracts its lag, so **the mixed runs
+cannot confirm P4's 800 ms**: one burst had 29 busy replies of up to 1.02 s, during about 0.8 s of lag. No run has more than
+24 homes, fills a disk or drops unsynced writes. Three runs failed to reproduce release 0.4.0's loss of writes beside a
+paused replica, so they are no evidence for its fix. The project's own test fails without that fix.
+
+Two runs were repeated with the same seed, after bugs of the recorder: one crashed on a directory that it had already
+deleted, and one injected too few faults. Both versions count in the totals. Five rules changed after they failed:
+
+| The rule reported | Why it changed |
+|---|---|
+| A billed request that got 503 with its ID | A refusal has no ID. Without a key, such a reply must now have `x-should-retry: false` |
+| `attempts_exhausted` | P1 allows it. Each of the five attempts must have met an injected fault |
+| A late start of a keyed request, with a slow journal | P4 allows it, since the grant follows the commit. It must start within 0.25 s of its acknowledgement |
+| A billed request with a key that got only `journal_unavailable` | It is by design, and now documented. 66 did |
+| A repeat that says `in_progress`, in an upgrade | Counted separately for a router of 0.4.0, and still a violation for a new one |
+
+## Findings in release 0.5
+
+The first four were open, and were reproduced on release 0.4.0.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| Five replicas stayed down after three empty disks and an old one | An empty etcd takes its member ID from the peer with the lowest URL. Seven rounds in random order recovered, and the first with the old disk at that URL stalled | A bad disk first copies a complete log |
+| 10 of 1,152 requests were refused in bursts that fit | The search ended before it found the last slots | A wider search after a burst |
+| 16 and 43 default deadlines of up to 1.3 s on loopback | A series of short stalls counted as a slow link. Single pauses did not | The router's lag is subtracted |
+| 123 keyed busy replies took 0.9 s, and a `router_stalled` 1.55 s | The key's lookup followed the search, and for a 503 had no timeout | It overlaps the search |
+| **P4:** a background request with a deadline of 900 ms started 2 s after it was sent, after a pause | The stall was compared with the default of 10 s | It is compared with the request's own deadline |
+| A repeated background request said `in_progress` after `completed` | The repeat discarded the outcome | It returns the current state |
+| **New, at a100332:** five replicas stayed down, although all had the last write | An extended log kept its old commit index, so its membership was 23 changes old. Other replicas took removed IDs from it | It takes the source's commit index, and sources rotate |
+| At a100332, a group of both releases stayed down after four empty disks | Probably two etcd processes without a log waited for each other's version | The supervisor writes the empty log. Five later rolling upgrades passed |
+| By reading: a pipelined request could get `router_stalled` from an idle router | Its wait for the previous response counted as a stall | The wait counts only while the router lags |
+
 ## Findings in release 0.4
 
 | Finding | Cause | Fix |
@@ -148,19 +200,14 @@ idle fleet.
 
 ## Open findings
 
-- A router sometimes prints an empty `Error in sys.excepthook` while it exits. Sixteen targeted stops
-  did not reproduce it. uvloop also logs an occasional write to a TLS connection that has just closed.
-- **Five replicas stayed down for the 40 s that the check allows.** The four followers lost their disks three
-  times: all empty, all old, and then three empty and one old. After the third, the old disk started as a voter, and the
-  one empty voter that was needed failed with `error validating peerURLs` and then exited every 4 s. Probably it took an
-  outdated membership from the old disk. The leader's log had every acknowledged write. A forced recovery was
-  not tried, the run was not repeated, and its outcomes were never fetched. The supervisor is that of release 0.3.
-- A burst that needs every slot can get busy replies, after 0.13 to 0.19 s. Sixteen bursts of 96 on 96 idle slots lost
-  14 requests, in 11 of the bursts. Release 0.3.0, run alternately, lost 8, in 6. Eight bursts of 90 lost 1 and 0.
-- A router's own lag can count as a slow link. After the 6 s pause at 63e29b1, 9 replies on loopback had a default
-  deadline of about 1,130 ms instead of 800. Two runs on saturated cores, with the links behind the proxy, had 19 more. None
-  was seen at 030129c.
-- A busy reply to a request with a key can come 0.1 s after the 800 ms, if its search used all of them.
+- **A request without a key can get 503 `journal_unavailable` with `x-should-retry: true`, and still run and be billed.**
+  Its router was paused during the commit and lost its session, and the adopter cannot know that nobody acknowledged the
+  record. A targeted run had 6 of 12, and release 0.4.0 had 8 of 12. It also happened once by chance. It is now documented,
+  and an idempotency key avoids a second run.
+- **A starved router can start a request late**, if a stall falls between its last check and the grant. With 2 ms of each
+  222 ms, 1 to 10 of about 500 accepted requests did, by up to 2.8 s. Release 0.4.0 had 16 and 26.
+- Release 0.4's empty `Error in sys.excepthook` did not appear in 24 stops under load, on either release. A probable cause was
+  removed, but the fix is unconfirmed. uvloop's warning about a closed TLS connection is filtered.
 
 ## Tests that were changed after a failure
 
@@ -195,3 +242,14 @@ The tests of release 0.3.0 that release 0.4 changed were compared in the same wa
 | A write by an ended session is found | Scripted instead of random, and also run without the bug. It no longer shows that random faults reach that state | Unchanged |
 | Headroom for another metro; a home that calls requests invalid | They follow changes of design | Unchanged |
 | Late refusals, gray homes, stale reports and follow-up turns | Stricter | Unchanged |
+
+The tests of release 0.4.0 that release 0.5 changed were compared up to commit 8f74852. None is weaker, and the project's
+checker and scenarios are unchanged. The source was broken in ten ways, and the tests caught nine.
+
+| Test | Verdict | Now |
+|---|---|---|
+| A learner is promoted only at the leader's index | Missing: all 203 journal tests passed without that condition | Added |
+| Fair shares in the onset of an overload | No longer an expected failure, with the same limit and seed. On 16 new seeds at 3ff9252, one kept only 98.2%, and release 0.4.0 missed two. The onset's goodput was about 4% lower | Unchanged |
+| A slow lookup of a key; a home that calls requests invalid; one of two killed replicas returns | Stricter | Unchanged |
+| Admission, trailing fields, a remembered stall, full disks, the wait for a learner | They follow changed signatures and files | Unchanged |
+| Huge pages keep the heap's content | Deleted with its feature | |
