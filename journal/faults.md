@@ -12,7 +12,8 @@ P4 had saturated it.
 - On real processes the checker ignored a silent panel, so it could not have seen that violation. Silence
   is now a budget of 0, as it already was in the simulator.
 - Gray-link detection is measured as engine starts on the affected homes, and not from a router's flag.
-  That was 0 from the first moment, sooner than the flag can be set: a late pull simply loses.
+  That was 0 from the first moment, sooner than the flag can be set: a late pull simply loses. The report now has the
+  flag too: see [gray-links.md](gray-links.md).
 
 ## A retry storm on the journal
 
@@ -276,6 +277,7 @@ A mock with a real credential, the best possible state and instant pulls failed 
 The first rule for invalid requests penalized at the first change of tenant. Invalid requests end at once and
 valid ones take seconds, so two tenants with a bad client penalized every healthy home that they reached. A
 second attempt on another home would prove a refusal wrong, but would send every invalid prompt to two homes.
+[placement.md](placement.md#a-home-that-refuses-one-tenant) has the later rule for one tenant.
 
 Penalizing every lost attempt would be simpler. But one honest reclaim loses up to 24, which by
 arithmetic keeps the home out of use for most of a minute after its power returns. The flood limit was
