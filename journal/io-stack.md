@@ -196,6 +196,12 @@ regression of the logarithm of CPU time, with terms for the run and the request 
 32 cores as well, the busy p99 was 41 and 66 ms, and only 99.5 and 98.9% of accepted requests met their deadline. Release 0.4.0 had
 95 ms and 99.98% with 4 cores withheld. With 14 cores withheld, both had about 950 ms and violated P4. Shedding from a lower lag was not tried.
 
+The whole scenario (commit 742531c, seeds 9301 to 9303) had a sustained busy p99 of 16 to 24 ms, against 28 to 59 ms for release 0.4.0.
+
+The only comparison on `reference.toml` at 2x (commit ea714b5, seeds 8801 to 8803) was invalid for both versions: on a slow VM, the load
+generator's p99 lag was 91 to 175 ms. Within 800 ms were 78, 77 and 75%, against 66, 86 and 83% for release 0.4.0, with 8, 290 and 30
+violations of P4 against 1, 0 and 39. So a regression on a saturated machine, from slices or from the earlier shedding, is not excluded.
+
 ## What would reach the goals
 
 Half of a router's time is the event loop, TLS and the kernel, for a number of frames that the 50 ms
