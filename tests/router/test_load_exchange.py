@@ -7,7 +7,7 @@ import pytest
 
 from hearthline.journal.sessions import Member
 from hearthline.protocol.messages import TenantCounts
-from hearthline.router.load_exchange import MAX_RECIPIENT_COUNT, LoadExchange
+from hearthline.router.load_exchange import MAX_RECIPIENT_COUNT, MIN_REQUEST_COUNT, LoadExchange
 from hearthline.router.overload import MAX_SHARED_TENANT_COUNT
 from hearthline.router.tenants import Tenants
 
@@ -28,7 +28,7 @@ def test_each_router_hears_from_the_same_bounded_number_of_others(router_count):
     for index in range(router_count):
         exchange, sent = create_exchange(router_count, index)
         exchange.overload_by_model["model"].admit_request("a", 1.0, 0, 0.0)
-        exchange.send_counts()
+        exchange.send_counts(MIN_REQUEST_COUNT)
         links |= {(f"r{index:03}", address) for address, _ in sent}
     assert all(sender != recipient for sender, recipient in links)
     expected = min(router_count - 1, MAX_RECIPIENT_COUNT)
@@ -39,20 +39,28 @@ def test_each_request_and_refusal_is_sent_once_and_received_counts_are_not_sent_
     exchange, sent = create_exchange()
     overload = exchange.overload_by_model["model"]
     overload.admit_request("a", 1.0, 0, 0.0)
-    exchange.send_counts()
+    exchange.send_counts(MIN_REQUEST_COUNT)
     overload.record_placement("a", is_placed=False)
-    exchange.send_counts()
+    exchange.send_counts(MIN_REQUEST_COUNT)
     exchange.record_counts([TenantCounts("model", "a", 5, 1), TenantCounts("other", "a", 5, 1)])
-    exchange.send_counts()
+    exchange.send_counts(MIN_REQUEST_COUNT)
     expected = [[TenantCounts("model", "a", 1, 0)], [TenantCounts("model", "a", 0, 1)]]
     assert [counts for _, counts in sent] == expected
     assert list(exchange.overload_by_model) == ["model"]
+
+
+def test_nearly_idle_router_discards_its_counts():
+    exchange, sent = create_exchange()
+    exchange.overload_by_model["model"].admit_request("a", 1.0, 0, 0.0)
+    exchange.send_counts(MIN_REQUEST_COUNT - 1)
+    exchange.send_counts(MIN_REQUEST_COUNT)
+    assert sent == []
 
 
 def test_only_the_largest_tenants_are_sent():
     exchange, sent = create_exchange()
     for tenant in [*map(str, range(MAX_SHARED_TENANT_COUNT + 10)), "hot", "hot"]:
         exchange.overload_by_model["model"].admit_request(tenant, 1.0, 0, 0.0)
-    exchange.send_counts()
+    exchange.send_counts(MIN_REQUEST_COUNT)
     ((_, counts),) = sent
     assert (counts[0].tenant, len(counts)) == ("hot", MAX_SHARED_TENANT_COUNT)

@@ -153,7 +153,7 @@ class Router:
             pinged_at = now
             was_mostly_silent = context.fleet.is_mostly_silent
             context.fleet.handle_tick(now)
-            self._load_exchange.send_counts()
+            self._load_exchange.send_counts(len(self.requests))
             self._peers.handle_tick()
             self.requests.handle_tick(now)
             has_peers = len(context.membership.members) > 1

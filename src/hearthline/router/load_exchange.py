@@ -15,6 +15,8 @@ from hearthline.router.tenants import Tenants
 
 MAX_RECIPIENT_COUNT = 7
 """Keeps the number of links from growing with the square of the router count."""
+MIN_REQUEST_COUNT = 12
+"""A router with fewer in progress sends nothing, as its links would cost more than its load."""
 
 
 class LoadExchange:
@@ -24,14 +26,14 @@ class LoadExchange:
         self._peers = peers
         self._tenants = tenants
 
-    def send_counts(self) -> None:
-        """Send what this router has counted since the last call."""
+    def send_counts(self, request_count: int) -> None:
+        """Send what this router has counted since the last call, or else discard it."""
         counts = [
             TenantCounts(model, *tenant_counts)
             for model, overload in self.overload_by_model.items()
             for tenant_counts in overload.take_unsent_counts()
         ]
-        if counts:
+        if counts and request_count >= MIN_REQUEST_COUNT:
             for address in self._list_recipients():
                 self._peers.send_counts(address, counts)
 
