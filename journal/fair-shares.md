@@ -63,6 +63,13 @@ Seed 6102 of the random faults got a busy reply on an idle fleet, 24 s after its
 decayed with each sample, and only requests cause samples. Its remaining 0.3% met a tenant whose next refusal was due.
 The mean is now dropped after a second without a sample.
 
+## 150 routers
+
+At first every router shared its counts, which kept about 1,000 links between 150 nearly idle routers. On one 32-core machine, `herding.toml`
+then took 215 ms of router CPU for each request, against 131 ms with release 0.4.0. The burst saturated the machine, and 573 requests
+got `journal_unavailable` over 6 s, against none. With a minimum of 12 requests in progress, it took 141 ms and none failed. Each ran once,
+and all three runs are invalid for the load generator's lag. The figures below predate that minimum.
+
 ## Result
 
 Commit e275441 against release 0.4.0, on seeds from 201, which no tuning had used. Each cell is the mean share kept, and the number of seeds below 99%.
