@@ -5,6 +5,9 @@ changed outcome, no splice, no breach of a power lease and no stalled recovery. 
 refused request can still be billed, and a starved router can start a request late. See
 [Open findings](#open-findings). After the last fix, nine runs passed at commit 8f74852, with 21,193 requests.
 
+Two runs were repeated at commit 5cbdba1, with seed 303 and 8,420 requests. The overload passed. The mixed faults failed on the first
+open finding: one refused request was billed.
+
 ## Problem
 
 The testbed's load generator and checker were written with the system, and may share its blind spots.
