@@ -26,6 +26,7 @@ _TRANSIENT_CODES = frozenset(
         failures.NOT_READY,
         failures.PENDING,
         failures.RATE_LIMITED,
+        failures.ROUTER_STALLED,
     )
 )
 _ERROR_TYPES = {401: "authentication_error", 429: "rate_limit_error"}
