@@ -11,11 +11,15 @@ from hearthline.journal.requests import RequestJournal
 from hearthline.journal.store import QueueTimeoutError
 from hearthline.protocol.messages import Finish
 from hearthline.router.submissions import SubmissionHandler
-from hearthline.testbed.history import Call, RequestRecord
-from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import Event, Links, Metro
 from hearthline.testbed.simulator.journal import SimulatedStore
-from tests.support.simulator import METRO, create_cluster, create_request, run_requests
+from tests.support.simulator import (
+    METRO,
+    create_cluster,
+    create_request,
+    run_requests,
+    submit_request,
+)
 
 
 def test_creation_that_was_never_sent_is_refused_and_stores_nothing(monkeypatch):
@@ -106,19 +110,12 @@ def test_request_that_waited_in_its_socket_past_its_deadline_is_not_started(
 
 def submit_keyed_requests(cluster, *delays_s):
     """Submit one request after each delay, all with one key, and return their records."""
-    get_wall_time, router_id = cluster.runtime.get_wall_time, next(iter(cluster.routers))
-    records = []
+    router_id, records = next(iter(cluster.routers)), []
 
     async def submit_requests():
         for delay_s in delays_s:
             await asyncio.sleep(delay_s)
-            call = Call("submit", router_id, get_wall_time())
-            records.append(RequestRecord("r0", METRO, "tenant", 500, 90, True, 0, 0, calls=[call]))
-            recorder = CallRecorder(records[-1], call, get_wall_time)
-            await cluster.transport.submit(
-                router_id, create_request(), "r0", recorder, idempotency_key="key"
-            )
-            call.ended_at = get_wall_time()
+            records.append(await submit_request(cluster, router_id, idempotency_key="key"))
 
     run_requests(cluster, [], submit_requests)
     return records

@@ -1,13 +1,15 @@
 """A small simulated cluster for scripted tests, and the simulator's database as a `Store`."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.testbed.checker import check_history
 from hearthline.testbed.faults import FaultRunner
-from hearthline.testbed.history import FaultRecord, History
+from hearthline.testbed.history import Call, FaultRecord, History, RequestRecord
+from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.plan import build_plan
 from hearthline.testbed.scenario import Links, Metro, Scenario
 from hearthline.testbed.simulator.audit import Audit
@@ -41,6 +43,18 @@ def create_request(
 ) -> Request:
     row = TraceRow(arrival_ms, METRO, "tenant", "", prompt_tokens, output_tokens, True)
     return Request(f"r{index}", row, text_key=str(index))
+
+
+async def submit_request(cluster: SimulatedCluster, router_id: str, **options) -> RequestRecord:
+    """Make one call, without the retries of the load generator's client."""
+    get_wall_time = cluster.runtime.get_wall_time
+    call = Call("submit", router_id, get_wall_time())
+    record = RequestRecord("r0", METRO, "tenant", 500, 90, True, 0, 0, calls=[call])
+    recorder = CallRecorder(record, call, get_wall_time)
+    with contextlib.suppress(ConnectionError):
+        await cluster.transport.submit(router_id, create_request(), "r0", recorder, **options)
+    call.ended_at = get_wall_time()
+    return record
 
 
 @dataclass

@@ -21,6 +21,9 @@ IDEMPOTENCY = b"idempotency/"
 RECEIPT = b"receipt/"
 """By request ID: a `Receipt` that is not yet in a batch."""
 
+DEFERRED_USAGE = b"deferred-usage/"
+"""By request ID: the `DeferredUsage` of an outcome with `is_usage_deferred`, until both expire."""
+
 USAGE_BATCH = b"usage/"
 """By batch number: a list of `UsageRecord`."""
 

@@ -110,6 +110,8 @@ class Outcome(Stored, frozen=True):
     is_deleted: bool = False
     """A tombstone: the text was erased."""
     abandoned_attempts: tuple[AbandonedAttempt, ...] = ()
+    is_usage_deferred: bool = False
+    """It completed with no known client, so the first query bills it. See `deferred_usage.py`."""
 
 
 class UsageRecord(Stored, frozen=True):
@@ -121,7 +123,7 @@ class UsageRecord(Stored, frozen=True):
     node_id: str | None
     finished_at: float
     status: str
-    """`completed`, or the failure's code."""
+    """`completed`, `never_fetched`, or the failure's code."""
     prompt_tokens: int = 0
     completion_tokens: int = 0
     is_estimated: bool = False
@@ -135,6 +137,14 @@ class Receipt(Stored, frozen=True):
     idempotency_hash: bytes = b""
     is_packable: bool = False
     """Whether the outcome is small enough for a pack."""
+
+
+class DeferredUsage(Stored, frozen=True):
+    """What a completion with no known client leaves instead of a `Receipt`."""
+
+    usage: UsageRecord
+    idempotency_hash: bytes = b""
+    is_billed: bool = False
 
 
 class IdempotencyClaim(Stored, frozen=True):

@@ -6,6 +6,7 @@
 | update     | session; record's revision                | record                              |
 | claim      | session; record's revision; owner is gone | record                              |
 | finalize   | session; record's revision                | outcome, receipt; deletes the rest  |
+| bill       | the deferred usage's revision             | the receipt that finalize deferred  |
 | erase      | the outcome exists; its pack's revision   | the outcome without its text        |
 
 Any method may raise `StoreUnavailableError`, after which its write may still commit. Repeating the
@@ -19,7 +20,9 @@ from collections.abc import AsyncIterator
 import msgspec
 
 from hearthline.journal import keys, packs
+from hearthline.journal.deferred_usage import bill_deferred_usage
 from hearthline.journal.records import (
+    DeferredUsage,
     IdempotencyClaim,
     Outcome,
     Receipt,
@@ -29,12 +32,11 @@ from hearthline.journal.records import (
     decode_value,
     encode_value,
 )
-from hearthline.journal.scans import select_after, split_prefix
+from hearthline.journal.scans import read_pages, split_prefix
 from hearthline.journal.store import (
     ABSENT,
     BATCH_DELAY_S,
     PRESENT,
-    KeyRange,
     Result,
     Store,
     StoreUnavailableError,
@@ -118,17 +120,37 @@ class RequestJournal:
         record = msgspec.structs.replace(orphan.record, owner=session_id)
         return await self.update(orphan, record), decode_value(result.entries[0].value, Work)
 
-    async def finalize(self, current: VersionedRecord, outcome: Outcome, usage: UsageRecord) -> int:
+    async def finalize(
+        self,
+        current: VersionedRecord,
+        outcome: Outcome,
+        usage: UsageRecord,
+        *,
+        should_release_key: bool = False,
+    ) -> int:
         """Commit the one outcome of a request, delete its prompt and return the revision."""
         name = current.request_id.encode()
-        value = encode_value(outcome)
-        is_packable = len(value) <= packs.MAX_PACKED_OUTCOME_BYTES
-        receipt = encode_value(Receipt(usage, outcome.info.idempotency_hash, is_packable))
+        value, idempotency_hash = encode_value(outcome), outcome.info.idempotency_hash
+        deletes = [keys.RECORD + name, keys.WORK + name]
+        if should_release_key and idempotency_hash:
+            deletes.append(keys.IDEMPOTENCY + idempotency_hash)
+            idempotency_hash = b""  # This outcome's expiry must not delete the key's next claim.
+        if outcome.is_usage_deferred:
+            receipt = (
+                keys.DEFERRED_USAGE + name,
+                encode_value(DeferredUsage(usage, idempotency_hash)),
+            )
+        else:
+            is_packable = len(value) <= packs.MAX_PACKED_OUTCOME_BYTES
+            receipt = (
+                keys.RECEIPT + name,
+                encode_value(Receipt(usage, idempotency_hash, is_packable)),
+            )
         result = await self._store.transact(
             Transaction(
                 [_require_session(current.record), (keys.RECORD + name, current.revision)],
-                puts=[(keys.OUTCOME + name, value), (keys.RECEIPT + name, receipt)],
-                deletes=[keys.RECORD + name, keys.WORK + name],
+                puts=[(keys.OUTCOME + name, value), receipt],
+                deletes=deletes,
                 max_delay_s=BATCH_DELAY_S,
                 is_quota_exempt=True,
             )
@@ -142,6 +164,12 @@ class RequestJournal:
         if stored and stored.value == value:
             return stored.revision
         raise OwnershipLostError
+
+    async def bill(self, outcome: Outcome, now: float) -> bool:
+        """Make sure that `outcome` has its receipt. Return False if it has expired instead."""
+        if not outcome.is_usage_deferred:
+            return True
+        return await bill_deferred_usage(self._store, outcome.info.request_id, now)
 
     async def erase(self, outcome: Outcome) -> None:
         """Replace `outcome` with a tombstone, unless it has expired."""
@@ -184,10 +212,7 @@ class RequestJournal:
     async def scan_records(self, metro: str, now: float) -> AsyncIterator[list[VersionedRecord]]:
         """Yield every unfinished request, a page at a time. `now` is a wall time."""
         for key_range in split_prefix(keys.RECORD, metro, now):
-            page: KeyRange | None = key_range
-            while page:
-                entries = (await self._store.transact(Transaction(reads=[page]))).entries
-                page = select_after(page, entries[-1].key) if len(entries) == page.limit else None
+            async for entries in read_pages(self._store, key_range):
                 yield [
                     VersionedRecord(
                         entry.key.removeprefix(keys.RECORD).decode(),

@@ -7,8 +7,9 @@ deleted records apart, so no read may span them all. See journal/retention.md.
 
 import itertools
 import math
+from collections.abc import AsyncIterator, Sequence
 
-from hearthline.journal.store import KeyRange, select_prefix
+from hearthline.journal.store import Entry, KeyRange, Store, Transaction, select_prefix
 from hearthline.protocol.request_ids import format_id_prefix
 
 PAGE_SIZE = 250
@@ -43,3 +44,11 @@ def select_created(prefix: bytes, metro: str, start_at: float, end_at: float) ->
 
 def select_after(page: KeyRange, key: bytes) -> KeyRange:
     return KeyRange(key + b"\0", page.end, page.limit)
+
+
+async def read_pages(store: Store, key_range: KeyRange) -> AsyncIterator[Sequence[Entry]]:
+    page: KeyRange | None = key_range
+    while page:
+        entries = (await store.transact(Transaction(reads=[page]))).entries
+        page = select_after(page, entries[-1].key) if len(entries) == page.limit else None
+        yield entries

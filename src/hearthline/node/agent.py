@@ -152,7 +152,7 @@ class Agent:
         self._schedule_timer(self.ledger.get_next_pull_time(), now)
 
     def _handle_grant(self, link: Link, grant: Grant, now: float) -> None:
-        reservation = self.ledger.consume_pull((link, grant.handle), now)
+        reservation = self.ledger.consume_pull((link, grant.handle), grant.max_overrun_ms, now)
         if self._attempts.is_known((grant.request_id, grant.attempt)):
             link.send(Stopped(grant.handle, StopReason.REJECTED, "the attempt is already known"))
         elif reservation is None:

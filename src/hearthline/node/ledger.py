@@ -140,7 +140,9 @@ class SlotLedger:
             return math.inf
         return min((hold.expires_at for hold in self._holds), default=math.inf)
 
-    def consume_pull(self, route: Route, now: float) -> Reservation | None:
+    def consume_pull(
+        self, route: Route, max_overrun_ms: int | None, now: float
+    ) -> Reservation | None:
         """Return the reservation if its grant may start now. The pull is spent either way."""
         self._expire_holds(now)
         reservation = self._reservations.get(route)
@@ -149,6 +151,8 @@ class SlotLedger:
         self._remove_reservation(reservation)
         free_slots = self._count_free_slots(reservation.gpu, now)
         if reservation.pulled_at is None or not free_slots:
+            return None
+        if max_overrun_ms is not None and now > reservation.deadline_at + max_overrun_ms / 1000:
             return None
         if free_slots == 1:
             self._filled_at[reservation.gpu] = now

@@ -215,6 +215,8 @@ class Grant(_Fields, frozen=True, tag=11):
     """Whether a client is waiting for each token. Otherwise the node may coalesce more."""
     is_compressed: bool = False
     """Whether `body` is a zstd frame that states its content size."""
+    max_overrun_ms: int | None = None
+    """The node rejects the grant this long after the end of `Reserve.time_left_ms`. Signed."""
 
 
 class Events(_Fields, frozen=True, tag=12):

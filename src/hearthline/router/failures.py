@@ -35,6 +35,9 @@ NOT_READY = Failure(
 ROUTER_STALLED = Failure(
     503, "router_stalled", "The router stalled past the request's deadline. Use another router."
 )
+KEY_RELEASED = Failure(
+    503, "router_stalled", "A router stalled, and released the Idempotency-Key. Send it again."
+)
 FLEET_BUSY = Failure(429, "fleet_busy", "No GPU can start this request within its deadline.")
 RATE_LIMITED = Failure(429, "rate_limit_exceeded", "The tenant is above its request rate limit.")
 
@@ -42,7 +45,7 @@ RATE_LIMITED = Failure(429, "rate_limit_exceeded", "The tenant is above its requ
 CANCELLED = Failure(409, "request_cancelled", "The request was cancelled.")
 CLIENT_GONE = Failure(409, "request_cancelled", "The request was cancelled after its client left.")
 NEVER_ACKNOWLEDGED = Failure(
-    503, "request_not_acknowledged", "The journal committed the request after it was refused."
+    503, "request_not_acknowledged", "The request was refused, although the journal committed it."
 )
 NO_CAPACITY = Failure(503, "no_capacity", "The request had to move, and no GPU took it in time.")
 TIMED_OUT = Failure(504, "request_timeout", "The request ran longer than the limit.")

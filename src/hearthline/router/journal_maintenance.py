@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from hearthline.journal import keys
+from hearthline.journal.deferred_usage import expire_deferred_usage
 from hearthline.journal.records import decode_value, encode_value
 from hearthline.journal.retention import expire_batches, seal_receipts
 from hearthline.journal.scans import SLICE_DURATION_S, select_created, split_prefix
@@ -116,9 +117,13 @@ class JournalMaintenance:
         return start_at if result.entries else end_at
 
     async def _expire_outcomes(self) -> None:
-        if self._should_free_space:
-            now = self._context.runtime.get_wall_time()
-            await expire_batches(self._store, now - self._retention_s)
+        if not self._should_free_space:
+            return
+        metro, now = self._context.metro, self._context.runtime.get_wall_time()
+        finished_before = now - self._retention_s
+        await expire_batches(self._store, finished_before)
+        key_range = select_created(keys.DEFERRED_USAGE, metro, -math.inf, finished_before)
+        await expire_deferred_usage(self._store, key_range, finished_before, now)
 
     async def _reclaim_space(self) -> None:
         if self._should_free_space:

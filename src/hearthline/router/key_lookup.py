@@ -44,7 +44,7 @@ class KeyLookup:
 
     async def resolve_refusal(self, failure: Failure) -> str | Failure:
         """Return the ID of the first request with this key and body, or the failure to report."""
-        if failure is failures.JOURNAL_UNAVAILABLE:
+        if failure in (failures.JOURNAL_UNAVAILABLE, failures.KEY_RELEASED):
             return failure
         task, timeout_s = self._start_read(), None
         is_busy = failure.status == HTTPStatus.TOO_MANY_REQUESTS

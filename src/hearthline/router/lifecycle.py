@@ -7,12 +7,14 @@ Invariants:
 - An event is relayed only while the committed record names its attempt and node.
 - Readers learn the outcome, and so the finish reason, only after its commit.
 - An acknowledged attempt is cancelled at its node only after a commit that replaces it.
+- A request is acknowledged only if no stall of the router has made its first grant late.
 - A router that loses a write tells the node nothing, and its readers look for the new owner.
 """
 
 import asyncio
 import logging
 import math
+from collections.abc import Callable
 
 from hearthline.journal.records import Mode, Outcome, Record, Work
 from hearthline.journal.requests import DuplicateKeyError, OwnershipLostError, VersionedRecord
@@ -22,19 +24,22 @@ from hearthline.protocol.messages import Adopt, Confirm, Grant, StopReason
 from hearthline.router import failures
 from hearthline.router.attempt import Attempt, send_cancel
 from hearthline.router.context import RouterContext
+from hearthline.router.first_grant import FirstGrant
 from hearthline.router.moves import Mover
 from hearthline.router.node_link import NodeLink
 from hearthline.router.outcomes import Completion, Ending, Loss, build_outcome
 from hearthline.router.readers import READER_TIMEOUT_S, Readers, Stream, find_cursor_conflict
 from hearthline.router.record_writer import RecordWriter
 from hearthline.router.reservations import Reservation
-from hearthline.router.service import Cursor
+from hearthline.router.service import Cursor, Submission
 from hearthline.router.stalls import StallDetector, Verdict
 
 REQUEST_TIMEOUT_S = 3600.0
 
 _ADOPTION_LINK_TIMEOUT_S = 2.0
 _LINK_POLL_INTERVAL_S = 0.1
+_MIN_STALL_S = 0.05
+"""With less lag of the event loop, only the journal can have made a commit slow."""
 
 _logger = logging.getLogger(__name__)
 
@@ -45,6 +50,8 @@ class OwnedRequest:
         "_client_left_at",
         "_context",
         "_failure",
+        "_has_known_client",
+        "_is_admitted",
         "_may_be_visible",
         "_mover",
         "_received_at",
@@ -72,6 +79,9 @@ class OwnedRequest:
         self._failure: Failure | None = None
         self._received_at: float | None = None
         self._client_left_at = math.inf
+        self._is_admitted = bool(current.revision)
+        self._has_known_client = False
+        """Whether this router has acknowledged the request, or has had a query for it."""
 
     @property
     def record(self) -> Record:
@@ -83,49 +93,41 @@ class OwnedRequest:
         return self._writer.is_finalizing or not self._context.membership.is_session_certain
 
     async def run_new(
-        self,
-        offer: Reservation,
-        body_hash: bytes,
-        received_at: float,
-        committed: asyncio.Future[None],
+        self, submission: Submission, grant: FirstGrant, committed: asyncio.Future[None]
     ) -> None:
         """Create the record, and run the request until it has an outcome.
 
-        `committed` gets the result of the first write. After a refusal a write that was sent is
-        still settled: a request with an idempotency key then runs, and one without fails.
+        `committed` gets the acknowledgement or the refusal. If the journal fails, a write that was
+        sent is still settled: a request with an idempotency key then runs, and one without fails.
         """
-        self._received_at = received_at
-        is_keyed = bool(self.info.idempotency_hash)
+        self._received_at = submission.received_at
 
         def refuse_request(error: Exception | None = None) -> None:
             if not committed.done():
                 committed.set_exception(error or RequestError(failures.JOURNAL_UNAVAILABLE))
-            if not is_keyed and self._attempt:
-                self.fail(failures.NEVER_ACKNOWLEDGED)
-                self._attempt = None
-                send_cancel(offer.gpu.node, self.info.request_id, 1, 0)
+            if self._attempt and not self.info.idempotency_hash:
+                self._withdraw_request()
+                send_cancel(grant.offer.gpu.node, self.info.request_id, 1, 0)
 
-        # The commit overlaps the prefill, except where a repeat must not start work twice.
-        max_delay_s = 0.0
-        if not is_keyed:
-            now = self._context.runtime.get_time()
-            max_delay_s = min(BATCH_DELAY_S, (offer.predict_first_token(now) - now) / 4)
-            self._grant_offer(offer)
+        admit = self._admit_keyed if self.info.idempotency_hash else self._admit_unkeyed
         try:
-            await self._writer.commit_creation(self._work, body_hash, max_delay_s, refuse_request)
-        except DuplicateKeyError as error:
-            refuse_request(error)
-            return
+            await admit(submission, grant, refuse_request)
+            self._is_admitted = True
+        except (DuplicateKeyError, RequestError) as error:
+            self._withdraw_request()
+            refuse_request(error.with_traceback(None))
         except QueueTimeoutError:
-            return
+            pass
         finally:
-            if not self._writer.current.revision:
+            if not self._is_admitted:
                 refuse_request()
-                offer.release()
+                grant.offer.release()
         if not committed.done():
+            self._has_known_client = True
             committed.set_result(None)
-        self._relay_events()
-        await self._run_attempts(self._grant_offer(offer) if is_keyed else self._attempt)
+        if self._writer.current.revision:
+            self._relay_events()
+            await self._run_attempts(self._attempt)
 
     async def run_adopted(self) -> None:
         """Continue a dead session's request, with its running attempt if the node still has it."""
@@ -140,6 +142,15 @@ class OwnedRequest:
             self._start_attempt(node, handle, math.inf)
             node.link.send(Adopt(handle, self.info.request_id, record.attempt, revision))
         await self._run_attempts(self._attempt)
+
+    def register_client(self) -> None:
+        """Note a query by ID or key. Raises `OwnershipLostError` if it has to be asked again.
+
+        A repeat must not attach while the request can still be refused and lose its key.
+        """
+        if not self._is_admitted:
+            raise OwnershipLostError
+        self._has_known_client = True
 
     def check_cursor(self, cursor: Cursor) -> None:
         is_ahead = (cursor.attempt or 0) > self.record.attempt
@@ -190,6 +201,44 @@ class OwnedRequest:
             elif verdict is Verdict.SUSPECT and self._take_hedge():
                 self._attempt.end(Loss("slow", "the first token was much later than predicted"))
 
+    async def _admit_unkeyed(
+        self, submission: Submission, grant: FirstGrant, refuse_request: Callable[[], None]
+    ) -> None:
+        """The commit overlaps the prefill."""
+        runtime = self._context.runtime
+        now = runtime.get_time()
+        delay_s = min(BATCH_DELAY_S, (grant.offer.predict_first_token(now) - now) / 4)
+        if not await grant.try_send(runtime, self._grant_offer):
+            raise RequestError(failures.ROUTER_STALLED)
+        await self._writer.commit_creation(
+            self._work, submission.body_hash, delay_s, refuse_request
+        )
+
+    async def _admit_keyed(
+        self, submission: Submission, grant: FirstGrant, refuse_request: Callable[[], None]
+    ) -> None:
+        """The commit comes first, so that a repeat cannot start the work twice."""
+        runtime, was_refused = self._context.runtime, False
+
+        def handle_journal_stall() -> None:
+            nonlocal was_refused
+            was_refused = True
+            refuse_request()
+
+        await self._writer.commit_creation(
+            self._work, submission.body_hash, 0.0, handle_journal_stall
+        )
+        now = runtime.get_time()
+        is_prompt = self._context.loop_lag.get_stall_s(now) < _MIN_STALL_S
+        if was_refused or (now > grant.send_by and is_prompt):
+            self._grant_offer(grant.offer)  # A retry would wait for the same slow journal.
+        elif not await grant.try_send(runtime, self._grant_offer):
+            raise RequestError(failures.KEY_RELEASED)
+
+    def _withdraw_request(self) -> None:
+        self.fail(failures.NEVER_ACKNOWLEDGED)
+        self._attempt = None
+
     async def _run_attempts(self, attempt: Attempt | None) -> None:
         """Wait for `attempt`, and replace each lost one until the request has an outcome."""
         while isinstance(ending := await self._wait_for_ending(attempt), Loss):
@@ -227,14 +276,21 @@ class OwnedRequest:
         self.fail(failures.NO_CAPACITY)
         return None
 
-    def _grant_offer(self, offer: Reservation) -> Attempt:
+    def _grant_offer(self, offer: Reservation, max_overrun_ms: int | None = None) -> Attempt:
         node, info = offer.gpu.node, self.info
         is_streaming = info.mode is Mode.STREAMING
         now = self._context.runtime.get_time()
         attempt = self._start_attempt(node, offer.handle, offer.predict_first_token(now))
         body = self._work.prompt.body
         node.send_grant(
-            Grant(offer.handle, info.request_id, self.record.attempt, body, is_streaming)
+            Grant(
+                offer.handle,
+                info.request_id,
+                self.record.attempt,
+                body,
+                is_streaming,
+                max_overrun_ms=max_overrun_ms,
+            )
         )
         return attempt
 
@@ -264,7 +320,10 @@ class OwnedRequest:
 
     async def _finalize_request(self, ending: Completion | Failure) -> None:
         context, record, request_id = self._context, self.record, self.info.request_id
-        outcome, usage = build_outcome(self._work, record, ending, context.runtime.get_wall_time())
+        finished_at = context.runtime.get_wall_time()
+        outcome, usage = build_outcome(
+            self._work, record, ending, finished_at, has_known_client=self._has_known_client
+        )
         revision = await self._writer.commit_outcome(outcome, usage)
         self.readers.finish_readers(outcome)
         context.metrics.outcomes.labels(usage.status).inc()

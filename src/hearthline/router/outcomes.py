@@ -50,8 +50,18 @@ def find_final_failure(loss: Loss) -> Failure | None:
             return None
 
 
+def was_refused(outcome: Outcome) -> bool:
+    """Return whether `outcome` only settles a record whose client got a refusal."""
+    return outcome.failure is not None and outcome.failure.code == failures.NEVER_ACKNOWLEDGED.code
+
+
 def build_outcome(
-    work: Work, record: Record, ending: Completion | Failure, finished_at: float
+    work: Work,
+    record: Record,
+    ending: Completion | Failure,
+    finished_at: float,
+    *,
+    has_known_client: bool,
 ) -> tuple[Outcome, UsageRecord]:
     """Only a completion is billed, and only for the attempt that completed."""
     info = work.info
@@ -77,4 +87,11 @@ def build_outcome(
         counts.completion_tokens if is_plausible else ending.output_bytes // BYTES_PER_TOKEN,
         is_estimated=not is_plausible,
     )
-    return Outcome(*common, ending.events, ending.usage, abandoned_attempts=history), usage
+    outcome = Outcome(
+        *common,
+        ending.events,
+        ending.usage,
+        abandoned_attempts=history,
+        is_usage_deferred=not has_known_client,
+    )
+    return outcome, usage

@@ -18,7 +18,7 @@ from hearthline.protocol.errors import RequestError
 from hearthline.protocol.messages import StopReason
 from hearthline.router import failures
 from hearthline.router.context import RouterContext
-from hearthline.router.outcomes import Loss
+from hearthline.router.outcomes import Loss, was_refused
 from hearthline.router.readers import READER_TIMEOUT_S, Readers
 
 _RETRY_DELAY_S = 0.2
@@ -74,7 +74,13 @@ class RecordWriter:
     async def commit_outcome(self, outcome: Outcome, usage: UsageRecord) -> int:
         """Replace the record with `outcome`, and return the revision of that write."""
         self.is_finalizing = True
-        finalize = functools.partial(self._context.journal.finalize, self.current, outcome, usage)
+        finalize = functools.partial(
+            self._context.journal.finalize,
+            self.current,
+            outcome,
+            usage,
+            should_release_key=was_refused(outcome),
+        )
         return await self._retry_write(finalize)
 
     async def _update_record(

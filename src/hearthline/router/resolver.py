@@ -59,6 +59,9 @@ class Resolver:
                 raise RequestError(failures.NOT_FOUND)
             if answer.outcome and answer.outcome.is_deleted:
                 raise RequestError(failures.DELETED)
+            now = self._context.runtime.get_wall_time()
+            if answer.outcome and not await self._context.journal.bill(answer.outcome, now):
+                raise RequestError(failures.EXPIRED)
             if answer.outcome and query.operation is Operation.DELETE:
                 await self._context.journal.erase(answer.outcome)
             return answer
@@ -168,6 +171,7 @@ async def _query_owned_request(request: OwnedRequest, query: Query, sink: Sink |
     """Raises `TimeoutError` after `query.wait_s`."""
     if request.info.tenant != query.tenant:
         raise RequestError(failures.NOT_FOUND)
+    request.register_client()
     if query.operation is Operation.DESCRIBE:
         if query.cursor:
             request.check_cursor(query.cursor)

@@ -4,7 +4,9 @@ from msgspec.structs import replace
 
 from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import RequestError
+from hearthline.router import failures
 from hearthline.router.context import RouterContext
+from hearthline.router.outcomes import was_refused
 from hearthline.router.queries import Operation, Query
 from hearthline.router.readers import find_cursor_conflict
 from hearthline.router.resolver import Resolver
@@ -47,7 +49,11 @@ class RouterService:
         accepted = await self._submissions.submit(submission)
         if isinstance(accepted, RequestInfo):
             return accepted
-        return await self.describe(submission.tenant, accepted)
+        state = await self.describe(submission.tenant, accepted)
+        if isinstance(state, Outcome) and was_refused(state):
+            add_jitter = self._context.runtime.add_jitter
+            raise RequestError(failures.add_retry_delay(failures.KEY_RELEASED, add_jitter))
+        return state
 
     def abandon(self, request_id: str) -> None:
         self._submissions.abandon(request_id)

@@ -1,7 +1,7 @@
-"""From a client's submission to an acknowledged request. A refusal writes nothing."""
+"""From a client's submission to an acknowledged request. A busy reply writes nothing."""
 
 import asyncio
-from collections import defaultdict
+from collections.abc import Mapping
 
 from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S
 from hearthline.journal.records import Mode, Record, RequestInfo, Work
@@ -12,12 +12,12 @@ from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
 from hearthline.router import failures
 from hearthline.router.context import RouterContext
 from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand, compute_deadline_s
+from hearthline.router.first_grant import TOLERATED_LATENESS_S, FirstGrant, plan_first_grant
 from hearthline.router.key_lookup import KeyLookup
 from hearthline.router.lifecycle import OwnedRequest
 from hearthline.router.overload import Admission, Load, OverloadControl, measure_occupancy
 from hearthline.router.ownership import OwnedRequests
 from hearthline.router.pools import Pool
-from hearthline.router.reservations import Reservation
 from hearthline.router.service import Submission
 from hearthline.router.tenants import Tenants
 
@@ -28,8 +28,6 @@ _CERTAIN_OVERFLOW_RATIO = 2
 """A prompt estimated at this many contexts is refused at once. Below it, an engine decides."""
 _MAX_LOAD_REFUSAL_S = 0.5
 """A search that fails later than this has waited for slow links, which shedding cannot help."""
-_TOLERATED_LATENESS_S = 0.15
-"""Only a stall of the router makes a search end this much too late."""
 
 
 class SubmissionHandler:
@@ -38,7 +36,7 @@ class SubmissionHandler:
         context: RouterContext,
         requests: OwnedRequests,
         tenants: Tenants,
-        overload_by_model: defaultdict[str, OverloadControl],
+        overload_by_model: Mapping[str, OverloadControl],
     ) -> None:
         self._context = context
         self._requests = requests
@@ -71,11 +69,11 @@ class SubmissionHandler:
         self, submission: Submission, lookup: KeyLookup | None
     ) -> RequestInfo | Failure:
         try:
-            offer, deadline_s = await self._place_request(submission)
+            grant, deadline_s = await self._place_request(submission)
             if lookup:
                 lookup.cancel()  # The creation checks the key, and may find a newer claim.
             idempotency_hash = lookup.idempotency_hash if lookup else b""
-            return await self._accept_request(submission, offer, deadline_s, idempotency_hash)
+            return await self._accept_request(submission, grant, deadline_s, idempotency_hash)
         except DuplicateKeyError:
             return failures.KEY_EXPIRED  # Reported only if the lookup no longer finds the key.
         except RequestError as error:
@@ -153,7 +151,7 @@ class SubmissionHandler:
             len(pool.neighbours.gpus) / max(1, len(pool.primary.gpus)),
         )
 
-    async def _place_request(self, submission: Submission) -> tuple[Reservation, float]:
+    async def _place_request(self, submission: Submission) -> tuple[FirstGrant, float]:
         context = self._context
         self._require_session()
         pool = self._find_pool(submission)
@@ -179,17 +177,17 @@ class SubmissionHandler:
             expects_room=admission is Admission.LONG_SEARCH,
             is_deadline_default=not submission.deadline_ms,
         )
-        offer = await self._find_timely_offer(demand, waited_s)
+        grant = await self._find_timely_offer(demand, waited_s)
         # Tight deadlines, missing links and slow links are not the fleet's load.
         is_timely = context.runtime.get_time() - submission.received_at < _MAX_LOAD_REFUSAL_S
-        if offer or (deadline_s >= default_s and context.knows_fleet and is_timely):
+        if grant or (deadline_s >= default_s and context.knows_fleet and is_timely):
             overload = self._overload_by_model[submission.model]
-            overload.record_placement(submission.tenant, is_placed=bool(offer))
-        if not offer:
+            overload.record_placement(submission.tenant, is_placed=bool(grant))
+        if not grant:
             raise RequestError(failures.FLEET_BUSY)
-        return offer, demand.deadline_at - demand.started_at
+        return grant, demand.deadline_at - demand.started_at
 
-    async def _find_timely_offer(self, demand: Demand, waited_s: float) -> Reservation | None:
+    async def _find_timely_offer(self, demand: Demand, waited_s: float) -> FirstGrant | None:
         """Search, and drop an offer that a stall of the router has made too late."""
         self._placing_count += 1
         try:
@@ -197,27 +195,27 @@ class SubmissionHandler:
         finally:
             self._placing_count -= 1
         if not self._context.placer.sheds_load:
-            return offer
+            return FirstGrant(offer) if offer else None
         now = self._context.runtime.get_time()
-        refuse_by = max(demand.deadline_at, demand.started_at + TARGET_FIRST_TOKEN_S)
-        due_at = (demand.deadline_at if offer else refuse_by) - waited_s
-        has_stalled = now > due_at + _TOLERATED_LATENESS_S
-        late_at = demand.deadline_at + _TOLERATED_LATENESS_S
-        if offer and (has_stalled or offer.predict_first_token(now) > late_at):
+        due_at = max(demand.deadline_at, demand.started_at + TARGET_FIRST_TOKEN_S)
+        if offer:
+            due_at = demand.deadline_at
+            grant = plan_first_grant(offer, due_at, waited_s, now)
+            if now <= grant.send_by:
+                return grant
             offer.release()
-            offer = None
-        if has_stalled:
+        if now > due_at + TOLERATED_LATENESS_S - waited_s:
             raise RequestError(failures.ROUTER_STALLED)
-        return offer
+        return None
 
     async def _accept_request(
-        self, submission: Submission, offer: Reservation, deadline_s: float, idempotency_hash: bytes
+        self, submission: Submission, grant: FirstGrant, deadline_s: float, idempotency_hash: bytes
     ) -> RequestInfo:
         context, runtime = self._context, self._context.runtime
         try:
-            record = Record(self._require_session(), 1, offer.gpu.node.node_id)
+            record = Record(self._require_session(), 1, grant.offer.gpu.node.node_id)
         except RequestError:
-            offer.release()
+            grant.offer.release()
             raise
         created_at, secret = runtime.get_wall_time(), runtime.generate_secret(SECRET_BYTES)
         request_id = format_request_id(context.metro, created_at, secret, submission.tenant)
@@ -235,8 +233,7 @@ class SubmissionHandler:
         work = Work(info, submission.prompt)
         request = OwnedRequest(context, work, VersionedRecord(request_id, record, 0))
         committed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        lifecycle = request.run_new(offer, submission.body_hash, submission.received_at, committed)
-        self._requests.start_request(request, lifecycle)
+        self._requests.start_request(request, request.run_new(submission, grant, committed))
         try:
             await committed
         except asyncio.CancelledError:

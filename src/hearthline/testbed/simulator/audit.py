@@ -9,17 +9,31 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from http import HTTPStatus
 
+import msgspec
+
 from hearthline.journal import keys
-from hearthline.journal.records import Outcome, Receipt, Record, UsageRecord, Work, decode_value
+from hearthline.journal.deferred_usage import NEVER_FETCHED_STATUS
+from hearthline.journal.records import (
+    DeferredUsage,
+    Outcome,
+    Receipt,
+    Record,
+    UsageRecord,
+    Work,
+    decode_value,
+)
 from hearthline.journal.store import Result, Transaction
 from hearthline.protocol.messages import Grant, Message
+from hearthline.router.outcomes import was_refused
 from hearthline.testbed.checker.violation import Promise, Violation, create_violation
-from hearthline.testbed.history import Call, RequestRecord
+from hearthline.testbed.history import Call, RequestRecord, format_submission_label
 from hearthline.testbed.outcomes import reports_failure
 from hearthline.testbed.simulator.api import extract_text
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.network import SimulatedLink
 from hearthline.testbed.simulator.scheduler import Process
+
+_REFUSAL_STATUSES = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE)
 
 
 @dataclass(slots=True)
@@ -30,6 +44,7 @@ class RequestTrace:
     records: list[tuple[float, Record]] = field(default_factory=list)
     outcome: Outcome | None = None
     finished_at: float = float("inf")
+    billed_at: float = float("inf")
 
 
 class Audit:
@@ -41,12 +56,18 @@ class Audit:
         self._cluster = cluster
         self._granted: set[tuple[str, int]] = set()
         self._idempotency_hashes: set[tuple[str, bytes]] = set()
+        self._unkeyed_ids_by_label: dict[str, str] = {}
         cluster.fabric.observers.append(self._observe_message)
         for journal in cluster.journals.values():
             journal.observers.append(self._observe_transaction)
 
     def check_calls(self, record: RequestRecord, *, may_be_deleted: bool) -> Iterator[Violation]:
         """Compare what one client was told with what had been committed by then."""
+        for index, call in enumerate(record.calls):
+            request_id = self._unkeyed_ids_by_label.get(format_submission_label(record, index))
+            is_refusal = call.kind == "submit" and call.http_status in _REFUSAL_STATUSES
+            if is_refusal and request_id and request_id != record.request_id:
+                yield from self._check_refusal(record, call, request_id)
         if record.request_id is None or record.acknowledged_at is None:
             return
         trace = self.traces.get(record.request_id)
@@ -59,7 +80,10 @@ class Audit:
                 yield create_violation(promise, kind, record, call, finding)
 
     def check_usage(self) -> None:
-        """Require exactly one usage record, with the same status, for each outcome."""
+        """Require exactly one usage record, with the same status, for each outcome.
+
+        A completion may be deferred or never fetched. `check_calls` requires that no client got it.
+        """
         billed: Counter[tuple[str, str]] = Counter()
         for journal in self._cluster.journals.values():
             for key, entry in journal.database.entries.items():
@@ -68,7 +92,12 @@ class Audit:
                     usage = [decode_value(entry.value, Receipt).usage]
                 elif key.startswith(keys.USAGE_BATCH):
                     usage = decode_value(entry.value, list[UsageRecord])
-                billed.update((each.request_id, each.status) for each in usage)
+                elif key.startswith(keys.DEFERRED_USAGE):
+                    deferred = decode_value(entry.value, DeferredUsage)
+                    usage = [] if deferred.is_billed else [deferred.usage]
+                for each in usage:
+                    is_unbilled = each.status == NEVER_FETCHED_STATUS
+                    billed[each.request_id, "completed" if is_unbilled else each.status] += 1
         expected = Counter(
             (request_id, trace.outcome.failure.code if trace.outcome.failure else "completed")
             for request_id, trace in self.traces.items()
@@ -81,6 +110,13 @@ class Audit:
     def add_violation(self, promise: Promise, kind: str, evidence: str) -> None:
         now = self._cluster.runtime.get_wall_time()
         self.violations.append(Violation(promise, kind, evidence, now))
+
+    def _check_refusal(
+        self, record: RequestRecord, call: Call, request_id: str
+    ) -> Iterator[Violation]:
+        if self.traces[request_id].billed_at < float("inf"):
+            finding = f"was refused, but billed as {request_id}"
+            yield create_violation("P1", "billed_refusal", record, call, finding)
 
     def _observe_message(self, link: SimulatedLink, message: Message) -> None:
         if type(message) is not Grant:
@@ -102,10 +138,21 @@ class Audit:
             elif key.startswith(keys.OUTCOME):
                 self._observe_outcome(sender, request_id, decode_value(value, Outcome))
             elif key.startswith(keys.WORK):
-                claim = metro, decode_value(value, Work).info.idempotency_hash
-                if claim[1] and claim in self._idempotency_hashes:
-                    self.add_violation("P1", "key_used_twice", f"{request_id} repeats a request")
-                self._idempotency_hashes.add(claim)
+                self._observe_work(metro, decode_value(value, Work))
+            elif key.startswith(keys.RECEIPT):
+                self._observe_usage(decode_value(value, Receipt).usage)
+
+    def _observe_work(self, metro: str, work: Work) -> None:
+        request_id, claim = work.info.request_id, (metro, work.info.idempotency_hash)
+        if not work.info.idempotency_hash:
+            self._unkeyed_ids_by_label[msgspec.json.decode(work.prompt.body)["user"]] = request_id
+        elif claim in self._idempotency_hashes:
+            self.add_violation("P1", "key_used_twice", f"{request_id} repeats a request")
+        self._idempotency_hashes.add(claim)
+
+    def _observe_usage(self, usage: UsageRecord) -> None:
+        if usage.status == "completed":
+            self.traces[usage.request_id].billed_at = self._cluster.runtime.get_wall_time()
 
     def _observe_record(
         self, sender: Process, request_id: str, trace: RequestTrace, record: Record
@@ -126,6 +173,8 @@ class Audit:
         if trace.outcome is None:
             self._check_owner(sender, request_id, trace.metro, trace.records[-1][1])
             trace.outcome, trace.finished_at = outcome, self._cluster.runtime.get_wall_time()
+            if was_refused(outcome):
+                self._idempotency_hashes.discard((trace.metro, outcome.info.idempotency_hash))
         elif not outcome.is_deleted:
             self.add_violation(
                 "P1", "second_outcome", f"{sender.name} finalized {request_id} again"
@@ -153,6 +202,8 @@ def _check_call(
             yield "P2", "uncommitted_completion", "got a completion that was not committed"
         elif call.text and not extract_text(outcome.events).startswith(f"{call.text[0].run}."):
             yield "P2", "different_completion", "completed with a run other than the stored one"
+        elif trace.billed_at > call.ended_at:
+            yield "P1", "unbilled_completion", "got a completion that had no usage record"
     elif reports_failure(call) and call.error_code != stored_code:
         yield "P1", "uncommitted_failure", f"got {call.error_code}, which was not the outcome"
     if call.events and call.first_token_at:

@@ -1,0 +1,131 @@
+"""A router stalls between its decision to accept a request and the grant."""
+
+import asyncio
+
+import pytest
+
+from hearthline.journal import keys
+from hearthline.journal.requests import RequestJournal
+from hearthline.router.lifecycle import OwnedRequest
+from hearthline.router.node_link import NodeLink
+from hearthline.testbed.scenario import Journal
+from hearthline.testbed.simulator.scheduler import Process
+from tests.support.simulator import METRO, create_cluster, run_requests, submit_request
+
+MAX_START_DELAY_S = 1.05
+"""The deadline of 0.8 s, the tolerances of the router and the node, and the link's delay."""
+
+
+def create_stalling_cluster(monkeypatch, step, stall_s, **scenario_fields):
+    """The first router that reaches `step` stalls there, in the middle of a callback."""
+    resume_times = {}
+    monkeypatch.setattr(
+        Process, "time", lambda self: max(self.scheduler.now, resume_times.get(self, 0))
+    )
+    monkeypatch.setattr(
+        Process,
+        "call_later",
+        lambda self, delay_s, *rest: self.call_at(self.time() + delay_s, *rest),
+    )
+    cluster = create_cluster(**scenario_fields)
+    scheduler = cluster.scheduler
+    run_new, create, send_grant = OwnedRequest.run_new, RequestJournal.create, NodeLink.send_grant
+
+    def try_stall(current_step):
+        if current_step != step or resume_times:
+            return False
+        process = scheduler.current_process
+        resume_times[process] = scheduler.now + stall_s
+        process.pause()
+        scheduler.main_process.call_later(stall_s, process.resume)
+        return True
+
+    def run_new_with_stall(*arguments):
+        try_stall("acceptance")
+        return run_new(*arguments)
+
+    async def create_with_stall(*arguments):
+        current = await create(*arguments)
+        try_stall("commit")
+        await asyncio.sleep(0)
+        return current
+
+    def send_grant_with_stall(*arguments):
+        if try_stall("before_send"):
+            scheduler.current_process.call_soon(send_grant, *arguments)
+        else:
+            send_grant(*arguments)
+            try_stall("after_send")
+
+    monkeypatch.setattr(OwnedRequest, "run_new", run_new_with_stall)
+    monkeypatch.setattr(RequestJournal, "create", create_with_stall)
+    monkeypatch.setattr(NodeLink, "send_grant", send_grant_with_stall)
+    return cluster
+
+
+def run_submissions(cluster, key, *delays_s):
+    """Submit through another router after each delay, counted from the start."""
+    records = []
+
+    async def submit_after(router_id, delay_s):
+        await asyncio.sleep(delay_s)
+        return await submit_request(cluster, router_id, idempotency_key=key)
+
+    async def submit_all():
+        records.extend(await asyncio.gather(*map(submit_after, cluster.routers, delays_s)))
+
+    run = run_requests(cluster, [], submit_all)
+    assert (run.violations, run.leaks) == ([], {})
+    return run, records
+
+
+@pytest.mark.parametrize("key", [None, "key"])
+@pytest.mark.parametrize("stall_s", [0.3, 0.8, 1.1, 1.7])
+@pytest.mark.parametrize("step", ["acceptance", "commit", "before_send", "after_send"])
+def test_request_starts_in_time_or_is_refused_unstarted(monkeypatch, step, stall_s, key):
+    run, (record,) = run_submissions(create_stalling_cluster(monkeypatch, step, stall_s), key, 0)
+    (call,) = record.calls
+    is_after_grant = step == "after_send" or (step == "commit" and not key)
+    if record.request_id or is_after_grant or stall_s == 0.3:
+        (engine_run,) = run.history.engine_runs
+        assert call.result == "completed"
+        assert engine_run.started_at - call.started_at < MAX_START_DELAY_S
+    else:
+        assert (call.error_code, call.is_retry_forbidden) == ("router_stalled", False)
+        assert run.history.engine_runs == []
+
+
+@pytest.mark.parametrize("repeat_delay_s", [0.3, 1.21, 1.23, 1.25, 1.27, 1.29, 3])
+@pytest.mark.parametrize("step", ["commit", "before_send"])
+def test_refused_key_runs_once_for_its_repeats(monkeypatch, step, repeat_delay_s):
+    cluster = create_stalling_cluster(monkeypatch, step, 1.2)
+    run, (first, repeat, last) = run_submissions(cluster, "key", 0, repeat_delay_s, 6)
+    assert first.calls[0].error_code == "router_stalled"
+    assert (repeat.calls[0].error_code, repeat.request_id, repeat.calls[0].is_retry_forbidden) in [
+        ("router_stalled", None, False),
+        (None, last.request_id, False),
+    ]
+    assert last.calls[0].result == "completed"
+    assert len(run.history.engine_runs) == 1
+
+
+def test_expiry_of_a_refused_request_leaves_the_key_to_its_retry(monkeypatch):
+    cluster = create_stalling_cluster(monkeypatch, "commit", 1.2, journal=Journal(retention_s=30))
+    run, (_, retry, repeat) = run_submissions(cluster, "key", 0, 20, 40)
+    stored_keys = cluster.journals[METRO].database.entries
+    assert sum(key.startswith((keys.OUTCOME, keys.PACK)) for key in stored_keys) == 1
+    assert repeat.request_id == retry.request_id is not None
+    assert len(run.history.engine_runs) == 1
+
+
+def test_keyed_request_is_not_refused_for_a_slow_commit(monkeypatch):
+    create = RequestJournal.create
+
+    async def create_slowly(*arguments):
+        await asyncio.sleep(0.95)
+        return await create(*arguments)
+
+    monkeypatch.setattr(RequestJournal, "create", create_slowly)
+    run, (record,) = run_submissions(create_cluster(), "key", 0)
+    assert record.calls[0].result == "completed"
+    assert run.audit.traces[record.request_id].outcome.attempt == 1
