@@ -6,10 +6,11 @@ from unittest import mock
 import pytest
 
 from hearthline.journal.supervisor import disk as disk_module
-from hearthline.journal.supervisor import raft_log
+from hearthline.journal.supervisor import log_edits
 from hearthline.journal.supervisor.decisions import LogPosition
 from hearthline.journal.supervisor.manifest import read_manifest
 from hearthline.journal.supervisor.raft_log import list_segments, read_log_tail
+from hearthline.journal.supervisor.wal_codec import encode_integers
 
 
 @pytest.fixture
@@ -54,12 +55,12 @@ def test_manifest_omits_only_segments_before_every_snapshot(disk, snapshot_index
 
 def write_log(directory, positions):
     """Write a log whose entry (2, 3) contains the marker `<2, 3>`, without preallocated space."""
-    raft_log.create_empty_log(directory, member_id=5, cluster_id=6)
-    entries = [raft_log._encode_integers(0, *item) + b"<%d, %d>" % item for item in positions]
-    state = raft_log._encode_integers(positions[-1][0], 9, positions[-1][1] - 1)
+    log_edits.create_empty_log(directory, member_id=5, cluster_id=6)
+    entries = [encode_integers(0, *item) + b"<%d, %d>" % item for item in positions]
+    state = encode_integers(positions[-1][0], 9, positions[-1][1] - 1)
     tail = read_log_tail(directory)
     with tail.segment_path.open("r+b") as file:
-        raft_log._append_records(file, tail, entries, state)
+        log_edits._append_records(file, tail, entries, state)
         file.truncate()
 
 
@@ -81,7 +82,7 @@ def test_log_is_extended_only_by_its_own_continuation(tmp_path, source_positions
     write_log(own, [(1, 1), (1, 2)])
     write_log(source, source_positions)
     before = read_log_tail(own)
-    assert raft_log.extend_log(own, source, marker, LogPosition(2, 4)) is expected
+    assert log_edits.extend_log(own, source, marker, LogPosition(2, 4)) is expected
     after = read_log_tail(own)
     if expected:
         assert (after.position, after.commit_index, after.vote) == ((2, 4), 3, 0)

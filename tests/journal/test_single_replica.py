@@ -20,8 +20,9 @@ from hearthline.journal.supervisor.decisions import DiskReport
 from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.group import Group
 from hearthline.journal.supervisor.log_copy import LogCopier
+from hearthline.journal.supervisor.log_edits import commit_whole_log
 from hearthline.journal.supervisor.manifest import Manifest, read_manifest
-from hearthline.journal.supervisor.raft_log import commit_whole_log, read_log_tail
+from hearthline.journal.supervisor.raft_log import read_log_tail
 from hearthline.journal.supervisor.server import serve_replica
 from hearthline.protocol.authority import Authority
 from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE

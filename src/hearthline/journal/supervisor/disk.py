@@ -16,12 +16,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from hearthline.config import ConfigError
-from hearthline.journal.supervisor.raft_log import (
-    LogTail,
-    create_empty_log,
-    list_segments,
-    read_log_tail,
-)
+from hearthline.journal.supervisor.log_edits import create_empty_log
+from hearthline.journal.supervisor.raft_log import LogTail, list_segments, read_log_tail
 from hearthline.protocol.files import sync_directory
 
 _TIMESTAMP_RESOLUTION_NS = 10**9

@@ -7,9 +7,10 @@ from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.decisions import EMPTY_LOG, DiskReport, should_replace_log
 from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.group import Group
+from hearthline.journal.supervisor.log_edits import extend_log, reassign_log
 from hearthline.journal.supervisor.manifest import Manifest
 from hearthline.journal.supervisor.membership import map_voter_ids
-from hearthline.journal.supervisor.raft_log import TAIL_SEGMENT_COUNT, extend_log, reassign_log
+from hearthline.journal.supervisor.raft_log import TAIL_SEGMENT_COUNT
 
 _LEADER_POLL_INTERVAL_S = 0.5
 

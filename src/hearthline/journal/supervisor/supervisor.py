@@ -22,8 +22,8 @@ from hearthline.journal.supervisor.etcd_process import (
     run_etcd,
 )
 from hearthline.journal.supervisor.group import Group, Phase, SupervisorStatus
+from hearthline.journal.supervisor.log_edits import commit_whole_log
 from hearthline.journal.supervisor.progress import ProgressMonitor
-from hearthline.journal.supervisor.raft_log import commit_whole_log
 from hearthline.journal.supervisor.recovery import LeaderlessRecovery
 from hearthline.runtime import Runtime
 
