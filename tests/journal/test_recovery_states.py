@@ -20,7 +20,7 @@ LAST_WRITE = LogPosition(3, 10)
 
 def create_report(position, member_id=VOTER_ID, is_running=False):
     has_marker = bool(position) and position >= LAST_WRITE
-    return DiskReport("", position, has_marker, is_running, is_running, member_id, True)
+    return DiskReport("", position, has_marker, is_running, is_running, member_id)
 
 
 STATES = [

@@ -7,15 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal.supervisor.decisions import (
-    EMPTY_LOG,
     DiskReport,
     LogPosition,
     Member,
     count_majority,
-    discount_removed_member,
     find_rejoin_blocker,
     find_start_blocker,
-    should_start_empty,
+    list_copy_sources,
 )
 
 WRITE_POSITION = LogPosition(3, 10)
@@ -46,8 +44,13 @@ def generate_group(rng, replica_count, bad_disk_count, has_learner):
 
 def run_supervisor(reports, name, visible_names, has_watermark):
     others = [reports[other] for other in visible_names if other != name]
-    if not find_start_blocker(reports[name], others, len(reports), has_watermark):
+    arguments = reports[name], others, len(reports), has_watermark, False
+    if not find_start_blocker(*arguments):
         reports[name] = replace(reports[name], is_started=True)
+    elif has_watermark and not reports[name].is_started:
+        sources = [source for source in list_copy_sources(*arguments) if source.is_started]
+        if sources:
+            reports[name] = replace(sources[0], name=name, is_serving=False)
 
 
 def count_stale_voters(reports):
@@ -66,16 +69,17 @@ def test_one_bad_disk_never_starts_a_stale_majority_under_any_views(replica_coun
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])
-def test_watermark_never_starts_a_stale_majority_however_many_disks_are_bad(replica_count):
+def test_watermark_never_starts_a_stale_log_however_many_disks_are_bad(replica_count):
     """Replicas return one by one, and every running replica is reachable."""
     for seed in range(3000):
         rng = random.Random(seed)
         reports = generate_group(rng, replica_count, rng.randint(0, replica_count), False)
         present_names = [name for name in reports if reports[name].is_started]
+        stale_survivor_count = count_stale_voters(reports)
         for name in rng.choices(list(reports), k=3 * replica_count):
             present_names = list(dict.fromkeys([*present_names, name]))
             run_supervisor(reports, name, present_names, has_watermark=True)
-        assert count_stale_voters(reports) < count_majority(replica_count), f"seed {seed}"
+        assert count_stale_voters(reports) == stale_survivor_count, f"seed {seed}"
 
 
 @pytest.mark.parametrize(
@@ -100,67 +104,6 @@ def test_enough_replicas_always_start_a_majority(
         started = [reports[name] for name in present_names if reports[name].is_started]
         assert len(started) >= count_majority(replica_count), f"seed {seed}"
         assert any(report.has_marker for report in started), f"seed {seed}"
-
-
-def run_supervisors_with_lost_voters(rng, replica_count, visible_share):
-    """Return the reports and the voters' IDs after the rules have run, with many bad disks."""
-    has_learner = rng.random() < 0.5
-    reports = generate_group(rng, replica_count, rng.randint(0, replica_count), has_learner)
-    voter_ids = dict.fromkeys(list(reports)[: replica_count - has_learner], 1)
-    for name, report in reports.items():
-        may_be_former_member = not (report.has_marker or report.is_started)
-        if name not in voter_ids or (may_be_former_member and rng.random() < 0.5):
-            position = report.position and LogPosition(1, 1)
-            reports[name] = replace(report, position=position, member_id=2)
-        else:
-            reports[name] = replace(report, member_id=1)
-    for name in rng.choices(list(reports), k=30 * replica_count):
-        own = reports[name]
-        names = [n for n in reports if reports[n].is_started or rng.random() < visible_share]
-        others = [reports[other] for other in names if other != name]
-        has_source = any(other.is_started and other.has_marker for other in others)
-        if own.is_started:  # etcd exits on learning that its member was removed.
-            reports[name] = replace(own, is_started=own.member_id == voter_ids.get(name))
-        elif has_source and should_start_empty(own, others, voter_ids, replica_count):
-            reports[name] = DiskReport(name, EMPTY_LOG, is_started=True, member_id=1)
-        else:
-            run_supervisor(reports, name, names, has_watermark=True)
-        assert count_stale_voters(reports) < count_majority(replica_count)
-    return reports, voter_ids
-
-
-@pytest.mark.parametrize("replica_count", [3, 5])
-@pytest.mark.parametrize("visible_share", [0.7, 1])
-def test_one_complete_log_restores_a_majority_of_the_voters(replica_count, visible_share):
-    for seed in range(300):
-        rng = random.Random(seed)
-        reports, voter_ids = run_supervisors_with_lost_voters(rng, replica_count, visible_share)
-        started = [report for report in reports.values() if report.is_started]
-        voters = [report for report in started if report.member_id == voter_ids.get(report.name)]
-        if not any(report.has_marker for report in reports.values()):
-            assert all(report.position != EMPTY_LOG for report in voters), f"seed {seed}"
-        elif visible_share == 1:
-            assert len(voters) >= count_majority(len(voter_ids)), f"seed {seed}"
-
-
-@pytest.mark.parametrize(("member_id", "expected"), [(0, False), (3, False), (4, True)])
-def test_empty_start_needs_proof_that_the_other_log_is_a_former_members(member_id, expected):
-    others = [
-        DiskReport("a", WRITE_POSITION, has_marker=True, is_started=True, member_id=1),
-        DiskReport("c", LogPosition(3, 9), member_id=member_id),
-    ]
-    voter_ids = {"a": 1, "b": 2, "c": 3}
-    assert should_start_empty(DiskReport("b", None), others, voter_ids, 3) is expected
-
-
-def test_voter_does_not_wait_for_the_more_advanced_log_of_a_removed_member():
-    members = [Member(member_id, []) for member_id in (1, 2, 3)]
-    own = DiskReport("b", LogPosition(1, 2), member_id=2)
-    source = DiskReport("a", WRITE_POSITION, has_marker=True, is_started=True, member_id=1)
-    for is_started in (False, True):
-        removed = DiskReport("c", LogPosition(3, 9), is_started=is_started, member_id=4)
-        others = [discount_removed_member(report, members) for report in (source, removed)]
-        assert bool(find_start_blocker(own, others, 3, has_watermark=True)) == is_started
 
 
 def test_replica_does_not_start_from_disk_beside_a_running_majority():

@@ -155,9 +155,6 @@ class _Campaign:
             return "no present voter has the last write"
         if len(logs) < majority and (absent_names or not self.settings.has_watermark):
             return "too few present replicas have a log"
-        may_start_empty = self.settings.previous_source_directory and self.settings.has_watermark
-        if may_start_empty and absent_names and self.injector.lost_disks:
-            return "release 0.4 needs every replica to replace a bad disk"
         best_name = max(logs, key=lambda name: logs[name].position)
         voter_names = await self._fetch_voter_names(best_name)
         if voter_names and len(voter_names - absent_names) < majority:

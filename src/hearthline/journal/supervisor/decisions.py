@@ -10,11 +10,9 @@ the logs, so a majority can lack it only if it includes a bad disk. To keep that
 members are replaced, the voters never number fewer than the replicas less one.
 
 A replica that must not or cannot start from its disk copies a complete log: `list_copy_sources`.
-Supervisors before release 0.5 cannot send one. While only they have a complete log, a minority of
-incomplete logs starts instead: `discount_removed_member` and `should_start_empty`.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -28,7 +26,7 @@ class LogPosition(NamedTuple):
 
 
 EMPTY_LOG = LogPosition(0, 0)
-"""The position of a replica that starts as a voter without a log."""
+"""The position of a replica that is being bootstrapped, until etcd writes its first entry."""
 
 
 class DiskReport(msgspec.Struct, frozen=True):
@@ -43,8 +41,8 @@ class DiskReport(msgspec.Struct, frozen=True):
     """Whether etcd responds, as a voter."""
     member_id: int = 0
     """The member that wrote the log. Every rejoin takes a new ID."""
-    can_send_copy: bool = False
-    """Whether the supervisor serves its files to other replicas."""
+    can_send_copy: bool = True
+    """Only sent. Without it, a supervisor of release 0.5 starts a stale log instead of copying."""
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -82,9 +80,11 @@ def find_start_blocker(
         return "a majority of the replicas is running and should elect a leader"
     if blocker:
         return blocker
-    if has_watermark:
-        return _check_watermark(own, own.position, others, replica_count)
-    return _check_ranking(own, own.position, others)
+    if not has_watermark:
+        return _check_ranking(own, own.position, others)
+    if own.has_marker:
+        return None
+    return "this replica lacks the last committed write, so it needs a copy of a complete log"
 
 
 def list_copy_sources(
@@ -109,7 +109,6 @@ def list_copy_sources(
         if len(positions) < majority:
             return []
         sources = [other for other in others if other.position == max(positions)]
-    sources = [source for source in sources if source.can_send_copy]
     sources.sort(key=lambda source: source.position or EMPTY_LOG, reverse=True)
     if is_election_overdue:
         return sources
@@ -125,10 +124,6 @@ def should_replace_log(own: DiskReport, source: DiskReport, voter_id: int) -> bo
     """
     is_ahead = own.has_marker and (own.position or EMPTY_LOG) > (source.position or EMPTY_LOG)
     return not (is_ahead and own.member_id == voter_id)
-
-
-def has_copy_source(reports: Sequence[DiskReport]) -> bool:
-    return any(report.has_marker and report.can_send_copy for report in reports)
 
 
 def _find_recovery_blocker(
@@ -152,23 +147,6 @@ def _find_recovery_blocker(
     return None
 
 
-def _check_watermark(
-    own: DiskReport, position: LogPosition, others: Sequence[DiskReport], replica_count: int
-) -> str | None:
-    if own.has_marker:
-        return None
-    if has_copy_source(others):
-        return "this replica lacks the last committed write, so it needs a copy of a complete log"
-    preferred_count = sum(
-        other.is_started or (other.position, other.name) > (position, own.name)
-        for other in others
-        if other.position and not other.has_marker
-    )
-    if preferred_count < count_majority(replica_count) - 1:
-        return None
-    return "this replica lacks the last committed write, and more advanced replicas start first"
-
-
 def _check_ranking(
     own: DiskReport, position: LogPosition, others: Sequence[DiskReport]
 ) -> str | None:
@@ -184,44 +162,6 @@ def _check_ranking(
     if is_most_advanced or is_lower_excluded:
         return None
     return "this replica is the least advanced of the stopped ones, and will rejoin as a learner"
-
-
-def discount_removed_member(report: DiskReport, members: Sequence[Member]) -> DiskReport:
-    """Return `report` without a position if its log is of no use, so that nobody waits for it.
-
-    `members` is from a replica that has the marker. A started log still counts, for the invariant.
-    """
-    is_removed = report.member_id and all(item.member_id != report.member_id for item in members)
-    if is_removed and not (report.is_started or report.has_marker):
-        return msgspec.structs.replace(report, position=None)
-    return report
-
-
-def should_start_empty(
-    own: DiskReport, others: Sequence[DiskReport], voter_ids: Mapping[str, int], replica_count: int
-) -> bool:
-    """Return whether `own` takes over its listed member ID with an empty log.
-
-    That is for a group whose voters have too few logs left to elect a leader. `voter_ids` is the
-    membership, by replica name, according to a running replica that has the watermark's marker.
-    An empty log counts as one that lacks a write, so the module's invariant holds. The membership
-    does not change, so nothing commits until a majority of the voters has the whole log again.
-    """
-    reports = [own, *others]
-    intact = [r for r in reports if r.position and r.member_id == voter_ids.get(r.name)]
-    if own.has_marker or len(reports) < replica_count or not any(r.has_marker for r in intact):
-        return False
-    if any(report.position not in (None, EMPTY_LOG) and not report.member_id for report in others):
-        return False  # A supervisor of release 0.2 reports no ID, and its log may be intact.
-    lost_names = sorted(voter_ids.keys() - {report.name for report in intact})
-    missing_count = max(0, count_majority(len(voter_ids)) - len(intact))
-    stale_count = sum(
-        other.is_started or other in intact
-        for other in others
-        if other.position and not other.has_marker
-    )
-    is_needed = own.name in lost_names[:missing_count]
-    return is_needed and stale_count + 1 < count_majority(replica_count)
 
 
 def find_rejoin_blocker(

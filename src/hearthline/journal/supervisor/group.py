@@ -105,16 +105,8 @@ class Group:
 
     async def fetch_members(self, name: str) -> Sequence[Member] | None:
         """Return the membership that replica `name` has applied. This needs no leader."""
-        url = self._format_members_url(name)
+        url = f"{self._config.format_url(self._config.get_replica(name).peer_address)}/members"
         return await self._fetch_json(url, list[_PeerMember], _STATUS_TIMEOUT)
-
-    async def fetch_cluster_id(self, name: str) -> int | None:
-        url = self._format_members_url(name)
-        try:
-            async with self._session.get(url, timeout=_STATUS_TIMEOUT) as response:
-                return int(response.headers["X-Etcd-Cluster-ID"], 16)
-        except (aiohttp.ClientError, TimeoutError, KeyError, ValueError):
-            return None
 
     async def fetch_manifest(self, name: str, marker: bytes) -> Manifest | None:
         url = self._format_supervisor_url(
@@ -160,9 +152,6 @@ class Group:
                 return None if response.ok else f"{replica.name}: {await response.text()}"
         except (aiohttp.ClientError, TimeoutError) as error:
             return f"{replica.name}: {url}: {str(error) or 'timeout'}"
-
-    def _format_members_url(self, name: str) -> str:
-        return f"{self._config.format_url(self._config.get_replica(name).peer_address)}/members"
 
     def _format_supervisor_url(self, replica: ReplicaConfig, path: str) -> str:
         return f"{self._config.format_url(replica.supervisor_address)}/{path}"

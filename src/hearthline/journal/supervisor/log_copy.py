@@ -77,7 +77,10 @@ class LogCopier:
 
     async def _fetch_manifest(self, source_name: str, marker: bytes) -> Manifest:
         if not (manifest := await self._group.fetch_manifest(source_name, marker)):
-            raise OSError("its supervisor sent no list of files")
+            raise OSError(
+                "its supervisor sent no list of files: it is unreachable, has no voter's log, "
+                "or is older than release 0.5"
+            )
         return manifest
 
     async def _download_files(

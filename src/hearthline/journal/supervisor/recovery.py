@@ -4,7 +4,7 @@ import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable
 
-from hearthline.journal.supervisor import decisions, membership
+from hearthline.journal.supervisor import decisions
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.decisions import DiskReport
 from hearthline.journal.supervisor.disk import ReplicaDisk
@@ -54,8 +54,6 @@ class LeaderlessRecovery:
         marker = watermark.marker if watermark else b""
         conditions = self._replica_count, bool(marker), now > self._election_deadline
         own, others = await self._fetch_reports(marker)
-        if await self._find_voter_to_restore(own, others):
-            return await self._plan_empty_start(marker)
         blocker = decisions.find_start_blocker(own, others, *conditions)
         evidence = "the routers' watermark" if watermark else "the ranking of the logs"
         if blocker or self._has_start_failed:
@@ -93,44 +91,4 @@ class LeaderlessRecovery:
             )
         )
         own, responses = await asyncio.gather(self._report_disk(marker), other_reports)
-        others = list(filter(None, responses))
-        if decisions.has_copy_source([own, *others]):
-            return own, others
-        for source in others:
-            if source.has_marker and (members := await self._group.fetch_members(source.name)):
-                own, *others = (
-                    decisions.discount_removed_member(item, members) for item in (own, *others)
-                )
-                break
-        return own, others
-
-    async def _find_voter_to_restore(
-        self, own: DiskReport, others: list[DiskReport]
-    ) -> tuple[int, int] | None:
-        """Return the member ID and the cluster ID, if this replica should start an empty log."""
-        if decisions.has_copy_source([own, *others]):
-            return None
-        for source in others:
-            if source.has_marker and (members := await self._group.fetch_members(source.name)):
-                voter_ids = membership.map_voter_ids(members, self._config)
-                is_needed = decisions.should_start_empty(
-                    own, others, voter_ids, self._replica_count
-                )
-                if is_needed and (cluster_id := await self._group.fetch_cluster_id(source.name)):
-                    return voter_ids[own.name], cluster_id
-        return None
-
-    async def _plan_empty_start(self, marker: bytes) -> list[str] | None:
-        self._set_phase(Phase.STARTING, "replacing a lost voter, based on the routers' watermark")
-        own, others = await self._fetch_reports(marker)
-        if not (ids := await self._find_voter_to_restore(own, others)):
-            self._set_phase(Phase.WAITING, "no leader: the other replicas have changed state")
-            return None
-        try:
-            await asyncio.to_thread(self._disk.prepare_learner)
-            await asyncio.to_thread(self._disk.create_learner_log, *ids)
-            await asyncio.to_thread(self._disk.mark_as_voter)
-        except OSError as error:
-            self._set_phase(Phase.WAITING, f"cannot replace a lost voter: {error}")
-            return None
-        return [RESTART_FLAG]
+        return own, list(filter(None, responses))

@@ -33,7 +33,7 @@ _POLL_INTERVAL_S = 0.05
 _RESTART_BACKOFF_S = 1.0
 _LEARNER_TIMEOUT_S = 3.0
 """A learner stops after this long without a leader. It may have been promoted, and then be needed
-with a complete log. And an empty voter of release 0.4 could take the membership from it."""
+with a complete log."""
 _STOP_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT)
 
 
@@ -83,7 +83,6 @@ class Supervisor:
             is_started=self._phase is not Phase.WAITING,
             is_serving=bool(status),
             member_id=tail.member_id if tail else 0,
-            can_send_copy=True,
         )
 
     def request_bootstrap(self, token: str) -> None:
