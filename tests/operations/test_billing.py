@@ -11,7 +11,12 @@ from hearthline.journal.records import UsageRecord
 from hearthline.router.admin.schema import UsagePage
 from tests.support.cluster import start_cluster
 from tests.support.operations import administer_cluster, call_url, fetch_overview, read_metrics
-from tests.support.sdk import MOVING_TOKEN_COUNT, build_chat_request, cancel_chat
+from tests.support.sdk import (
+    MOVING_TOKEN_COUNT,
+    build_chat_request,
+    build_response_request,
+    cancel_chat,
+)
 from tests.support.waiting import wait_until
 
 
@@ -87,6 +92,27 @@ def test_each_outcome_is_billed_once_across_a_reclaim_and_a_router_kill(cluster,
     assert call_url(f"{url}/usage?cursor=0", token)[0] == 410
     assert call_url(f"{url}/usage?cursor=-1", token)[0] == 400
     assert call_url(f"{url}/usage/acknowledge", token, {"cursor": 1000})[0] == 409
+
+
+def test_adopted_request_is_billed_when_its_client_asks_for_it(tmp_path):
+    path = tmp_path / "usage.jsonl"
+    with start_cluster(tmp_path / "state", node_count=1) as cluster:
+        with cluster.create_client(0) as client:
+            request = build_response_request(MOVING_TOKEN_COUNT, background=True)
+            request_id = client.responses.create(**request).id
+        cluster.kill_member("router", cluster.description.routers[0].id)
+
+        def is_completed():
+            result = administer_cluster(cluster, "inspect", request_id, "--json")
+            return json.loads(result.stdout)["status"] == "completed"
+
+        wait_until(is_completed)
+        with cluster.create_client(1) as survivor:
+            later_id = survivor.chat.completions.create(**build_chat_request(5)).id
+            assert [row["request_id"] for row in export_until(cluster, path, 1)] == [later_id]
+            assert survivor.responses.retrieve(request_id).status == "completed"
+        _, row = export_until(cluster, path, 2)
+    assert (row["request_id"], row["completion_tokens"]) == (request_id, MOVING_TOKEN_COUNT)
 
 
 def test_last_registry_applies_during_a_journal_outage(cluster):

@@ -14,6 +14,7 @@ from hearthline.node.watchdog.enforcer import Enforcer
 from hearthline.router import lifecycle
 from hearthline.router.placement import Placer
 from hearthline.router.recovery import Recovery
+from hearthline.testbed.history import FaultRecord
 from hearthline.testbed.scenario import Event
 from hearthline.testbed.simulator.audit import Audit
 from hearthline.testbed.simulator.random_faults.trial import run_trial
@@ -49,6 +50,19 @@ def drop_condition(monkeypatch, prefix, revision):
 
 def ignore_idempotency_key(monkeypatch):
     drop_condition(monkeypatch, keys.IDEMPOTENCY, ABSENT)
+
+
+def bill_without_a_client(monkeypatch):
+    build_outcome = lifecycle.build_outcome
+
+    def build_billed_outcome(*arguments, has_known_client):
+        return build_outcome(*arguments, has_known_client=True)
+
+    monkeypatch.setattr(lifecycle, "build_outcome", build_billed_outcome)
+
+
+def skip_deferred_billing(monkeypatch):
+    monkeypatch.setattr(requests, "bill_deferred_usage", lambda *_: asyncio.sleep(0, True))
 
 
 def continue_stream_on_next_attempt(monkeypatch):
@@ -89,6 +103,7 @@ def keep_expired_reservations(monkeypatch):
         (skip_recovery, "P1 no_outcome"),
         (acknowledge_before_commit, "P1 early_acknowledgement"),
         (ignore_idempotency_key, "P1 key_used_twice"),
+        (skip_deferred_billing, "P1 unbilled_completion"),
         (keep_expired_reservations, "P1 leak"),
         (continue_stream_on_next_attempt, "P2 spliced_text"),
         (ignore_power_cut, "P3 over_budget"),
@@ -103,6 +118,30 @@ def test_planted_bug_is_found(monkeypatch, plant_bug, expected_finding):
         for seed in range(MAX_SEED_COUNT)
         for failure in run_trial(seed).failures
     )
+
+
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_only_the_deferral_keeps_a_refusal_from_being_billed(monkeypatch, has_bug):
+    """Random faults need dozens of seeds to cut a router off between a commit and its answer."""
+    if has_bug:
+        bill_without_a_client(monkeypatch)
+    cluster, records = create_cluster(), []
+
+    def partition_first_owner(sender, transaction, result):
+        if not records and any(key.startswith(keys.WORK) for key, _ in transaction.puts):
+            cluster.hosts[sender.name].is_partitioned = True
+            now = cluster.runtime.get_wall_time()
+            records.append(FaultRecord("partition", "router", sender.name, now, now))
+
+    async def heal_partition():
+        await asyncio.sleep(8)
+        for host in cluster.hosts.values():
+            host.is_partitioned = False
+        return records
+
+    cluster.journals[METRO].observers.append(partition_first_owner)
+    run = run_requests(cluster, [create_request()], heal_partition)
+    assert [text.partition(":")[0] for text in run.violations] == ["billed_refusal"] * has_bug
 
 
 @pytest.mark.parametrize("has_bug", [False, True])
