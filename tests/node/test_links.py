@@ -1,6 +1,7 @@
 """Dialling, redialling and closing of a node's links."""
 
 from asyncio import sleep
+from unittest import mock
 
 import pytest
 
@@ -100,3 +101,28 @@ async def test_two_addresses_of_one_router_give_one_link(home):
 async def test_unexpected_message_is_a_protocol_error(home, message):
     with pytest.raises(ProtocolError):
         home.router.deliver(message)
+
+
+@with_home()
+async def test_pings_share_one_computation_of_the_states(home):
+    ledger = home.agent.ledger
+    with mock.patch.object(ledger, "get_states", wraps=ledger.get_states) as get_states:
+        assert home.router.get_states() == home.other_router.get_states()
+    assert get_states.call_count == 1
+
+
+@with_home()
+async def test_each_ping_reports_the_current_slots_and_backlog(home):
+    def get_load():
+        (state,) = home.router.get_states()
+        return state.used_slots, round(state.backlog_ms, -1)
+
+    assert get_load() == (0, 0)
+    home.router.start_attempt(prompt_tokens=500)
+    assert get_load() == (1, 500)
+    await sleep(0.02)
+    assert get_load() == (1, 480)
+    home.engine.calls[0].emit_text()
+    assert get_load() == (1, 0)
+    home.engine.calls[0].finish()
+    assert get_load() == (0, 0)

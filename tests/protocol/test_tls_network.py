@@ -5,6 +5,11 @@ import contextlib
 import gc
 import weakref
 
+import psutil
+import pytest
+import uvloop
+
+from hearthline.process import create_loop
 from hearthline.protocol.authority import Authority
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.tls_network import TlsNetwork
@@ -48,3 +53,38 @@ async def test_closed_link_is_freed_without_the_garbage_collector(tmp_path):
         await closed.wait()
         assert reference() is None
         await router.abort_connections()
+
+
+@pytest.mark.parametrize("server_closes", [False, True])
+def test_cancelled_and_failed_dials_leave_no_descriptor_and_no_error(tmp_path, server_closes):
+    identity = Identity(Role.NODE, "home", "denver")
+    Authority.create(tmp_path).issue_credentials(tmp_path / "home", identity)
+    network, errors = TlsNetwork(tmp_path / "home"), []
+
+    class Server(asyncio.Protocol):
+        def connection_made(self, transport):
+            if server_closes:
+                transport.abort()
+
+    async def dial_repeatedly():
+        loop = asyncio.get_running_loop()
+        loop.default_exception_handler = errors.append
+        async with await loop.create_server(Server, LOOPBACK_HOST, 0) as server:
+            address = "{}:{}".format(*server.sockets[0].getsockname())
+            for iteration_count in [*range(20)] * 5:
+                dial = asyncio.create_task(network.dial(address, pytest.fail))
+                for _ in range(iteration_count):
+                    await asyncio.sleep(0)
+                dial.cancel()
+                with pytest.raises((asyncio.CancelledError, OSError)):
+                    await dial
+            async with asyncio.timeout(10):
+                while count_connections(server.sockets[0].getsockname()):
+                    await asyncio.sleep(0.01)
+
+    uvloop.run(dial_repeatedly(), loop_factory=create_loop)
+    assert errors == []
+
+
+def count_connections(remote_address):
+    return sum(each.raddr == remote_address for each in psutil.Process().net_connections())

@@ -26,6 +26,7 @@ from hearthline.protocol.messages import (
     Cancel,
     Confirm,
     GpuInfo,
+    GpuState,
     Grant,
     Hello,
     Message,
@@ -44,6 +45,7 @@ CANCEL_LEAD_S = 0.25
 
 _BACKGROUND_COALESCE_S = 1.0
 _PING_INTERVAL_S = 1.0
+_PING_STATES_MAX_AGE_S = 0.1
 _SWEEP_INTERVAL_S = 1.0
 _MIN_TIMER_DELAY_S = 0.001
 _STOP_POLL_INTERVAL_S = 0.01
@@ -74,6 +76,8 @@ class Agent:
         self._tasks: list[asyncio.Task[None]] = []
         self._budget_watts = 0.0
         self._reported_slots = [0] * len(engines)
+        self._ping_states: list[GpuState] = []
+        self._ping_states_expire_at = -math.inf
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
         self._sweep_at = 0.0
@@ -120,7 +124,7 @@ class Agent:
         now = self._runtime.get_time()
         match message:
             case Ping():
-                link.send(Report(message.ping_id, self.ledger.get_states(now)))
+                link.send(Report(message.ping_id, self._get_ping_states(now)))
             case Reserve():
                 self._handle_reserve(link, message, now)
             case Release():
@@ -141,6 +145,14 @@ class Agent:
         self.ledger.release_link(link)
         self._attempts.release_link(link, last_heard_at)
         self._pull_queued(self._runtime.get_time())
+
+    def _get_ping_states(self, now: float) -> list[GpuState]:
+        """Return the GPUs' states, which are cached until they change. A backlog always changes."""
+        if now >= self._ping_states_expire_at:
+            self._ping_states = self.ledger.get_states(now)
+            if not any(state.backlog_ms for state in self._ping_states):
+                self._ping_states_expire_at = now + _PING_STATES_MAX_AGE_S
+        return self._ping_states
 
     def _handle_reserve(self, link: Link, message: Reserve, now: float) -> None:
         priority = message.priority
@@ -209,6 +221,7 @@ class Agent:
 
     def _publish_changes(self, now: float) -> None:
         """Tell the routers about a change of `allowed_slots`, and use any slot that is free."""
+        self._ping_states_expire_at = -math.inf
         self.ledger.has_buffer_space = self._attempts.has_buffer_space()
         allowed_slots = self.ledger.get_allowed_slots(now)
         if allowed_slots != self._reported_slots:

@@ -54,6 +54,7 @@ async def serve_node(config: NodeConfig) -> None:
         finally:
             await agent.stop()
             await runtime.cancel_tasks()
+            await network.abort_connections()
             # Work that an engine has not stopped still needs the watchdog.
             if launcher and not any(record.charged_count for record in records):
                 await launcher.stop()

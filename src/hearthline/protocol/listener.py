@@ -22,7 +22,7 @@ from hearthline.protocol.sliced_reader import SlicedReader
 _BACKLOG = 4096
 _ERROR_PAUSE_S = 0.1
 _HANDSHAKE_TIMEOUT_S = 10.0
-_TLS_BUFFER_BYTES = 17 << 10
+TLS_BUFFER_BYTES = 17 << 10
 """One TLS record. The default of 257 KiB in each direction is far more than a link needs."""
 
 _logger = logging.getLogger(__name__)
@@ -93,7 +93,7 @@ class Listener:
                 return
 
     async def _open_transport(self, connection: socket.socket) -> None:
-        buffer_bytes = _TLS_BUFFER_BYTES if self._ssl_context else None
+        buffer_bytes = TLS_BUFFER_BYTES if self._ssl_context else None
         try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
                 transport, _ = await aiofastnet.connect_accepted_socket(

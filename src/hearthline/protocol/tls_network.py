@@ -1,10 +1,14 @@
 """Links over TCP with mutual TLS."""
 
 import asyncio
+import contextlib
 import functools
 import logging
+import socket
 from pathlib import Path
 from typing import cast
+
+import aiofastnet
 
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.credentials import (
@@ -16,7 +20,7 @@ from hearthline.protocol.credentials import (
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.framing import MAX_FRAME_BYTES, FrameDecoder, encode_frame
 from hearthline.protocol.link import HandlerFactory, Identity, LinkHandler
-from hearthline.protocol.listener import Listener, abort_transports
+from hearthline.protocol.listener import TLS_BUFFER_BYTES, Listener, abort_transports
 from hearthline.protocol.messages import Goodbye, Message
 from hearthline.protocol.sliced_reader import SlicedReader
 
@@ -132,15 +136,15 @@ class TlsNetwork:
         self._client_context = create_client_context(self._credentials_directory)
 
     async def dial(self, address: str, create_handler: HandlerFactory) -> None:
-        host, port = split_address(address)
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            await asyncio.get_running_loop().create_connection(
+            await aiofastnet.create_connection(
+                asyncio.get_running_loop(),
                 lambda: _TlsLink(create_handler, self._transports),
-                host,
-                port,
+                sock=await self._connect_socket(address),
                 ssl=self._client_context,
                 server_hostname=ROUTER_HOSTNAME,
-                local_addr=self._source_address,
+                ssl_incoming_bio_size=TLS_BUFFER_BYTES,
+                ssl_outgoing_bio_size=TLS_BUFFER_BYTES,
             )
 
     def listen(
@@ -152,3 +156,17 @@ class TlsNetwork:
 
     async def abort_connections(self) -> None:
         await abort_transports(self._transports)
+
+    async def _connect_socket(self, address: str) -> socket.socket:
+        """Return a TCP connection to `address`.
+
+        If aiofastnet (1.2.0) opens the socket itself, a failed or cancelled handshake closes the
+        descriptor while the transport still uses it.
+        """
+        transport, _ = await asyncio.get_running_loop().create_connection(
+            asyncio.Protocol, *split_address(address), local_addr=self._source_address
+        )
+        with contextlib.closing(transport):
+            if transport.is_closing():
+                raise ConnectionResetError(f"{address} closed the connection before the handshake")
+            return cast(socket.socket, transport.get_extra_info("socket").dup())
