@@ -9,6 +9,7 @@ import pytest
 import uvloop
 
 from hearthline.protocol.listener import Listener
+from hearthline.protocol.sliced_reader import ONSET_LAG_S
 from hearthline.router.context import RouterContext
 from hearthline.router.reservations import ReservationSet
 from hearthline.router.saturation import CommitLag, LoopLag
@@ -144,3 +145,9 @@ def test_slow_journal_is_forgotten_while_no_request_arrives():
     for index in range(10):
         commit_lag.finish_write(f"r{index}")
     assert commit_lag.update_shed_share(20.0) == 0
+
+
+def test_lag_of_a_nearly_idle_router_does_not_start_slicing():
+    loop_lag = LoopLag()
+    loop_lag.record_lag(0.04)
+    assert loop_lag.get_relay_lag_s(3) < ONSET_LAG_S < loop_lag.get_relay_lag_s(100)

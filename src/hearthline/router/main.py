@@ -60,9 +60,10 @@ async def serve_router(
             link_listener = network.listen(config.link_address, router.accept_link, link_reader)
         except (OSError, ValueError) as error:
             raise ConfigError(f"router {config.router_id} cannot start: {error}") from error
+        loop_lag = router.context.loop_lag
         router.start(
             manage_garbage(router.requests.__len__),
-            link_reader.follow_lag(lambda: router.context.loop_lag.mean_lag_s),
+            link_reader.follow_lag(lambda: loop_lag.get_relay_lag_s(len(router.requests))),
         )
         stack.push_async_callback(router.stop)
         stack.callback(link_listener.close)

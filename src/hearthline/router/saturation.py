@@ -14,6 +14,8 @@ _STALL_SAMPLE_COUNT = 6
 """A connection that waited in the backlog is read several loop iterations after a stall."""
 _MIN_REQUEST_COUNT = 100
 """Fewer requests than this do not saturate a core, so refusing more would not reduce the lag."""
+_MIN_RELAY_REQUEST_COUNT = 16
+"""One frame for each of fewer requests is relayed in about a millisecond."""
 _IGNORED_WRITE_COUNT = 4
 """The oldest pending writes, which may be slow only because they are large."""
 
@@ -66,6 +68,10 @@ class LoopLag(_MeanLag):
         if self._recent_lags_s[-1] + max(0.0, now - self._due_at) < _PROMPT_LAG_S:
             return 0.0
         return now - self._due_at + self._recent_lags_s[-1] + 2 * _INTERVAL_S
+
+    def get_relay_lag_s(self, request_count: int) -> float:
+        """Return the mean lag, or 0 if the frames of `request_count` requests cannot cause it."""
+        return self.mean_lag_s if request_count >= _MIN_RELAY_REQUEST_COUNT else 0.0
 
     def compute_shed_share(self, request_count: int) -> float:
         """Return the share of new requests to refuse, with `request_count` in progress."""
