@@ -17,7 +17,7 @@ from hearthline.testbed.links import LinkError, LinkProfile, MetroTopology, open
 from hearthline.testbed.links.device_pair import ShaperCounters
 from hearthline.testbed.links.netem import has_netem
 from hearthline.testbed.links.statistics import summarize_counters
-from tests.support.links import count_delivered, create_socket, requires_links
+from tests.support.links import count_delivered, create_socket, measure_rtt_ms, requires_links
 
 METROS = [MetroTopology({"home": LinkProfile(rtt_ms=20)}, ["router"])]
 
@@ -186,3 +186,12 @@ def test_rare_drops_and_delays_leave_a_run_valid():
     statistics = summarize_counters(first + second, ShaperCounters())
     assert (statistics.lateness_p50_ms, statistics.lateness_p99_ms) == (0.5, 1.0)
     assert (statistics.overflow_count, statistics.invalid_reason) == (7, None)
+
+
+@requires_links
+def test_batched_packets_are_never_early_and_count_as_late(monkeypatch):
+    monkeypatch.setattr("hearthline.testbed.links.topology._MAX_UNBATCHED_CONNECTION_COUNT", 0)
+    metros = [MetroTopology({"home": LinkProfile(rtt_ms=20.2)}, ["router"])]
+    with open_links("tun", metros) as links:
+        assert measure_rtt_ms(links, "home", "router") >= 20.2
+        assert links.get_statistics().lateness_p99_ms >= 1

@@ -127,3 +127,12 @@ async def test_foreign_id_and_invalid_json_are_recorded():
 async def test_error_page_of_a_proxy_is_an_error():
     call = await record_response(b"HTTP/1.1 503 No\r\nContent-Length: 6\r\n\r\n<html>")
     assert (call.result, call.http_status, call.error_code) == ("error", 503, "http_503")
+
+
+@pytest.mark.parametrize(("interval_ms", "expected_count"), [(0, 2), (5, 1)])
+async def test_simultaneous_requests_get_more_workers(monkeypatch, interval_ms, expected_count):
+    monkeypatch.setattr("os.sched_getaffinity", lambda pid: set(range(32)))
+    rows = [TraceRow(interval_ms * index, "m", "t", "", 10, 1, True) for index in range(100)]
+    target = Target("model", {"t": "key"}, {"m": {"router": "http://127.0.0.1:1"}})
+    async with LoadGenerator(plan_requests(rows, 1), target) as load:
+        assert len(load.list_worker_pids()) == expected_count

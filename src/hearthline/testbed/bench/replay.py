@@ -53,7 +53,7 @@ async def replay_scenario(
         LoadGenerator(requests, build_target(cluster, list_tenants(requests))) as load,
         asyncio.TaskGroup() as group,
     ):
-        home_core_count = isolate_cores(cluster)
+        home_core_count = isolate_cores(cluster, load.list_worker_pids())
         links.reset_statistics()
         started_at = time.time() + _START_DELAY_S
         background_tasks = [

@@ -20,6 +20,7 @@ from hearthline.testbed.peers.proxies import wait_until_proxy_ready
 
 _START_TIMEOUT_S = 60.0
 _START_TIMEOUT_PER_PROCESS_S = 0.2
+_START_TIMEOUT_PER_LINK_S = 0.003
 _STOP_TIMEOUT_S = 2.0
 _REAP_INTERVAL_S = 0.1
 # Routers hand their requests over while the journal is still up.
@@ -105,6 +106,8 @@ class Cluster:
         """Await `wait`, unless a process ends or the start timeout passes first."""
         loop, task = asyncio.get_running_loop(), asyncio.ensure_future(wait)
         timeout_s = _START_TIMEOUT_S + _START_TIMEOUT_PER_PROCESS_S * len(self.specs)
+        router_count = sum(spec.role == "router" for spec in self.specs)
+        timeout_s += _START_TIMEOUT_PER_LINK_S * router_count * len(self.layout.homes)
         deadline = loop.time() + timeout_s
         try:
             while not task.done():

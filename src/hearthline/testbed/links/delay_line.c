@@ -1,9 +1,10 @@
 /* Copies IPv4 packets between two TUN devices, applying each link's loss, rate and delay.
  *
- * Usage: delay_line INNER_TUN_FD OUTER_TUN_FD SHARED_MEMORY_FD HARNESS_PID_FD
+ * Usage: delay_line INNER_TUN_FD OUTER_TUN_FD SHARED_MEMORY_FD HARNESS_PID_FD BATCH_INTERVAL_US
  *
  * One process is one shard. The low bits of the address on the inner side select the link. A packet
  * is never delivered early, and never overtakes an earlier one of its link and direction.
+ * Timed wake-ups fall on multiples of BATCH_INTERVAL_US, so that all shards deliver together.
  */
 #define _GNU_SOURCE
 #include <arpa/inet.h>
@@ -135,11 +136,12 @@ static void write_due_packets(void) {
 }
 
 /* Returns whether the harness is still running. A fixed tick costs less than a wake-up per packet. */
-static bool wait_for_work(int harness_fd) {
+static bool wait_for_work(int harness_fd, int64_t batch_interval_ns) {
     struct pollfd descriptors[] = {
         {harness_fd, POLLIN, 0}, {source_fds[UPLINK], POLLIN, 0}, {source_fds[DOWNLINK], POLLIN, 0}};
     if (heap_size > 0) {
-        ppoll(descriptors, 1, &(struct timespec){0, TICK_NS}, NULL);
+        int64_t padding_ns = batch_interval_ns - (get_time_ns() + TICK_NS) % batch_interval_ns;
+        ppoll(descriptors, 1, &(struct timespec){0, TICK_NS + padding_ns}, NULL);
     } else {
         ppoll(descriptors, 3, NULL, NULL);
         empty_at_ns[UPLINK] = empty_at_ns[DOWNLINK] = get_time_ns();
@@ -148,7 +150,7 @@ static bool wait_for_work(int harness_fd) {
 }
 
 int main(int argument_count, char **arguments) {
-    if (argument_count != 5) return 2;
+    if (argument_count != 6) return 2;
     source_fds[UPLINK] = atoi(arguments[1]);
     source_fds[DOWNLINK] = atoi(arguments[2]);
     shared = mmap(NULL, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED, atoi(arguments[3]), 0);
@@ -158,7 +160,7 @@ int main(int argument_count, char **arguments) {
     }
     prctl(PR_SET_NAME, "delay_line");
     srand48(get_time_ns());
-    while (wait_for_work(atoi(arguments[4]))) {
+    while (wait_for_work(atoi(arguments[4]), 1000LL * atoi(arguments[5]))) {
         for (bool has_backlog = true; has_backlog;) {
             has_backlog = read_packets(UPLINK);
             has_backlog |= read_packets(DOWNLINK);

@@ -43,6 +43,8 @@ class DevicePair:
     name: str
     inner: Namespace
     outer: Namespace
+    batch_interval_us: int = 1
+    """The TUN backend moves packets only at multiples of this, which adds to their lateness."""
 
     def create_veth(self) -> None:
         """Create the devices as a veth pair.

@@ -25,6 +25,9 @@ CONGESTION_CONTROL = "cubic"
 
 _HOMES_PER_SHARD = 50
 _MAX_SHARD_COUNT = 8
+_MAX_UNBATCHED_CONNECTION_COUNT = 20_000
+"""Beyond this, a wake-up for each ping takes several cores; see journal/herding.md."""
+_BATCH_INTERVAL_US = 2000
 _MAX_METRO_COUNT = 255
 _MAX_SERVER_COUNT = 1000
 
@@ -91,11 +94,13 @@ class Topology:
         self._connect_to_control(f"homes{metro_number}", namespace, str(prefix))
         names = list(metro.homes)
         shard_count = min(math.ceil(len(names) / _HOMES_PER_SHARD), _MAX_SHARD_COUNT)
+        is_batched = len(names) * len(metro.servers) > _MAX_UNBATCHED_CONNECTION_COUNT
+        batch_interval_us = _BATCH_INTERVAL_US if is_batched else 1
         for shard in range(shard_count):
             shard_names = names[shard::shard_count]
             first_host = prefix[shard * MAX_LINK_COUNT]
             shard_prefix = f"{first_host}/{32 - int(math.log2(MAX_LINK_COUNT))}"
-            pair = DevicePair(f"shard{shard}", namespace, gateway)
+            pair = DevicePair(f"shard{shard}", namespace, gateway, batch_interval_us)
             shaper = self._add_shaper(pair, [metro.homes[name] for name in shard_names])
             # Only a socket that is bound to a home's address has a route to the servers. The
             # rule for the harness precedes this one, so that control traffic stays unshaped.

@@ -11,7 +11,7 @@ import subprocess
 import tempfile
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 from hearthline.testbed.links.device_pair import (
@@ -23,11 +23,11 @@ from hearthline.testbed.links.device_pair import (
 )
 from hearthline.testbed.links.interface import LinkProfile
 from hearthline.testbed.links.namespaces import LinkError, Namespace, find_tool
+from hearthline.testbed.priorities import DELAY_LINE_PRIORITY, set_realtime_priority
 
 _BUCKET_COUNT = 2000
 _BUCKET_WIDTH_US = 100
 _DEVICE_QUEUE_PACKETS = 16384
-_REALTIME_PRIORITY = 1
 _TUNSETIFF = 0x400454CA
 _IFF_TUN = 0x0001
 _IFF_NO_PI = 0x1000
@@ -107,13 +107,11 @@ def _start_delay_line(pair: DevicePair) -> tuple[_SharedMemory, subprocess.Popen
         descriptors = [file.fileno() for file in (inner, outer, memory, harness)]
         # A session of its own keeps the links up while the harness shuts down after Ctrl-C.
         process = subprocess.Popen(
-            [f"/proc/self/fd/{executable}", *map(str, descriptors)],
+            [f"/proc/self/fd/{executable}", *map(str, descriptors), str(pair.batch_interval_us)],
             pass_fds=(executable, *descriptors),
             start_new_session=True,
         )
-    # A nice value is not enough: see journal/link-emulation.md. Unprivileged, lateness is higher.
-    with suppress(PermissionError):
-        os.sched_setscheduler(process.pid, os.SCHED_FIFO, os.sched_param(_REALTIME_PRIORITY))
+    set_realtime_priority(process.pid, DELAY_LINE_PRIORITY)
     return shared, process
 
 

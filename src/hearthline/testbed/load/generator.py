@@ -7,6 +7,7 @@ import math
 import os
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,6 +25,9 @@ _TOKENS_PER_WORKER_S = 20_000
 """Keeps a worker near half a core even if every token is a chunk of its own."""
 _REQUEST_COST_TOKENS = 20
 _PEAK_WINDOW_S = 2
+_BURST_WINDOW_MS = 10
+_BURST_REQUESTS_PER_WORKER = 50
+"""A worker sends about this many in `_BURST_WINDOW_MS`."""
 _PROGRESS_INTERVAL_S = 1.0
 
 
@@ -39,6 +43,7 @@ class _Worker:
     def __init__(self, process: asyncio.subprocess.Process) -> None:
         assert process.stdin and process.stdout
         self.counts = Counts()
+        self.pid = process.pid
         self._process = process
         self._stdin, self._stdout = process.stdin, process.stdout
 
@@ -98,6 +103,9 @@ class LoadGenerator:
     async def __aexit__(self, *exception_info: object) -> None:
         await asyncio.gather(*(each.stop() for each in self._workers))
 
+    def list_worker_pids(self) -> list[int]:
+        return [each.pid for each in self._workers]
+
     async def replay(
         self, started_at: float, on_progress: Callable[[Progress], object] = lambda progress: None
     ) -> None:
@@ -140,7 +148,7 @@ class LoadGenerator:
 
 
 def _count_workers(requests: Sequence[Request]) -> int:
-    """Return enough workers for the busiest window, on at most half of the cores."""
+    """Return enough workers for the peak token rate and burst, on at most half of the cores."""
     tokens_by_window: dict[float, int] = {}
     for request in requests:
         row = request.row
@@ -148,5 +156,8 @@ def _count_workers(requests: Sequence[Request]) -> int:
         cost = _REQUEST_COST_TOKENS + row.output_tokens * row.is_streaming
         tokens_by_window[window] = tokens_by_window.get(window, 0) + cost
     peak_tokens_per_s = max(tokens_by_window.values()) / _PEAK_WINDOW_S
-    core_count = len(os.sched_getaffinity(0))
-    return max(1, min(math.ceil(peak_tokens_per_s / _TOKENS_PER_WORKER_S), core_count // 2))
+    burst_size = max(Counter(r.row.arrival_ms // _BURST_WINDOW_MS for r in requests).values())
+    worker_count = math.ceil(
+        max(peak_tokens_per_s / _TOKENS_PER_WORKER_S, burst_size / _BURST_REQUESTS_PER_WORKER)
+    )
+    return max(1, min(worker_count, len(os.sched_getaffinity(0)) // 2))
