@@ -7,8 +7,13 @@ import pytest
 
 from hearthline.journal.sessions import Member
 from hearthline.protocol.messages import TenantCounts
-from hearthline.router.load_exchange import MAX_RECIPIENT_COUNT, MIN_REQUEST_COUNT, LoadExchange
-from hearthline.router.overload import MAX_SHARED_TENANT_COUNT
+from hearthline.router.load_exchange import (
+    MAX_RECIPIENT_COUNT,
+    MAX_SHARED_TENANT_COUNT,
+    MIN_REQUEST_COUNT,
+    LoadExchange,
+)
+from hearthline.router.overload import Admission, Load
 from hearthline.router.tenants import Tenants
 
 
@@ -47,6 +52,18 @@ def test_each_request_and_refusal_is_sent_once_and_received_counts_are_not_sent_
     expected = [[TenantCounts("model", "a", 1, 0)], [TenantCounts("model", "a", 0, 1)]]
     assert [counts for _, counts in sent] == expected
     assert list(exchange.overload_by_model) == ["model"]
+
+
+def test_shed_requests_are_sent_as_refusals():
+    exchange, sent = create_exchange()
+    overload, refusal_count = exchange.overload_by_model["model"], 0
+    for index in range(20):
+        now = 0.05 * index
+        overload.update_load(Load(0.5, 400, 200, lag_shed_share=0.5), now)
+        refusal_count += overload.admit_request("a", 1.0, 200, now) is Admission.REFUSED
+    exchange.send_counts(MIN_REQUEST_COUNT)
+    assert refusal_count > 0
+    assert sent == [("r001", [TenantCounts("model", "a", 20, refusal_count)])]
 
 
 def test_nearly_idle_router_discards_its_counts():

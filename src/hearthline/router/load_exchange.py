@@ -4,24 +4,57 @@ Counts are hints. A router that receives none judges by its own traffic.
 """
 
 import bisect
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from hearthline.journal.sessions import Membership
 from hearthline.protocol.messages import TenantCounts
-from hearthline.router.overload import OverloadControl
+from hearthline.router.overload import Admission, OverloadControl
 from hearthline.router.peers import Peers
 from hearthline.router.tenants import Tenants
 
+MAX_SHARED_TENANT_COUNT = 1000
 MAX_RECIPIENT_COUNT = 7
 """Keeps the number of links from growing with the square of the router count."""
 MIN_REQUEST_COUNT = 12
 """A router with fewer in progress sends nothing, as its links would cost more than its load."""
 
 
+class CountingOverloadControl(OverloadControl):
+    """Buffers each tenant's requests and refusals at this router, until the next tick."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._unsent_request_counts: Counter[str] = Counter()
+        self._unsent_refusal_counts: Counter[str] = Counter()
+
+    def admit_request(
+        self, tenant: str, weight: float, request_count: int, now: float
+    ) -> Admission:
+        admission = super().admit_request(tenant, weight, request_count, now)
+        self._unsent_request_counts[tenant] += 1
+        if admission is Admission.REFUSED:
+            self._unsent_refusal_counts[tenant] += 1
+        return admission
+
+    def record_placement(self, tenant: str, *, is_placed: bool) -> None:
+        super().record_placement(tenant, is_placed=is_placed)
+        if not is_placed:
+            self._unsent_refusal_counts[tenant] += 1
+            self._unsent_request_counts.setdefault(tenant, 0)  # Its request may have been sent.
+
+    def take_unsent_counts(self) -> list[tuple[str, int, int]]:
+        """Return the largest tenants with their requests and refusals since the last call."""
+        largest = self._unsent_request_counts.most_common(MAX_SHARED_TENANT_COUNT)
+        counts = [(tenant, count, self._unsent_refusal_counts[tenant]) for tenant, count in largest]
+        self._unsent_request_counts.clear()
+        self._unsent_refusal_counts.clear()
+        return counts
+
+
 class LoadExchange:
     def __init__(self, membership: Membership, peers: Peers, tenants: Tenants) -> None:
-        self.overload_by_model: defaultdict[str, OverloadControl] = defaultdict(OverloadControl)
+        self.overload_by_model = defaultdict[str, CountingOverloadControl](CountingOverloadControl)
         self._membership = membership
         self._peers = peers
         self._tenants = tenants

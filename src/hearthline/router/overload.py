@@ -10,13 +10,10 @@ journal/fair-shares.md has the effect of each constant.
 
 import enum
 import math
-from collections import Counter
 from dataclasses import dataclass
 
 from hearthline.router.fair_shares import FairShares, Shedding
 from hearthline.router.pools import Pool, Stratum
-
-MAX_SHARED_TENANT_COUNT = 1000
 
 _UPDATE_INTERVAL_S = 0.05
 _LIGHT_LOAD_UPDATE_INTERVAL_S = 0.2
@@ -125,8 +122,6 @@ class OverloadControl:
         """Of the fleet, by the requests to all routers."""
         self._router_shares = FairShares()
         """Of this router's core and its writes, by its own requests."""
-        self._unsent_request_counts: Counter[str] = Counter()
-        self._unsent_refusal_counts: Counter[str] = Counter()
         self._refusals = _RecentRefusals(_REFUSAL_MEMORY_S, _IGNORED_REFUSAL_COUNT)
         """Of all routers' requests, whether they were shed or failed in placement."""
         self._failures = _RecentRefusals(_FAILURE_MEMORY_S)
@@ -175,10 +170,9 @@ class OverloadControl:
         self, tenant: str, weight: float, request_count: int, now: float
     ) -> Admission:
         self._refusals.request_count += 1
-        self._unsent_request_counts[tenant] += 1
         has_router_capacity = self._router_shares.admit_request(tenant, weight)
         if not (self._shares.admit_request(tenant, weight) and has_router_capacity):
-            self._record_refusal(tenant)
+            self._refusals.refusal_count += 1
             return Admission.REFUSED
         self._searched_at, self._request_count_at_search = now, request_count
         if self._shortens_searches and self._shares.is_above_share(tenant):
@@ -189,15 +183,7 @@ class OverloadControl:
         self._failures.request_count += 1
         if not is_placed:
             self._failures.refusal_count += 1
-            self._record_refusal(tenant)
-
-    def take_unsent_counts(self) -> list[tuple[str, int, int]]:
-        """Return the largest tenants with their requests and refusals since the last call."""
-        largest = self._unsent_request_counts.most_common(MAX_SHARED_TENANT_COUNT)
-        counts = [(tenant, count, self._unsent_refusal_counts[tenant]) for tenant, count in largest]
-        self._unsent_request_counts.clear()
-        self._unsent_refusal_counts.clear()
-        return counts
+            self._refusals.refusal_count += 1
 
     def record_peer_counts(
         self, tenant: str, weight: float, request_count: int, refusal_count: int
@@ -205,11 +191,6 @@ class OverloadControl:
         self._shares.record_requests(tenant, weight, request_count)
         self._refusals.request_count += request_count
         self._refusals.refusal_count += refusal_count
-
-    def _record_refusal(self, tenant: str) -> None:
-        self._refusals.refusal_count += 1
-        self._unsent_refusal_counts[tenant] += 1
-        self._unsent_request_counts.setdefault(tenant, 0)  # Its request may have been sent.
 
     def _predict_excess_occupancy(self, load: Load, elapsed_s: float) -> tuple[float, bool]:
         """Return how far the occupancy will be above its target, and whether a ramp causes that."""
