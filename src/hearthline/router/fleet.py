@@ -78,6 +78,7 @@ class Fleet:
     def handle_gray_change(self, node: NodeLink) -> None:
         message = GRAY_LOG_MESSAGE if node.health.is_gray else HEALED_LOG_MESSAGE
         _logger.info(message, extra={"node": node.node_id})
+        node.reputation.needs_trial = True
         self.invalidate_pools()
 
     def record_prefixes(self, gpu: Gpu, fingerprints: list[int]) -> None:

@@ -39,6 +39,7 @@ class LinkHealth:
         "_probe_sent_at",
         "_slow_sample_count",
         "_slow_since",
+        "changed_at",
         "is_gray",
         "is_unresponsive",
         "next_probe_at",
@@ -52,6 +53,8 @@ class LinkHealth:
         self.response_s = 0.0
         """`rtt_s` with the router's lag. It paces searches and ranks GPUs, and sets no deadline."""
         self.is_gray = False
+        self.changed_at = math.inf
+        """The time of the first sample, or of the last one that confirmed a change of the link."""
         self.is_unresponsive = True
         """Also true until the first sample."""
         self.probe_handle: int | None = None
@@ -87,6 +90,8 @@ class LinkHealth:
         sample_s = min(elapsed_s, max(elapsed_s - input_wait_s, self.rtt_s, HEALTHY_RTT_S))
         is_first = self._last_sample_s == math.inf
         is_new = self._update_verdict(is_slow=sample_s > GRAY_RTT_S) or is_first
+        if is_new:
+            self.changed_at = now
         # The lower of two samples ignores a single retransmission or scheduling delay.
         self.rtt_s = _update_estimate(self.rtt_s, min(sample_s, self._last_sample_s), is_new=is_new)
         response_s = min(elapsed_s, self._last_elapsed_s)
@@ -133,10 +138,13 @@ class Reputation:
         "_refused_tenants",
         "_tenant_penalties",
         "_updated_at",
+        "needs_trial",
     )
 
     def __init__(self, refusals_by_tenant: dict[str, list[tuple["Reputation", float]]]) -> None:
         """All nodes share `refusals_by_tenant`: the last two working nodes that refused each."""
+        self.needs_trial = False
+        """The node's link was gray, and no offer has been taken on a healthy link since."""
         self._refusals_by_tenant = refusals_by_tenant
         self._completed_at = -math.inf
         self._refusal_count = 0

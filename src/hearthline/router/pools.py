@@ -20,6 +20,11 @@ _BEST_RATE_QUANTILE = 0.98
 _FASTEST_SHARE = 0.08
 """A sample never narrows to less than this share of the GPUs, or routers would herd on them."""
 
+_TRIAL_START_S = 5.0
+"""After a healing. By then most homes have had work by their rank, and the link has been stable."""
+_TRIAL_END_S = 60.0
+"""Bounds the reservations that go to a healed home which makes no timely offer."""
+
 _get_rate: Callable[[Gpu], int] = operator.attrgetter("state.prefill_tokens_per_s")
 
 
@@ -64,6 +69,8 @@ class Pool:
         """Where interactive work goes first."""
         self.neighbours = Stratum(remote)
         self.gray = Stratum(gray)
+        self.healed = Stratum(gpu for gpu in healthy if is_trial_due(gpu, gpu.state_at))
+        """The GPUs whose trial was due at their last report."""
         reference = self.primary.gpus or remote or gpus
         rates = sorted(map(_get_rate, reference))
         best_index = int(_BEST_RATE_QUANTILE * len(rates))
@@ -76,6 +83,16 @@ class Pool:
             _update_class_load(members)
         self.full_share = sum([gpu.class_full_share for gpu in reference]) / len(reference)
         """The share of the GPUs that have no free slot."""
+
+
+def is_trial_due(gpu: Gpu, now: float) -> bool:
+    """Return whether `gpu` is idle after its link healed, and should get a suitable request."""
+    node = gpu.node
+    return (
+        node.reputation.needs_trial
+        and not (node.health.is_gray or gpu.state.used_slots)
+        and _TRIAL_START_S < now - node.health.changed_at < _TRIAL_END_S
+    )
 
 
 def _update_class_load(members: Sequence[Gpu]) -> None:

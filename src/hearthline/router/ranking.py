@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand
 from hearthline.router.link_health import GRAY_RTT_S
 from hearthline.router.node_link import Gpu
-from hearthline.router.pools import Pool
+from hearthline.router.pools import Pool, is_trial_due
 
 ROUND_COUNT = 3
 """Each round samples more widely. The last includes GPUs that meet only the deadline."""
@@ -42,6 +42,8 @@ _SCARCITY_PRICE = 1.5
 """Also applies to an idle GPU, so that a burst leaves some fast ones to its long prompts."""
 _FULL_PRICE = 0.6
 _NON_INTERACTIVE_URGENCY = 0.1
+_TRIAL_COST = 0.0
+"""Below every other cost. A slow GPU rarely ranks best, and would stay idle after a healing."""
 
 _SATISFACTORY_WAIT_S = 0.5
 _MAX_SATISFACTORY_WAIT_S = 0.75
@@ -117,6 +119,8 @@ def choose_gpus(
     chosen: dict[Gpu, float] = {}
     miss_chance = 1.0
     min_count = _SWEEP_RESERVATION_COUNT if search_round.is_sweep else _MIN_RESERVATION_COUNT
+    if _TRIAL_COST in costs.values():
+        min_count += 1  # A trial that is declined must not cost the request a round.
     for gpu in sorted(ranks, key=ranks.__getitem__)[: _MAX_RESERVATION_COUNT * search_round.number]:
         chosen[gpu] = costs[gpu]
         miss_chance *= miss_chances[gpu]
@@ -142,6 +146,8 @@ def compute_cost(
     """
     penalty_s = gpu.node.reputation.get_penalty_s(now, demand.tenant)
     wait_s = first_token_at - demand.started_at + penalty_s
+    if wait_s < _SATISFACTORY_WAIT_S and is_trial_due(gpu, now):
+        return _TRIAL_COST
     urgency = 1.0 if demand.is_interactive else _NON_INTERACTIVE_URGENCY
     speed = min(gpu.state.prefill_tokens_per_s, pool.best_prefill_rate) / pool.mean_prefill_rate
     occupancy = (used_slots + 1) / max(gpu.state.allowed_slots, used_slots + 1)
@@ -194,6 +200,8 @@ def _sample_gpus(
             *pool.primary.sample_gpus(count, min_rate, rng),
             *pool.gray.sample_gpus(count, min_rate, rng),
         ]
+    if search_round.number == 1:
+        sample += pool.healed.sample_gpus(1, min_rate, rng)
     if search_round.number > 1 or pool.full_share > _SPILL_FULL_SHARE or not pool.primary.gpus:
         sample += pool.neighbours.sample_gpus(count, min_rate, rng)
     return [gpu for gpu in sample if not gpu.is_full] if search_round.is_sweep else sample

@@ -138,6 +138,7 @@ class ReservationSet:
         if offer := self.offer:
             gpu = offer.gpu
             del self.by_gpu[gpu]
+            gpu.node.reputation.needs_trial = gpu.node.health.is_gray
             # The next request must not take the GPU to be as idle as its pull reported.
             backlog_ms = int(1000 * (offer.predict_first_token(self._get_time()) - gpu.state_at))
             used_slots = gpu.state.used_slots + 1
