@@ -16,10 +16,12 @@ from tests.support.histories import (
 )
 
 
-def measure_event(event, target_id, **records):
+def measure_event(event, target_id, gray_share=0, **records):
     """Return the figures of `event`, which is applied at 10.5 s and undone at 20 s."""
     plan = create_plan(
-        metros=[{"name": "m", "nodes": 1}], events=[{"at_s": 10, "for_s": 10, **event}]
+        metros=[{"name": "m", "nodes": 1}],
+        links={"gray_share": gray_share},
+        events=[{"at_s": 10, "for_s": 10, **event}],
     )
     faults = [FaultRecord("set_budget", "node", target_id, at, at) for at in (10.5, 20)]
     return build_report(plan, History(0, faults=faults, **records))["per_event"][0]
@@ -32,6 +34,16 @@ def test_stop_time_ends_when_the_work_fits_the_budget(budget_fraction, expected_
     figures = measure_event(event, NODE_ID, engine_runs=runs)
     assert figures["stop_max_s"] == expected_s
     assert (figures["last_start_s"], figures["return_max_s"]) == (0.25, 3)
+
+
+@pytest.mark.parametrize(
+    ("action", "gray_share", "expected_s"),
+    [("degrade_link", 0, 3), ("degrade_link", 1, None), ("reclaim", 1, 3)],
+)
+def test_return_time_omits_only_a_link_that_never_heals(action, gray_share, expected_s):
+    runs = [create_run(23, 24)]
+    figures = measure_event({"action": action}, NODE_ID, gray_share, engine_runs=runs)
+    assert figures["return_max_s"] == expected_s
 
 
 @pytest.mark.parametrize("run_count", [1, 2])

@@ -78,7 +78,7 @@ class _Observer:
             return self._measure_takeover(faults) | self._measure_adoptions(faults)
         if event.role in ("journal", "journal_leader"):
             return self._measure_refusals(faults)
-        figures = self._measure_use(faults)
+        figures = self._measure_use(event, faults)
         if event.action in ("reclaim", "silence_panel"):
             times_s = [self._measure_stop_s(fault, event.budget_fraction or 0) for fault in faults]
             figures["stop_max_s"] = _get_maximum(times_s)
@@ -149,7 +149,7 @@ class _Observer:
         )
         return max((until - fault.started_at for _, until, _ in excesses), default=0.0)
 
-    def _measure_use(self, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
+    def _measure_use(self, event: Event, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
         """Measure when homes stopped getting work, and when they got it again."""
         during_s: list[float] = []
         after_s: list[float] = []
@@ -158,6 +158,8 @@ class _Observer:
             during_s += [
                 t - fault.started_at for t in times if fault.started_at <= t < fault.ended_at
             ]
+            if event.action == "degrade_link" and self._plan.homes[fault.target_id or ""].is_gray:
+                continue  # Its link stays gray after the undo.
             later_times_s = (t - fault.ended_at for t in times if t >= fault.ended_at)
             after_s.append(min(later_times_s, default=math.inf))
         return {
