@@ -8,7 +8,7 @@ from hearthline.journal import keys
 from hearthline.journal.requests import RequestJournal
 from hearthline.router.lifecycle import OwnedRequest
 from hearthline.router.node_link import NodeLink
-from hearthline.testbed.scenario import Journal
+from hearthline.testbed.scenario import Journal, Metro
 from hearthline.testbed.simulator.scheduler import Process
 from tests.support.simulator import METRO, create_cluster, run_requests, submit_request
 
@@ -118,14 +118,35 @@ def test_expiry_of_a_refused_request_leaves_the_key_to_its_retry(monkeypatch):
     assert len(run.history.engine_runs) == 1
 
 
-def test_keyed_request_is_not_refused_for_a_slow_commit(monkeypatch):
+@pytest.mark.parametrize("key", [None, "key"])
+def test_grant_on_a_link_that_closed_during_the_stall_is_refused(monkeypatch, key):
+    """No other router ends the session, so the commit would succeed and the request would move."""
+    metros = (Metro(METRO, nodes=4, routers=1),)
+    cluster = create_stalling_cluster(monkeypatch, "before_send", 7, metros=metros)
+    run, (record,) = run_submissions(cluster, key, 0)
+    assert (record.calls[0].error_code, run.history.engine_runs) == ("not_ready", [])
+
+
+def delay_creations(monkeypatch, delay_s):
     create = RequestJournal.create
 
     async def create_slowly(*arguments):
-        await asyncio.sleep(0.95)
+        await asyncio.sleep(delay_s)
         return await create(*arguments)
 
     monkeypatch.setattr(RequestJournal, "create", create_slowly)
+
+
+def test_slow_commit_does_not_hide_an_earlier_stall(monkeypatch):
+    delay_creations(monkeypatch, 0.5)
+    run, (record,) = run_submissions(
+        create_stalling_cluster(monkeypatch, "acceptance", 0.6), "key", 0
+    )
+    assert (record.calls[0].error_code, run.history.engine_runs) == ("router_stalled", [])
+
+
+def test_keyed_request_is_not_refused_for_a_slow_commit(monkeypatch):
+    delay_creations(monkeypatch, 0.95)
     run, (record,) = run_submissions(create_cluster(), "key", 0)
     assert record.calls[0].result == "completed"
     assert run.audit.traces[record.request_id].outcome.attempt == 1

@@ -14,9 +14,9 @@ from hearthline.node.watchdog.enforcer import Enforcer
 from hearthline.router import lifecycle
 from hearthline.router.placement import Placer
 from hearthline.router.recovery import Recovery
-from hearthline.testbed.history import FaultRecord
 from hearthline.testbed.scenario import Event
 from hearthline.testbed.simulator.audit import Audit
+from hearthline.testbed.simulator.network import Host
 from hearthline.testbed.simulator.random_faults.trial import run_trial
 from hearthline.testbed.simulator.scheduler import SimulationError
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
@@ -125,22 +125,22 @@ def test_only_the_deferral_keeps_a_refusal_from_being_billed(monkeypatch, has_bu
     """Random faults need dozens of seeds to cut a router off between a commit and its answer."""
     if has_bug:
         bill_without_a_client(monkeypatch)
-    cluster, records = create_cluster(), []
+    cluster = create_cluster()
+    owner = next(iter(cluster.routers.values()))
+    journal_route = Host(owner.host.name, METRO)
 
-    def partition_first_owner(sender, transaction, result):
-        if not records and any(key.startswith(keys.WORK) for key, _ in transaction.puts):
-            cluster.hosts[sender.name].is_partitioned = True
-            now = cluster.runtime.get_wall_time()
-            records.append(FaultRecord("partition", "router", sender.name, now, now))
+    def partition_from_journal(sender, transaction, result):
+        if sender is owner.process and any(k.startswith(keys.WORK) for k, _ in transaction.puts):
+            journal_route.is_partitioned = True
 
     async def heal_partition():
+        monkeypatch.setattr(owner.router.store, "_host", journal_route)
         await asyncio.sleep(8)
-        for host in cluster.hosts.values():
-            host.is_partitioned = False
-        return records
+        journal_route.is_partitioned = False
 
-    cluster.journals[METRO].observers.append(partition_first_owner)
+    cluster.journals[METRO].observers.append(partition_from_journal)
     run = run_requests(cluster, [create_request()], heal_partition)
+    assert run.history.requests[0].calls[0].error_code == "journal_unavailable"
     assert [text.partition(":")[0] for text in run.violations] == ["billed_refusal"] * has_bug
 
 

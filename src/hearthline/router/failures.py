@@ -36,7 +36,9 @@ ROUTER_STALLED = Failure(
     503, "router_stalled", "The router stalled past the request's deadline. Use another router."
 )
 KEY_RELEASED = Failure(
-    503, "router_stalled", "A router stalled, and released the Idempotency-Key. Send it again."
+    503,
+    "router_stalled",
+    "A router stalled. Send the request again, with the same Idempotency-Key.",
 )
 FLEET_BUSY = Failure(429, "fleet_busy", "No GPU can start this request within its deadline.")
 RATE_LIMITED = Failure(429, "rate_limit_exceeded", "The tenant is above its request rate limit.")

@@ -2,7 +2,7 @@
 
 A stall can begin between any check and the send, so the grant carries a limit that the node
 enforces. A router that finds afterwards that it has stalled waits for the node's rejection. Thus a
-late request is refused, and one that started is not.
+late request is refused, and one that is running is not.
 """
 
 import asyncio
@@ -10,7 +10,9 @@ import math
 from collections.abc import Callable
 from typing import NamedTuple
 
+from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import StopReason
+from hearthline.router import failures
 from hearthline.router.attempt import Attempt
 from hearthline.router.outcomes import Loss
 from hearthline.router.reservations import Reservation
@@ -31,20 +33,24 @@ class FirstGrant(NamedTuple):
     max_overrun_ms: int | None = None
     """The node's limit, as in `Grant`."""
 
-    async def try_send(
-        self, runtime: Runtime, grant_offer: Callable[[Reservation, int | None], Attempt]
-    ) -> bool:
-        """Return False if it is too late, in which case no engine has got the request."""
+    async def send(
+        self,
+        runtime: Runtime,
+        grant_offer: Callable[[Reservation, int | None], Attempt],
+        late_failure: Failure,
+    ) -> None:
+        """Raises `RequestError`: with `late_failure` only if no engine has got the request."""
         if runtime.get_time() > self.send_by:
-            return False
+            raise RequestError(late_failure)
         ending = grant_offer(self.offer, self.max_overrun_ms).ending
         if runtime.get_time() <= self.send_by:
-            return True
+            return
         timeout_s = self.offer.gpu.node.health.rtt_s + _REJECTION_TIMEOUT_S
         await asyncio.wait([ending], timeout=timeout_s)
         await runtime.wait_for_input()
-        loss = ending.result() if ending.done() else None
-        return not (isinstance(loss, Loss) and loss.stop_reason is StopReason.REJECTED)
+        if ending.done() and isinstance(loss := ending.result(), Loss):
+            is_rejected = loss.stop_reason is StopReason.REJECTED
+            raise RequestError(late_failure if is_rejected else failures.NOT_READY)
 
 
 def plan_first_grant(

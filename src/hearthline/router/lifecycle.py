@@ -38,8 +38,6 @@ REQUEST_TIMEOUT_S = 3600.0
 
 _ADOPTION_LINK_TIMEOUT_S = 2.0
 _LINK_POLL_INTERVAL_S = 0.1
-_MIN_STALL_S = 0.05
-"""With less lag of the event loop, only the journal can have made a commit slow."""
 
 _logger = logging.getLogger(__name__)
 
@@ -208,8 +206,7 @@ class OwnedRequest:
         runtime = self._context.runtime
         now = runtime.get_time()
         delay_s = min(BATCH_DELAY_S, (grant.offer.predict_first_token(now) - now) / 4)
-        if not await grant.try_send(runtime, self._grant_offer):
-            raise RequestError(failures.ROUTER_STALLED)
+        await grant.send(runtime, self._grant_offer, failures.ROUTER_STALLED)
         await self._writer.commit_creation(
             self._work, submission.body_hash, delay_s, refuse_request
         )
@@ -229,11 +226,11 @@ class OwnedRequest:
             self._work, submission.body_hash, 0.0, handle_journal_stall
         )
         now = runtime.get_time()
-        is_prompt = self._context.loop_lag.get_stall_s(now) < _MIN_STALL_S
-        if was_refused or (now > grant.send_by and is_prompt):
+        has_stalled = self._context.loop_lag.has_stalled_since(submission.received_at, now)
+        if was_refused or (now > grant.send_by and not has_stalled):
             self._grant_offer(grant.offer)  # A retry would wait for the same slow journal.
-        elif not await grant.try_send(runtime, self._grant_offer):
-            raise RequestError(failures.KEY_RELEASED)
+        else:
+            await grant.send(runtime, self._grant_offer, failures.KEY_RELEASED)
 
     def _withdraw_request(self) -> None:
         self.fail(failures.NEVER_ACKNOWLEDGED)

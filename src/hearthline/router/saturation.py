@@ -51,10 +51,14 @@ class LoopLag(_MeanLag):
         super().__init__(_ONSET_LOOP_LAG_S, _MAX_LOOP_LAG_S)
         self._recent_lags_s: deque[float] = deque([0.0], _STALL_SAMPLE_COUNT)
         self._due_at = self._caught_up_at = math.inf
+        self._stall_ended_at = -math.inf
 
     def get_stall_s(self, now: float) -> float:
         """Return the length of a stall that has just ended, whether or not the timer has run."""
         return max(*self._recent_lags_s, now - self._due_at)
+
+    def has_stalled_since(self, start_at: float, now: float) -> bool:
+        return self._stall_ended_at > start_at or now - self._due_at >= _INTERVAL_S
 
     def get_backlog_age_s(self, now: float) -> float:
         """Return the time since the loop had last caught up with all of its stalls."""
@@ -84,6 +88,8 @@ class LoopLag(_MeanLag):
             await runtime.wait_for_input()
             lag_s = runtime.get_time() - self._due_at
             self._recent_lags_s.append(lag_s)
+            if lag_s >= _INTERVAL_S:
+                self._stall_ended_at = self._due_at + lag_s
             if max(self._recent_lags_s) < _INTERVAL_S:
                 self._caught_up_at = self._due_at
             self.record_lag(lag_s)
