@@ -49,6 +49,10 @@ A keyed request is already committed when it turns out late. Letting it run behi
 so its record fails and the same transaction frees the key. Until that decision a repeat cannot attach. One that was late only for a
 slow journal still runs: its retry would be as slow, and would double the writes.
 
+The independent check broke the first version twice. A stall of over 5 s closes the link, so no rejection came, and the request
+moved and started 5.7 s late. Any loss after a stall now refuses it. And the router looked for a stall only in the last 0.3 s,
+so one that a commit of 0.36 s followed counted as a slow journal: 8 of 9 such requests started late.
+
 ## `router_stalled` was never retried
 
 The first test that asserted the retry header of this refusal failed. The code was missing from the set of transient ones, although
