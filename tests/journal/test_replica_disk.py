@@ -89,3 +89,16 @@ def test_log_is_extended_only_by_its_own_continuation(tmp_path, source_positions
         assert after.term > 2
     else:
         assert after == before
+
+
+@pytest.mark.parametrize("remainder", [b"", bytes(64), bytes(8) + b"invalid"])
+def test_terms_are_skipped_unless_that_overwrites_an_invalid_record(tmp_path, remainder):
+    write_log(tmp_path, [(1, 1), (2, 2)])
+    (segment,) = list_segments(tmp_path)
+    segment.write_bytes(content := segment.read_bytes() + remainder)
+    log_edits.skip_terms(read_log_tail(tmp_path))
+    if any(remainder):
+        assert segment.read_bytes() == content
+    else:
+        tail = read_log_tail(tmp_path)
+        assert (tail.position, tail.commit_index, tail.term, tail.vote) == ((2, 2), 1, 12, 0)

@@ -13,6 +13,7 @@ import pytest
 
 from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.journal.supervisor.group import Group, Phase
+from hearthline.journal.supervisor.raft_log import read_log_tail
 from tests.support.journal import ReplicaGroup, WriteLoad
 from tests.support.replica_campaign import CampaignSettings, run_campaign
 from tests.support.waiting import wait_for_result
@@ -283,6 +284,33 @@ async def test_old_disk_never_elects_a_lagging_replica_that_was_paused(start_gro
     group.kill("a")
     group.send_signal("c", signal.SIGCONT)
     await assert_recovered(group, load)
+
+
+async def test_old_disk_with_the_last_write_does_not_elect_a_second_leader_in_a_term(tmp_path):
+    """Raft would treat the two leaders' entries as equal, and the replicas would diverge."""
+    async with contextlib.AsyncExitStack() as stack:
+        group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3)))
+        await group.bootstrap()
+        store = await group.open_store()
+        stack.push_async_callback(store.close)
+        await stack.enter_async_context(group.serve_watermark(store))
+        await wait_for_result(lambda: store.transact(Transaction(puts=[(b"key", b"value")])))
+        first_leader = await group.wait_for_leader()
+        old_name, paused_name = (name for name in group.names if name != first_leader)
+        marker = (await store.get_watermark()).marker
+        await wait_for_result(
+            lambda: read_log_tail(tmp_path / old_name / "etcd", marker).has_marker
+        )
+        group.back_up_disk(old_name)
+        group.kill(first_leader)
+        await group.wait_for_leader()
+        group.send_signal(paused_name, signal.SIGSTOP)
+        group.kill(old_name)
+        forgotten_term = read_log_tail(tmp_path / old_name / "etcd").term
+        group.restore_disk(old_name)
+        group.start(first_leader, old_name)
+        await group.wait_for_phase(old_name, Phase.VOTER)
+        assert read_log_tail(tmp_path / old_name / "etcd").position.term > forgotten_term
 
 
 async def test_replica_rejoins_while_another_is_paused(start_group):

@@ -32,6 +32,9 @@ _SEGMENT_BYTES = 64_000_000
 _TERM_INCREMENT = 1000
 """A copied log skips this many terms, so that its new owner cannot vote twice in a term that its
 lost disk voted in. With pre-vote, only an election that reaches a majority starts a term."""
+_RESTART_TERM_INCREMENT = 10
+"""The same for a member's own log, which may have been rolled back. It is much smaller, so that a
+copy also skips the terms of restarts that its source never heard of."""
 
 
 def commit_whole_log(etcd_directory: Path) -> None:
@@ -123,6 +126,19 @@ def extend_log(
     commit_index = max(tail.commit_index, min(commit_index, position.entry_index))
     _append_in_new_term(tail, entries, max(position.term, source_term), commit_index)
     return True
+
+
+def skip_terms(tail: LogTail) -> None:
+    """Raise the term of the log that ends at `tail` above those that a rollback may have erased.
+
+    A log with an invalid record stays unchanged, because overwriting it would hide it from etcd.
+    """
+    term = max(tail.term, (tail.position or EMPTY_LOG).term) + _RESTART_TERM_INCREMENT
+    with tail.segment_path.open("r+b") as file:
+        file.seek(tail.end_offset)
+        remainder = file.read()
+        if remainder == bytes(len(remainder)):
+            _append_records(file, tail, [], encode_integers(term, 0, tail.commit_index))
 
 
 def _append_in_new_term(

@@ -11,6 +11,7 @@ from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.etcd_process import RESTART_FLAG
 from hearthline.journal.supervisor.group import Group, Phase
 from hearthline.journal.supervisor.log_copy import LogCopier
+from hearthline.journal.supervisor.log_edits import skip_terms
 
 _ELECTION_TIMEOUT_S = 3.0
 """After this long without a leader, a replica no longer relies on the others to elect one."""
@@ -77,10 +78,20 @@ class LeaderlessRecovery:
                 # Of two replicas that decide at once, at least one sees the other as started.
                 own, others = await self._fetch_reports(marker)
                 blocker = decisions.find_start_blocker(own, others, *conditions)
+        if not (blocker or self._has_start_failed):  # A failed start has already skipped terms.
+            try:
+                await asyncio.to_thread(self._skip_terms, marker)
+            except OSError as error:
+                blocker = f"cannot write the log: {error}"
         if blocker:
             self._set_phase(Phase.WAITING, f"no leader: {blocker}")
             return None
         return [RESTART_FLAG]
+
+    def _skip_terms(self, marker: bytes) -> None:
+        if not (tail := self._disk.read_voter_log(marker)):
+            raise FileNotFoundError(f"{self._disk.etcd_directory} has no voter's log")
+        skip_terms(tail)
 
     async def _fetch_reports(self, marker: bytes) -> tuple[DiskReport, list[DiskReport]]:
         other_reports = asyncio.gather(
