@@ -16,6 +16,7 @@ from tests.support.sdk import (
     build_chat_request,
     build_response_request,
     cancel_chat,
+    expect_error,
 )
 from tests.support.waiting import wait_until
 
@@ -139,6 +140,9 @@ def test_last_registry_applies_during_a_journal_outage(cluster):
 
     # Its file still seeds the old key, and it cannot know whether that was revoked.
     assert wait_until(call_restarted_router) == 503
+    with cluster.create_client(0) as client, expect_error(503, "journal_unavailable") as raised:
+        client.models.list()
+    assert 400 <= int(raised.value.response.headers["retry-after-ms"]) <= 1200
 
 
 def build_page(index):
