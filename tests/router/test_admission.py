@@ -3,6 +3,7 @@
 import heapq
 import math
 import random
+import statistics
 from collections import Counter
 from types import SimpleNamespace
 
@@ -78,9 +79,7 @@ def test_only_the_tenant_above_its_share_is_shed_and_goodput_holds(seed, bottlen
     counts = fleet.offer_load(rates, 40)
     assert counts["quiet", Admission.REFUSED] == 0
     assert counts["hot", Admission.REFUSED] > 0.6 * 280 * 40
-    # This model loses 6% to the headroom. tests/simulator/test_overload.py checks real goodput.
-    min_share = 0.93 if bottleneck == "slots" else 0.95
-    assert counts["hot", "placed"] + counts["quiet", "placed"] > min_share * CAPACITY_PER_S * 40
+    assert counts["hot", "placed"] + counts["quiet", "placed"] > 0.95 * CAPACITY_PER_S * 40
 
 
 @each_seed
@@ -186,6 +185,40 @@ def test_search_is_long_only_while_shedding_keeps_slots_free(bottleneck, rate_pe
     fleet.offer_load({"a": rate_per_s}, 10)
     counts = fleet.offer_load({"a": rate_per_s}, 10)
     assert (counts["a", Admission.LONG_SEARCH] > counts["a", "placed"] / 2) == is_long
+
+
+@pytest.mark.parametrize(
+    ("occupancy", "failure_interval", "is_long"),
+    [(0.99, 1000, True), (0.96, 20, True), (0.85, 1000, True), (0.96, 5, False), (0.7, 20, False)],
+)
+def test_search_stays_long_at_a_peak_or_after_a_few_failures(occupancy, failure_interval, is_long):
+    control = OverloadControl()
+    for index in range(1, 201):
+        now = 0.01 * index
+        control.admit_request("hot", 1.0, 200, now)
+        control.record_peer_counts("hot", 1.0, 1, 1)
+        control.record_placement("hot", is_placed=index % failure_interval > 0)
+        control.update_load(Load(occupancy, 800, 200), now)
+    assert (control.admit_request("quiet", 1.0, 200, now) is Admission.LONG_SEARCH) == is_long
+
+
+@pytest.mark.parametrize(
+    ("slot_count", "rtt_s", "expected"),
+    [(900, 0.03, 0.05), (900, 0.06, 0.08), (3600, 0.03, 0.045), (100, 0.03, 0.13), (0, 0, 0.13)],
+)
+def test_headroom_grows_with_the_round_trip_and_in_a_small_fleet(slot_count, rtt_s, expected):
+    assert Load(1.0, slot_count, 0, typical_rtt_s=rtt_s).headroom == pytest.approx(expected)
+
+
+@each_seed
+def test_occupancy_reaches_its_sustained_level_within_the_onset(seed):
+    fleet = Fleet(seed, slot_count=800)
+    fleet.offer_load({"hot": 40, "quiet": 40}, 8)
+    used_slots = []
+    for _ in range(100):
+        fleet.offer_load({"hot": 220, "quiet": 40}, 0.25)
+        used_slots.append(len(fleet.end_times))
+    assert statistics.mean(used_slots[36:52]) > 0.95 * statistics.mean(used_slots[80:])
 
 
 def test_lagging_router_keeps_more_slots_free_but_only_in_an_overload():

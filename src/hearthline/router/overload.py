@@ -19,19 +19,30 @@ _UPDATE_INTERVAL_S = 0.05
 _LIGHT_LOAD_UPDATE_INTERVAL_S = 0.2
 _LIGHT_LOAD_OCCUPANCY = 0.6
 
-_MIN_HEADROOM = 0.03
-"""With a smaller share of free slots, searches begin to miss them."""
+_MIN_HOLD_HEADROOM = 0.03
+_HOLD_HEADROOM_PER_S = 1.0
+"""Of the round trip, for which each pull holds a free slot that other searches then miss."""
+_HEADROOM_SLOT_COUNT = 18
+"""Beyond the held slots, for the occupancy's fluctuation and for prompts that need a fast GPU."""
+_MIN_HEADROOM = 0.045
 _MAX_HEADROOM = 0.13
+_TOLERATED_HEADROOM_SHARE = 0.4
+"""Searches begin to fail when a peak of the occupancy uses more of the headroom than this."""
+_OVERSHOOT_GAIN = 2.5
 _NEIGHBOUR_HEADROOM = 0.1
 """This share of the neighbours' slots is not counted as room, so that this metro sheds first."""
 _LAG_HEADROOM_PER_S = 4.0
 """Added for a router's loop lag, which keeps free slots held and delays its refusals."""
 _MAX_LAG_HEADROOM = 0.05
 _LAG_HEADROOM_REFUSAL_SHARE = 0.1
-_MIN_SEARCH_HEADROOM = 0.02
-"""With fewer free slots than this, a longer search would only delay its refusal."""
+_LONG_SEARCH_OCCUPANCY_RANGE = 0.15
+"""Further below the target, a search fails for lack of prefill time, and not because of holds."""
+_LONG_SEARCH_MAX_FAILURE_SHARE = 0.1
+"""Ending the long searches causes more failures, so a few must not end them."""
 _TREND_S = 3.0
 """The occupancy is extrapolated this far, which is about as long as a request holds its slot."""
+_IGNORED_TREND = 0.06
+"""After a ramp, where the whole trend would keep the fleet below its target for about 15 s."""
 _MAX_TREND = 0.3
 _SLOPE_MEMORY_S = 0.7
 _MIN_RAMP_SLOPE_PER_S = 0.07
@@ -85,6 +96,7 @@ class Load:
     loop_lag_s: float = 0.0
     neighbour_gpu_ratio: float = 0.0
     """Linked GPUs of other metros for each of this metro. Their changes add to `occupancy`."""
+    typical_rtt_s: float = 0.0
 
     @property
     def fluctuation(self) -> float:
@@ -94,7 +106,9 @@ class Load:
     @property
     def headroom(self) -> float:
         """The share of slots to keep free."""
-        return min(_MIN_HEADROOM + self.fluctuation, _MAX_HEADROOM)
+        held_share = max(_MIN_HOLD_HEADROOM, _HOLD_HEADROOM_PER_S * self.typical_rtt_s)
+        spare_share = _HEADROOM_SLOT_COUNT / max(1, self.slot_count)
+        return min(max(_MIN_HEADROOM, held_share + spare_share), _MAX_HEADROOM)
 
 
 @dataclass(slots=True)
@@ -154,9 +168,8 @@ class OverloadControl:
         self._shortens_searches = by_failures > max(by_occupancy, 0)
         self._has_room = (
             is_overloaded
-            and excess_occupancy > -load.headroom
-            and load.occupancy < 1 - _MIN_SEARCH_HEADROOM
-            and failure_share < _IGNORED_FAILURE_SHARE
+            and excess_occupancy > -_LONG_SEARCH_OCCUPANCY_RANGE
+            and failure_share < _LONG_SEARCH_MAX_FAILURE_SHARE
         )
         required_share = max(_REQUIRED_SHED_RATIO * by_occupancy, by_failures)
         target_share = max(by_occupancy, by_failures, by_early_failures)
@@ -207,13 +220,13 @@ class OverloadControl:
         )
         slope_per_s = (load.occupancy - self._recent_occupancy) / _SLOPE_MEMORY_S
         slope_per_s /= 1 + load.neighbour_gpu_ratio
-        trend = min(load.occupancy - self._mean_occupancy, _MAX_TREND)
+        trend = load.occupancy - self._mean_occupancy
         # Requests that ended since the last search freed slots that no report shows yet.
         remaining_share = min(1.0, (load.request_count + 1) / (self._request_count_at_search + 1))
         target = 1 - load.headroom
-        predicted = load.occupancy * remaining_share + trend
+        occupancy = load.occupancy * remaining_share
         is_ramp = (
-            self._mean_occupancy < target < predicted
+            self._mean_occupancy < target < occupancy + min(trend, _MAX_TREND)
             and slope_per_s > _MIN_RAMP_SLOPE_PER_S
             and slope_per_s > _MIN_RAMP_FLUCTUATIONS_PER_S * load.fluctuation
             and load.occupancy + _RAMP_HORIZON_S * slope_per_s > target
@@ -221,7 +234,10 @@ class OverloadControl:
             and load.slot_count >= _MIN_RAMP_SLOT_COUNT
             and self._shares.count_tenants() > 1  # Otherwise the headroom would protect nobody.
         )
-        return predicted - target, is_ramp
+        if trend > 0 and not is_ramp:
+            trend = _MAX_TREND * max(0.0, trend - _IGNORED_TREND) / (_MAX_TREND - _IGNORED_TREND)
+        overshoot = max(0.0, occupancy - target - _TOLERATED_HEADROOM_SHARE * load.headroom)
+        return occupancy + min(trend, _MAX_TREND) + _OVERSHOOT_GAIN * overshoot - target, is_ramp
 
 
 def _compute_lag_headroom(loop_lag_s: float, refusal_share: float) -> float:

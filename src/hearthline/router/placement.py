@@ -21,6 +21,8 @@ from hearthline.runtime import Runtime
 
 _MAX_ROUND_COUNT = 6
 """Rounds beyond `ROUND_COUNT` improve an offer, outlast holds, or make up for unanswered ones."""
+_LONG_SEARCH_ROUND_COUNT = 10
+"""For a search that has no offer, although shedding keeps slots free."""
 _ROUND_RTT_COUNT = 1.6
 _ROUND_SLACK_S = 0.01
 _MIN_ROUND_RTT_COUNT = 1.25
@@ -89,7 +91,10 @@ class _Search:
             return reservations.take_offer()
 
     async def _run_rounds(self) -> None:
-        for round_number in range(1, _MAX_ROUND_COUNT + 1):
+        for round_number in range(1, _LONG_SEARCH_ROUND_COUNT + 1):
+            is_long = self._demand.expects_room and not self._reservations.offer
+            if round_number > _MAX_ROUND_COUNT and not is_long:
+                break
             await self._run_round(round_number)
             self._update_timeouts()
             self._stretch_deadline()

@@ -149,6 +149,7 @@ class SubmissionHandler:
             shed_share,
             loop_lag.mean_lag_s,
             len(pool.neighbours.gpus) / max(1, len(pool.primary.gpus)),
+            pool.typical_rtt_s,
         )
 
     async def _place_request(self, submission: Submission) -> tuple[FirstGrant, float]:
