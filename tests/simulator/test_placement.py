@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.messages import Decline, Pull, Reserve
+from hearthline.router.placement import Placer
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
 from hearthline.testbed.report.stages import summarize_slowest
 from hearthline.testbed.scenario import GpuClass, Metro
@@ -176,3 +177,17 @@ def test_burst_finds_the_last_slots_of_a_fleet_that_was_idle(seed, request_count
     assert Counter(map(get_status, records)) == Counter(completed=96, busy=request_count - 96)
     refusals = [record.calls[0] for record in records if get_status(record) == "busy"]
     assert all(call.ended_at - call.started_at < 0.25 for call in refusals)
+
+
+@pytest.mark.parametrize(("interval_ms", "expected_count"), [(0, 9), (200, 0)])
+def test_only_simultaneous_requests_count_as_a_burst(monkeypatch, interval_ms, expected_count):
+    demands, find_offer = [], Placer.find_offer
+
+    def record_demand(placer, demand):
+        demands.append(demand)
+        return find_offer(placer, demand)
+
+    monkeypatch.setattr(Placer, "find_offer", record_demand)
+    cluster = create_cluster(metros=(Metro(METRO, nodes=8, routers=1),))
+    run_requests(cluster, [create_request(i, interval_ms * i, prompt_tokens=50) for i in range(10)])
+    assert sum(demand.is_in_burst for demand in demands) == expected_count

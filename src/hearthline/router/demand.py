@@ -34,6 +34,10 @@ class Demand:
     """The client set no deadline, so the search may stretch it for links that turn gray."""
     min_context_tokens: int = 0
     """The least context that is worth trying, if an engine has already found its own too small."""
+    waited_s: float = 0.0
+    """Its time in the socket before `started_at`, which the client counts too."""
+    is_in_burst: bool = False
+    """It arrived together with others, which probably compete for the same GPUs."""
 
 
 def compute_deadline_s(pool: Pool | None, prompt_tokens: int, mode: Mode) -> float:

@@ -254,9 +254,17 @@ class _Search:
         return offer is not None and (
             now + self._round_s > self._get_last_grant_time()
             or not is_worth_another_round(
-                self._pool, self._demand, offer.predict_first_token(now), now
+                self._pool, self._demand, offer.predict_first_token(now), self._get_lag_s(), now
             )
         )
+
+    def _get_lag_s(self) -> float:
+        """Return by how much the client's wait will exceed a prediction.
+
+        Whatever delayed the first reply probably delays the grant and the first token too.
+        """
+        reply_lag_s = self._reservations.get_first_reply_s() - self._pool.typical_rtt_s
+        return self._demand.waited_s + max(0.0, reply_lag_s)
 
     def _get_last_grant_time(self) -> float:
         """Return until when the offer can wait without losing the target, or else the deadline."""
@@ -269,7 +277,8 @@ class _Search:
         limit_at = demand.deadline_at
         if demand.is_interactive and first_token_at < target_at:
             limit_at = min(limit_at, target_at)
-        grant_at = max(now, offer.needed_at) + limit_at - first_token_at - _GRANT_MARGIN_S
+        margin_s = _GRANT_MARGIN_S + self._get_lag_s()
+        grant_at = max(now, offer.needed_at) + limit_at - first_token_at - margin_s
         # If the offer's link closes during the wait, the refusal must still be on time.
         return min(grant_at, self._refuse_at)
 
@@ -281,9 +290,12 @@ def _compute_round_s(rtt_s: float) -> float:
 def _has_just_filled(gpu: Gpu) -> bool:
     # The latest pool may have been built during the burst.
     used_slots = min(gpu.class_used_slots, gpu.earlier_class_used_slots)
-    return gpu.is_full and used_slots < _PRE_BURST_OCCUPANCY * gpu.state.allowed_slots
+    return not _is_free(gpu) and used_slots < _PRE_BURST_OCCUPANCY * gpu.state.allowed_slots
+
+
+def _is_free(gpu: Gpu) -> bool:
+    return not gpu.is_full and gpu.state.backlog_ms < _FREE_BACKLOG_MS
 
 
 def _count_free_gpus(reservations: Iterable[Reservation]) -> int:
-    states = (reservation.gpu.state for reservation in reservations)
-    return sum(s.used_slots < s.allowed_slots and s.backlog_ms < _FREE_BACKLOG_MS for s in states)
+    return sum(_is_free(reservation.gpu) for reservation in reservations)

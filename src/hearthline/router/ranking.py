@@ -3,9 +3,10 @@
 journal/placement.md has the effect of each constant.
 """
 
+import itertools
 import math
 import random
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterator, Mapping
 from dataclasses import dataclass
 
 from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand
@@ -33,6 +34,8 @@ So a metro that serves a hot neighbour passes work on to its other one; see jour
 """
 _RANK_NOISE = 0.7
 """Without it, routers with the same stale view all reserve on the same few GPUs."""
+_BURST_RANK_FACTOR = 1.25
+_SIMILAR_SPEED_SHARE = 0.85
 
 _SLOT_PRICE = 0.3
 _SLOT_SPEED_EXPONENT = 0.3
@@ -121,7 +124,10 @@ def choose_gpus(
     min_count = _SWEEP_RESERVATION_COUNT if search_round.is_sweep else _MIN_RESERVATION_COUNT
     if _TRIAL_COST in costs.values():
         min_count += 1  # A trial that is declined must not cost the request a round.
-    for gpu in sorted(ranks, key=ranks.__getitem__)[: _MAX_RESERVATION_COUNT * search_round.number]:
+    order = (
+        _spread_over_speeds(ranks) if demand.is_in_burst else sorted(ranks, key=ranks.__getitem__)
+    )
+    for gpu in itertools.islice(order, _MAX_RESERVATION_COUNT * search_round.number):
         chosen[gpu] = costs[gpu]
         miss_chance *= miss_chances[gpu]
         is_enough = search_round.is_retry or miss_chance < _MAX_MISS_CHANCE**search_round.number
@@ -159,17 +165,43 @@ def compute_cost(
     )
 
 
-def is_worth_another_round(pool: Pool, demand: Demand, first_token_at: float, now: float) -> bool:
-    """Return whether an offer is slow, and an idle fast GPU would beat it even a round later."""
+def is_worth_another_round(
+    pool: Pool, demand: Demand, first_token_at: float, lag_s: float, now: float
+) -> bool:
+    """Return whether an offer is slow, and an idle fast GPU would beat it even a round later.
+
+    `lag_s` adds to the wait for any GPU. In a burst, a timely offer is always good enough, because
+    the holds of another round would spoil other requests' offers.
+    """
     prefill_s = demand.prompt.token_count / pool.best_prefill_rate
     fastest_at = now + 2 * pool.typical_response_s + prefill_s
     wait_s = first_token_at - demand.started_at
+    may_reach_goal = (
+        not demand.is_in_burst
+        and wait_s > _get_satisfactory_wait_s(pool)
+        and fastest_at + lag_s < demand.started_at + _GOAL_WAIT_S
+    )
     return (
         demand.is_interactive
-        and wait_s > _get_satisfactory_wait_s(pool)
         and first_token_at > fastest_at + _MIN_GAIN_S
-        and (wait_s > _MAX_SATISFACTORY_WAIT_S or fastest_at < demand.started_at + _GOAL_WAIT_S)
+        and (may_reach_goal or wait_s + lag_s > _MAX_SATISFACTORY_WAIT_S)
     )
+
+
+def _spread_over_speeds(ranks: Mapping[Gpu, float]) -> Iterator[Gpu]:
+    """Yield the GPUs by rank. Each one worsens the rank of all others that are not slower.
+
+    A burst's requests otherwise all ask one class, and then take the fast GPUs from long prompts.
+    """
+    remaining = dict(ranks)
+    while remaining:
+        best = min(remaining, key=remaining.__getitem__)
+        yield best
+        del remaining[best]
+        min_rate = _SIMILAR_SPEED_SHARE * best.state.prefill_tokens_per_s
+        for gpu in remaining:
+            if gpu.state.prefill_tokens_per_s > min_rate:
+                remaining[gpu] *= _BURST_RANK_FACTOR
 
 
 def _get_satisfactory_wait_s(pool: Pool) -> float:

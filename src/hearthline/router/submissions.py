@@ -26,6 +26,8 @@ MAX_REQUEST_COUNT = 20_000
 
 _CERTAIN_OVERFLOW_RATIO = 2
 """A prompt estimated at this many contexts is refused at once. Below it, an engine decides."""
+_BURST_SEARCH_SHARE = 0.25
+"""Searches for each running request above which a burst is arriving. A steady load has 0.02."""
 _MAX_LOAD_REFUSAL_S = 0.5
 """A search that fails later than this has waited for slow links, which shedding cannot help."""
 
@@ -177,6 +179,8 @@ class SubmissionHandler:
             is_above_share=admission is Admission.SHORT_SEARCH,
             expects_room=admission is Admission.LONG_SEARCH,
             is_deadline_default=not submission.deadline_ms,
+            waited_s=submission.waited_s,
+            is_in_burst=self._placing_count > _BURST_SEARCH_SHARE * len(self._requests),
         )
         grant = await self._find_timely_offer(demand, waited_s)
         # Tight deadlines, missing links and slow links are not the fleet's load.
