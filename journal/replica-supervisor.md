@@ -77,15 +77,14 @@ An empty log is only the oldest possible disk, which the watermark rule already 
 started logs that lack a write are a minority. The empty voter can vote for the complete log and
 cannot win. The membership is unchanged, so Raft itself commits nothing until both hold the log.
 
-`should_start_empty` adds three conditions. Every supervisor must respond. The voters' intact logs
-must be too few, so a disk that could still help is never replaced. A log that has the marker is never
-replaced, because the membership comes from the peer port of a replica that may still be replaying
-old changes.
+That start had three more conditions. Every supervisor had to respond. The voters' intact logs had
+to be too few, so a disk that could still help was never replaced. A log with the marker was never
+replaced, because the membership came from a replica that could still be replaying old changes.
 
 An independent check under load found two ways in which this never finished, with no write lost. etcd
 takes a new member's view from the first peer that answers, which could be a half-replayed learner, and
 then refused to start; a learner now stops after 3 s without a leader. And voters waited for the more
-advanced logs of removed members, which can never run; those now count as no log.
+advanced logs of removed members, which can never run; we then counted those as no log.
 
 Without a watermark we still wait. One log beside an empty disk and a learner looks the same whether
 that log is current or a copy from an earlier rejoin, so only the assumption of a single bad disk
@@ -105,7 +104,7 @@ believes whichever it asks.
 | Option | Result |
 |---|---|
 | Start the empty voters first, or stop the old disk after a timeout | Rejected on paper. It is a fourth special case, and stale logs still vote. |
-| Write the empty log ourselves, with the right IDs | Removes this stall, but stale logs still vote. Used for learners, and beside supervisors of release 0.4. |
+| Write the empty log ourselves, with the right IDs | Removes this stall, but stale logs still vote. Used for learners. |
 | Give a stale log a forged last entry, so that it votes only for the complete one | Rejected on paper. The leader truncates that entry before the log is complete. |
 | Copy the complete log's files, and only then start | Chosen. With a watermark no incomplete log starts, so nothing is counted, ranked or announced. |
 
@@ -126,6 +125,49 @@ starts. When C resumed, release 0.4.0 elected it and **lost 80 acknowledged writ
   the remedy when it elects nobody: when an old disk has a removed ID, or a learner is counted as a voter.
 - An empty disk is now as safe as an old one, so it could recover with a bare majority too. We kept the wait for
   every replica, which makes it rarer that an absent one holds commits that the group discards.
+
+## Removing the fallback for supervisors before 0.5
+
+Release 0.5.0 still started a minority of stale or empty logs while only older supervisors had a complete one. That
+path needed a report with the marker and without `can_send_copy`, which no supervisor since 0.5.0 sends. We ran
+`plan_start` with and without it on 178,992 combinations of reports for 1, 3 and 5 replicas, and every call, reason and
+result was equal. Three things looked like part of the path and had to stay:
+
+- `can_send_copy` in the report. Without it, release 0.5.0 would treat a newer supervisor as an older one.
+- The position `EMPTY_LOG`, which a replica also reports during the bootstrap.
+- The learner's timeout, because a learner may have been promoted and then needs a copy.
+
+Real groups of three from each release, 0.1 to 0.5, were upgraded one replica at a time, and all at once with and without
+a watermark. For 0.1 to 0.4, two upgraded replicas with incomplete logs also waited beside an older one, started no etcd,
+and recovered once it was upgraded. None of these 23 runs lost a write.
+
+## A replica that returns with discarded commits
+
+Let A and B commit entries that no router sees. Pause A, roll B back to the routers' last write, and recover with B and C.
+When A resumes, etcd answers any append below its commit index with that index, and compares no terms. The new leader
+counts this as a confirmation. With 20 such commits and the other followers killed, 15 to 17 writes were acknowledged from
+the leader's disk alone, in three runs each of 3 and 5 replicas. We had documented "one disk too few", which is wrong for five.
+
+| Option, all rejected on paper | Why |
+|---|---|
+| Wait for every replica | A rolled-back log looks like one that lags, so two intact replicas of three could not recover either |
+| Pad the log beyond the discarded entries | Nothing bounds their number, and a surviving voter can be elected without the padding |
+| Remove the absent members first | The leader accepts writes before the removal commits, and two removals break the rule of one vacancy |
+| Change the cluster ID, so that etcd rejects the absent members | The survivors must restart, and the supervisors must agree on one ID without a leader |
+
+The reproduction also found **a loss that we had not foreseen**. If A was elected after the routers' last write, B forgot its
+vote too. It had the marker, so it took no copy and skipped no terms, and B and C elected a second leader in the same term.
+Raft then treated the two leaders' entries as equal. With release 0.5.0, a voter still had only 13 of 30 acknowledged
+keys 45 s later in two runs of three. In the third, a voter stopped replicating and had none.
+
+Every start from disk without a leader now skips terms, and in three runs every replica had all 30 keys. Run alternately
+with 0.5.0, a cold start took 1.1, 1.0 and 1.1 s against 1.4, 1.5 and 1.4 s. Restoring a majority took 1.7, 1.5 and 1.7 s
+against 1.6, 1.7 and 1.6 s.
+
+- It skips 10 terms. With a copy's 1,000, a forgotten restart and a later copy would reach the same term.
+- A start that follows a failed one skips no more, so a crash loop does not accumulate terms.
+- Our first version rewrote the segment up to its last valid record, which would have hidden a damaged log from etcd.
+  The record is now appended in place, and only over zeros.
 
 ## Searching for the other stalls
 
@@ -173,6 +215,7 @@ was freed.
 - A log that received the last write inside a snapshot does not show its marker, and a learner's log is never a source.
 - A source that is still replaying its log can report a removed ID. That copy fails to start, and is repeated.
 - Skipping terms does not help if the same disk is lost again, after an election that the source never heard of.
-- With supervisors of release 0.4 in the group, 2 of 12 groups stalled at commit a100332, both in that release's empty start.
+- A recovery took 13.4 s when two supervisors' first poll took about 11 s. Probably a replica was paused between
+  its status and its disk report, whose timeout is 10 s. Another run of that seed, 7001, took 19.6 s and kept no logs.
 - The random faults pause processes, and do not partition the network. Their databases are small.
 - These tests kill processes. They do not drop unsynced writes.
