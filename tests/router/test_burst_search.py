@@ -42,6 +42,7 @@ class ScriptedLink:
             call_later(RTT_S, self._node.handle_message, report)
         elif isinstance(message, Reserve):
             metro.asked_rates.append(self._prefill_rate)
+            metro.time_limits_ms.append(message.time_left_ms)
             call_later(
                 RTT_S + metro.reply_lag_s, self._node.handle_message, self._build_reply(message)
             )
@@ -61,20 +62,24 @@ class ScriptedMetro:
     def __init__(self, runtime):
         self.fleet = Fleet("denver", runtime, prefix_affinity=False)
         self.asked_rates = []
+        self.time_limits_ms = []
         self.reply_lag_s = 0.0
         self.get_backlog_ms = lambda: 0
         self._runtime = runtime
+        self._placer = Placer(self.fleet, runtime)
 
     async def add_homes(self, prefill_rates):
         for prefill_rate in prefill_rates:
             ScriptedLink(self, prefill_rate)
         await asyncio.sleep(1)
 
-    async def measure_search_s(self, prompt_tokens, **fields):
+    async def measure_search_s(self, prompt_tokens, deadline_s=0.8, **fields):
         """Return how long the search took, or None if it found no offer."""
         now, prompt = self._runtime.get_time(), Prompt(b"", prompt_tokens, [])
-        demand = Demand("tenant", "model", prompt, now, now + 0.8, Priority.NEW, True, **fields)
-        offer = await Placer(self.fleet, self._runtime).find_offer(demand)
+        demand = Demand(
+            "tenant", "model", prompt, now, now + deadline_s, Priority.NEW, True, **fields
+        )
+        offer = await self._placer.find_offer(demand)
         return offer and self._runtime.get_time() - now
 
 
@@ -123,3 +128,19 @@ async def test_search_goes_on_if_a_burst_has_backlogged_the_asked_gpus(metro):
     await metro.add_homes([3800] * 100)
     metro.get_backlog_ms = lambda: 700 if len(metro.asked_rates) <= 20 else 0
     assert await metro.measure_search_s(1000) is not None
+
+
+@with_metro
+async def test_first_search_joins_a_burst_that_a_later_request_reveals(metro):
+    await metro.add_homes([10_000] * 40)
+    metro.get_backlog_ms = lambda: 500
+    searches = metro.measure_search_s(1000), metro.measure_search_s(1000, is_in_burst=True)
+    assert max(await asyncio.gather(*searches)) < 2 * RTT_S
+
+
+@with_metro
+async def test_burst_asks_for_the_target_first_and_for_the_deadline_before_a_refusal(metro):
+    await metro.add_homes([10_000] * 40)
+    metro.get_backlog_ms, metro.reply_lag_s = lambda: 250, 0.02
+    assert await metro.measure_search_s(6000, deadline_s=2, is_in_burst=True) is not None
+    assert metro.time_limits_ms[0] < 800 < metro.time_limits_ms[-1]

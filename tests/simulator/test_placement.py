@@ -179,7 +179,7 @@ def test_burst_finds_the_last_slots_of_a_fleet_that_was_idle(seed, request_count
     assert all(call.ended_at - call.started_at < 0.25 for call in refusals)
 
 
-@pytest.mark.parametrize(("interval_ms", "expected_count"), [(0, 9), (200, 0)])
+@pytest.mark.parametrize(("interval_ms", "expected_count"), [(0, 10), (200, 0)])
 def test_only_simultaneous_requests_count_as_a_burst(monkeypatch, interval_ms, expected_count):
     demands, find_offer = [], Placer.find_offer
 

@@ -34,6 +34,9 @@ _MIN_SAVING = 0.02
 _HOLDER_WAIT_S = 0.45
 """How long a reservation may wait for a slot on the GPU that has its prefix."""
 _GRANT_MARGIN_S = 0.05
+_BURST_GRANT_MARGIN_S = 0.09
+_BURST_TARGET_MARGIN_S = 0.02
+"""Both allow for a burst's delays in the client and the engine, which no reply shows."""
 _BUSY_AFTER_S = 0.13
 _ABOVE_SHARE_BUSY_AFTER_S = 0.04
 _ACCEPTED_QUEUE_S = 0.5
@@ -51,14 +54,24 @@ class Placer:
     def __init__(self, fleet: Fleet, runtime: Runtime) -> None:
         self._fleet = fleet
         self._runtime = runtime
+        self._non_burst_demands: dict[int, Demand] = {}
+        """Of the searches in progress, by `id`."""
 
     async def find_offer(self, demand: Demand) -> Reservation | None:
         """Return a pull that meets the deadline. The caller must grant or release it.
 
         Links that turn gray during the search may move a default `demand.deadline_at` later.
+        `demand.is_in_burst` spreads to the searches in progress, which were the burst's first.
         """
-        pool = self._fleet.get_pool(demand.model)
-        return await _Search(self._fleet, pool, demand, self._runtime).run() if pool else None
+        if not (pool := self._fleet.get_pool(demand.model)):
+            return None
+        self._non_burst_demands[id(demand)] = demand
+        while demand.is_in_burst and self._non_burst_demands:
+            self._non_burst_demands.popitem()[1].is_in_burst = True
+        try:
+            return await _Search(self._fleet, pool, demand, self._runtime).run()
+        finally:
+            self._non_burst_demands.pop(id(demand), None)
 
 
 class _Search:
@@ -82,6 +95,8 @@ class _Search:
         self._rtt_s = self._round_s = self._input_wait_s = 0.0
         self._search_timeout_at = -math.inf
         self._is_burst = False
+        self._is_round_strict = False
+        """The last round asked for less than the deadline, so it cannot justify a refusal."""
         self._update_timeouts()
 
     async def run(self) -> Reservation | None:
@@ -189,7 +204,8 @@ class _Search:
         if demand.priority is not Priority.NEW or demand.is_above_share:
             return False
         free_count = _count_free_gpus((*reservations.queued, *reservations.unanswered))
-        return demand.expects_room or 2 * free_count > len(reservations.by_gpu)
+        is_mostly_free = 2 * free_count > len(reservations.by_gpu)
+        return demand.expects_room or self._is_round_strict or is_mostly_free
 
     def _is_undecided(self) -> bool:
         """Return whether a refusal would be due to slow links or to holds, and not to load."""
@@ -231,9 +247,29 @@ class _Search:
         costs = choose_gpus(
             self._pool, self._demand, cached_tokens, excluded, search_round, now, self._rng
         )
+        self._is_round_strict = False
         for gpu, cost in costs.items():
             holder_wait_s = _HOLDER_WAIT_S if gpu in cached_tokens else 0.0
-            reservations.reserve(gpu, cost, max(self._queue_s, holder_wait_s))
+            due_at = self._get_due_time(gpu, round_number, now)
+            self._is_round_strict |= due_at < self._demand.deadline_at
+            reservations.reserve(gpu, cost, max(self._queue_s, holder_wait_s), due_at)
+
+    def _get_due_time(self, gpu: Gpu, round_number: int, now: float) -> float:
+        """Return by when a pull must promise the first token.
+
+        Other grants may overtake a hold until it would miss this time. So in a burst, the rounds
+        before the widest ask for the target and not for the deadline.
+        """
+        demand = self._demand
+        if not demand.is_in_burst or not demand.is_interactive or demand.is_above_share:
+            return demand.deadline_at
+        target_at = (
+            demand.started_at - demand.waited_s + TARGET_FIRST_TOKEN_S - _BURST_TARGET_MARGIN_S
+        )
+        prefill_s = demand.prompt.token_count / gpu.state.prefill_tokens_per_s
+        is_feasible = now + 2 * gpu.node.health.rtt_s + prefill_s + _GRANT_MARGIN_S < target_at
+        is_strict = is_feasible and round_number < ROUND_COUNT and self._rtt_s <= GRAY_RTT_S
+        return min(target_at, demand.deadline_at) if is_strict else demand.deadline_at
 
     async def _wait_for_saving(
         self, list_candidates: Callable[[], Iterable[Reservation]], timeout_at: float
@@ -277,7 +313,8 @@ class _Search:
         limit_at = demand.deadline_at
         if demand.is_interactive and first_token_at < target_at:
             limit_at = min(limit_at, target_at)
-        margin_s = _GRANT_MARGIN_S + self._get_lag_s()
+        margin_s = _BURST_GRANT_MARGIN_S if demand.is_in_burst else _GRANT_MARGIN_S
+        margin_s += self._get_lag_s()
         grant_at = max(now, offer.needed_at) + limit_at - first_token_at - margin_s
         # If the offer's link closes during the wait, the refusal must still be on time.
         return min(grant_at, self._refuse_at)

@@ -94,20 +94,24 @@ class ReservationSet:
         self.by_gpu, self.unanswered, self.queued, self.offer = {}, {}, {}, None
         self._is_done, self._price_pull = bool, lambda pull: math.inf
 
-    def reserve(self, gpu: Gpu, estimated_cost: float, queue_s: float) -> None:
+    def reserve(
+        self, gpu: Gpu, estimated_cost: float, queue_s: float, due_at: float = math.inf
+    ) -> None:
+        """Ask for a first token by `due_at`, or by the deadline if that is earlier."""
         node, demand, now = gpu.node, self._demand, self._get_time()
         reservation = Reservation(self, gpu, estimated_cost)
         self.by_gpu[gpu] = node.receivers[reservation.handle] = reservation
         self.unanswered[reservation] = None
         node.health.start_probe(reservation.handle, now)
         link_delay_s = 2 * node.health.rtt_s
+        time_left_s = min(due_at, demand.deadline_at) - now - link_delay_s - _DEADLINE_MARGIN_S
         node.link.send(
             Reserve(
                 reservation.handle,
                 gpu.index,
                 demand.prompt.token_count,
                 demand.prompt.prefixes,
-                int(1000 * (demand.deadline_at - now - link_delay_s - _DEADLINE_MARGIN_S)),
+                int(1000 * time_left_s),
                 int(1000 * (_HOLD_S + link_delay_s)),
                 int(1000 * queue_s),
                 demand.priority,

@@ -15,6 +15,7 @@ from hearthline.router.demand import TARGET_FIRST_TOKEN_S, Demand, compute_deadl
 from hearthline.router.first_grant import TOLERATED_LATENESS_S, FirstGrant, plan_first_grant
 from hearthline.router.key_lookup import KeyLookup
 from hearthline.router.lifecycle import OwnedRequest
+from hearthline.router.link_health import GRAY_RTT_S
 from hearthline.router.overload import Admission, Load, OverloadControl, measure_occupancy
 from hearthline.router.ownership import OwnedRequests
 from hearthline.router.pools import Pool
@@ -180,7 +181,7 @@ class SubmissionHandler:
             expects_room=admission is Admission.LONG_SEARCH,
             is_deadline_default=not submission.deadline_ms,
             waited_s=submission.waited_s,
-            is_in_burst=self._placing_count > _BURST_SEARCH_SHARE * len(self._requests),
+            is_in_burst=self._detect_burst(pool),
         )
         grant = await self._find_timely_offer(demand, waited_s)
         # Tight deadlines, missing links and slow links are not the fleet's load.
@@ -191,6 +192,11 @@ class SubmissionHandler:
         if not grant:
             raise RequestError(failures.FLEET_BUSY)
         return grant, demand.deadline_at - demand.started_at
+
+    def _detect_burst(self, pool: Pool) -> bool:
+        """On gray links, searches overlap without any burst."""
+        has_many_searches = self._placing_count > _BURST_SEARCH_SHARE * len(self._requests)
+        return has_many_searches and pool.typical_rtt_s <= GRAY_RTT_S
 
     async def _find_timely_offer(self, demand: Demand, waited_s: float) -> FirstGrant | None:
         """Search, and drop an offer that a stall of the router has made too late."""
