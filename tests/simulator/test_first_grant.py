@@ -3,14 +3,23 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.journal import keys
 from hearthline.journal.requests import RequestJournal
 from hearthline.router.lifecycle import OwnedRequest
 from hearthline.router.node_link import NodeLink
+from hearthline.router.saturation import LoopLag
+from hearthline.router.submissions import SubmissionHandler
 from hearthline.testbed.scenario import Journal, Metro
 from hearthline.testbed.simulator.scheduler import Process
-from tests.support.simulator import METRO, create_cluster, run_requests, submit_request
+from tests.support.simulator import (
+    METRO,
+    create_cluster,
+    create_request,
+    run_requests,
+    submit_request,
+)
 
 MAX_START_DELAY_S = 1.05
 """The deadline of 0.8 s, the tolerances of the router and the node, and the link's delay."""
@@ -150,3 +159,17 @@ def test_keyed_request_is_not_refused_for_a_slow_commit(monkeypatch):
     run, (record,) = run_submissions(create_cluster(), "key", 0)
     assert record.calls[0].result == "completed"
     assert run.audit.traces[record.request_id].outcome.attempt == 1
+
+
+@pytest.mark.parametrize("waited_s", [0.5, 0.6])
+def test_timely_grants_of_a_backlog_are_not_rejected(monkeypatch, waited_s):
+    """A backlog is a burst, whose reservations ask for less time than the deadline leaves."""
+    submit = SubmissionHandler.submit
+    monkeypatch.setattr(
+        SubmissionHandler,
+        "submit",
+        lambda handler, submission: submit(handler, replace(submission, waited_s=waited_s)),
+    )
+    monkeypatch.setattr(LoopLag, "get_backlog_age_s", lambda *_: waited_s)
+    run = run_requests(create_cluster(), [create_request(index, 0, 5, 20) for index in range(12)])
+    assert [trace.outcome.attempt for trace in run.audit.traces.values()] == [1] * 12

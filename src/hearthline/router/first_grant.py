@@ -62,5 +62,6 @@ def plan_first_grant(
     health = offer.gpu.node.health
     if health.is_gray:
         return FirstGrant(offer, send_by)  # After a retransmission, a move would start even later.
-    overrun_s = TOLERATED_LATENESS_S + _NODE_MARGIN_S + 2 * health.rtt_s - waited_s
+    reject_at = deadline_at - waited_s + TOLERATED_LATENESS_S + _NODE_MARGIN_S
+    overrun_s = reject_at - offer.due_at + 2 * health.rtt_s
     return FirstGrant(offer, send_by, round(1000 * overrun_s))

@@ -24,13 +24,24 @@ _DEADLINE_MARGIN_S = 0.03
 class Reservation:
     """One reservation. Once it is pulled, it is an offer that can be granted or released."""
 
-    __slots__ = ("_owner", "cost", "first_token_s", "gpu", "handle", "needed_at", "prefill_s")
+    __slots__ = (
+        "_owner",
+        "cost",
+        "due_at",
+        "first_token_s",
+        "gpu",
+        "handle",
+        "needed_at",
+        "prefill_s",
+    )
 
     def __init__(self, owner: "ReservationSet", gpu: Gpu, cost: float) -> None:
         self.gpu = gpu
         self.handle = gpu.node.allocate_handle()
         self.cost = cost
         """Estimated until the pull arrives."""
+        self.due_at = 0.0
+        """The time of the first token that the node was asked for."""
         self.needed_at = 0.0
         """Until then a grant would only wait behind the GPU's backlog and its other holds."""
         self.first_token_s = 0.0
@@ -104,7 +115,8 @@ class ReservationSet:
         self.unanswered[reservation] = None
         node.health.start_probe(reservation.handle, now)
         link_delay_s = 2 * node.health.rtt_s
-        time_left_s = min(due_at, demand.deadline_at) - now - link_delay_s - _DEADLINE_MARGIN_S
+        reservation.due_at = min(due_at, demand.deadline_at)
+        time_left_s = reservation.due_at - now - link_delay_s - _DEADLINE_MARGIN_S
         node.link.send(
             Reserve(
                 reservation.handle,
