@@ -1,4 +1,4 @@
-# Gray links: detection time, and the router's own lag
+# Gray links: detection, the return to work, and the router's own lag
 
 ## Detection within 2 s
 
@@ -29,6 +29,36 @@ Gray verdicts alone rose by 29 and 39% on three seeds, because an unresponsive l
 
 The first figures came from a temporary log line. Routers now log each verdict, and the report times those lines. It takes the
 last verdict of a fault, so that one which was withdrawn does not count.
+
+## Work within 30 s of healing
+
+At 1x, the report said that some healed homes got no work for over 30 s. The guess was leftover state: a round trip, a penalty or
+a stale report. There was none. From 3 to 5 s after the healing, each class's mean round trip was within 0.1 ms of its value before the fault,
+and its penalty within 2 ms. Engine starts from 3 to 20 s after the 20% event of `quarter/gray-links.toml`, for a home with one GPU (simulated, seeds 201 to 233):
+
+| GPU | Never gray | Healed |
+|---|---|---|
+| RTX 3060 | 2.8, and none in 8% of the homes | 2.6, and none in 7% |
+| RTX 4070 | 5.4 | 5.4 |
+| RTX 3090 | 12.5 | 12.0 |
+| RTX 4090 | 12.4 | 12.5 |
+| RTX 5090 | 26.0 | 25.0 |
+
+There were two other causes.
+
+1. **The report was wrong.** An event's targets include permanently gray homes, which never heal and rightly get no streams. They
+   made `return_max_s` infinite after every event on all links. It now omits them, as the times of detection and healing did.
+2. **An RTX 3060 rarely ranks best**, gray or not. With the corrected figure, 13 of 3,947 healed homes waited over 20 s, all of that class, and one for 37.6 s.
+
+| Option | Result |
+|---|---|
+| Count the verdict as the return | Not built: a ping shows nothing about prompts and tokens |
+| Give every idle home a request every 20 s | Not built: at a light load, most requests would be placed that way |
+| Prefer a home as soon as it heals | Not built: most homes have work within a second anyway, and a flapping link would attract work |
+| **From 5 s after the healing, prefer an idle home once, for a request that it can start within 500 ms** | The slowest of the 3,947 took 15.3 s |
+
+After the healings, 10 of 86,578 requests missed 800 ms, against 9 before. The median first token in those seconds rose from 261 to 266 ms.
+A home still waits if no request suits it: an RTX 3060 needs a prompt below about 650 tokens.
 
 ## Lag is not link delay
 
