@@ -75,7 +75,8 @@ Version 1.2.0 needed four workarounds, which is a high price for 5%:
   small frames waited for a round trip, from the change to aiofastnet through release 0.3.0.
 - An open transport prints an error during interpreter shutdown. The router aborts its transports first.
 
-To return to uvloop's transports, call `loop.connect_accepted_socket` in the listener.
+To return to uvloop's transports, call `loop.connect_accepted_socket` in the listener, and `loop.create_connection` in
+`TlsNetwork.dial`, which has used aiofastnet [since release 0.6.0](herding.md).
 
 ## Second attempt: the cost is cache misses
 
