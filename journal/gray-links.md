@@ -58,6 +58,8 @@ There were two other causes.
 | **From 5 s after the healing, prefer an idle home once, for a request that it can start within 500 ms** | The slowest of the 3,947 took 15.3 s |
 
 After the healings, 10 of 86,578 requests missed 800 ms, against 9 before. The median first token in those seconds rose from 261 to 266 ms.
+On real processes, alternating on seeds 8601 to 8603, the slowest home took 6.0, 6.9 and 6.6 s. With release 0.5.0 and the corrected figure it
+took 7.7 s, more than the run's last 20 s, and 21.8 s.
 A home still waits if no request suits it: an RTX 3060 needs a prompt below about 650 tokens.
 
 ## Lag is not link delay
