@@ -1,12 +1,8 @@
 # The independent check
 
-The whole check last ran at commit 742531c, with 48,903 requests in 224,059 calls. It found no lost or
-changed outcome, no splice, no breach of a power lease and no stalled recovery. **Two findings are open:** a
-refused request can still be billed, and a starved router can start a request late. See
-[Open findings](#open-findings). After the last fix, nine runs passed at commit 8f74852, with 21,193 requests.
-
-Two runs were repeated at commit 5cbdba1, with seed 303 and 8,420 requests. The overload passed. The mixed faults failed on the first
-open finding: one refused request was billed.
+The whole check last ran at commit 29c19d4, with a new seed: 37 runs, with 51,426 requests in 231,122 calls and 1,048 faults.
+It found no lost or changed outcome, splice, breach of a power lease, stalled recovery, late start or billed refusal, apart from
+the [documented limits](#limits-that-remain). A 38th run starves the routers, and **243 of its 975 refusals came late**.
 
 ## Problem
 
@@ -26,6 +22,8 @@ independent.
 | Moves | Work on a lost home is neither dropped nor duplicated |
 | API | One key is one request. A cancel is final, a delete gives 410, and tenants are isolated. Codes, headers and limits are as documented |
 | Operations | One usage record for each outcome. Replicas recover from empty and old disks. `up` keeps keys and outcomes and leaves no process. Logs are JSON and hold no prompt |
+| Billing | A refusal is not billed. A completion that a client received is billed exactly once |
+| Stalls | A request whose grant a router's stall made late is refused, and a retry with its key runs it once |
 | Retention | An outcome expires with 410, and never early. Erased text does not return |
 | Deadlines | A client's deadline never changes. Only slow links or GPUs stretch a default one. A burst that fits is accepted |
 | Routers | Attempts are adopted within 4 s and not regenerated. A rolling restart loses no stream |
@@ -117,9 +115,9 @@ one bad disk, a second fetch, and a comparison with the usage export.
 | Routers | Each is drained, interrupted, killed, paused and partitioned. Another run stops routers 24 times | None regenerated. The slowest resume after a kill took 2.58 s |
 | Disks, nine runs | All followers' disks are bad; a disk is copied or lost during a rejoin; a lagging minority is paused; no router has a watermark; logs have snapshots and several segments | All replicas voted again within 17 s |
 | Slow | Round trips of up to 3 s to the journal and 0.9 s to homes, or 0.3 s with 3% loss | The slowest busy reply took 0.82 s at the client |
-| Stalls | All routers pause for 0.17 to 6 s, or get 1% of the time. One pauses during its commits | **Both open findings** |
+| Stalls | All routers pause for 0.17 to 6 s, or get 1% of the time. One pauses during its commits | **[Two findings](#findings-that-release-05-left-open)** |
 | Bursts, overload | Twelve bursts of 96 on 96 slots. One tenant offers about 3x to 24 homes | 0 of 1,152 refused. The other tenants lost 0 of 705 |
-| Upgrades | From 0.4.0: rolling, with 3 and 5 replicas and faults at each mixed stage; cold, on etcd and SQLite | 9,230 requests. One hit the first open finding |
+| Upgrades | From 0.4.0: rolling, with 3 and 5 replicas and faults at each mixed stage; cold, on etcd and SQLite | 9,230 requests. One refused request was billed |
 | Interface | Bad input, the official SDK, pipelining | 24 of 24 |
 
 Five bugs were planted together, and each was reported: a 4.5 s lease (120 violations), a stream that continues on the
@@ -140,6 +138,81 @@ deleted, and one injected too few faults. Both versions count in the totals. Fiv
 | A late start of a keyed request, with a slow journal | P4 allows it, since the grant follows the commit. It must start within 0.25 s of its acknowledgement |
 | A billed request with a key that got only `journal_unavailable` | It is by design, and now documented. 66 did |
 | A repeat that says `in_progress`, in an upgrade | Counted separately for a router of 0.4.0, and still a violation for a new one |
+
+## The check of release 0.6
+
+Another model reviewed that recorder and checker, kept every run, and made release 0.5.0 the old one. Four gaps were closed:
+
+| Gap | Now |
+|---|---|
+| The recorder's lag was subtracted from P4's times | They are the kernel's times of the request and the reply (`TCP_INFO`), with nothing subtracted. The recorders have their own core, and mixed faults, rolling upgrades, bursts and the overload run alone on four cores |
+| Only a fetch identified a refused request, and a fetch now bills it | A watch on the journal lists every committed ID. Usage is exported before any such fetch, and each ID must get one record |
+| A late start was excused if the pause began after the request was sent, or if its key was repeated later | Both are judged. A start is late from 0.25 s after the deadline |
+| Nothing compared the replicas, or the retry headers of a 503 | Each run on etcd ends by comparing all replicas' keys and versions. Every refusal must be retryable |
+
+These runs try to break the [two fixes](refusals.md). Their requests are streaming, blocking or background, and half have a key. Each client then
+stays silent, or returns through several routers at once to repeat, fetch, replay, cancel or delete: during the fault, at the sealing or at the expiry.
+
+| Run | What happens | Release 0.5.0 | At 29c19d4 |
+|---|---|---|---|
+| Commits | With commits in flight, a router is paused, killed, stopped, cut off from the journal in either direction, or restarted during an outage | 35 refusals and 11 unanswered calls billed | 0 |
+| Expiry | The same, with 8 s of retention | 26 and 45 | 0 |
+| Commits in an upgrade | The same, at each stage of a rolling upgrade and after a rollback | | Only the limits below |
+| Steps, on SQLite | A wrapper blocks the router for 0.5 to 3.5 s before or after a grant, or before, during or after a commit. Another process holds the write lock | 18 late starts, 8 billed | 0 |
+| Steps, with one router | 6.5 s, which closes its links but not its session | 2 late starts | 0 |
+| Steps, with a slow journal | About 1 s, and a round trip of 0.36 s | 14 late starts | 0 |
+| Backlog | Bursts wait in their sockets for 0.3 to 0.65 s | | 0 of 180 moved |
+
+Three runs were repeated on both releases: two seeds alternately with commit ecff9e1, and one with 29c19d4. Late refusals include those of repeats.
+
+| Stalls | Release | Offered | Accepted | Late starts | Late refusals |
+|---|---|---|---|---|---|
+| All routers run for 2 ms in every 222 | 0.5.0 | 1,664 | 1,241 | 2, 0, 3 | 462 |
+| | 0.6.0 | 1,718 | 1,328 | 0 | 479 |
+| Eight duty cycles, and 16 stalls inside bursts | 0.5.0 | 5,641 | 3,370 | 44, 116, 71 | 2,833 |
+| | 0.6.0 | 5,511 | 3,373 | 0 | 2,896 |
+| 75 stalls at exact steps, on etcd | 0.5.0 | 1,886 | 1,454 | 25, 28, 29 | 302 |
+| | 0.6.0 | 1,955 | 1,438 | 0 | 405 |
+
+**P4's 800 ms.** Of 9,277 refusals by routers that were neither paused nor cut off, the slowest took 836 ms. The rule allows 850, because
+it also counts the wait in the socket, which the promise does not. The mixed runs and rolling upgrades had 1,970, and 33 of them took over 800 ms,
+all in one burst beside two frozen homes. With three clusters on the same four cores, at commit 9786827, **63 took up to 1.02 s**.
+The run with 60 of them was repeated alone with the same seed, and its slowest took 0.31 s. A router's wait for a core has been recorded since.
+
+The last work above a budget was seen 2.52 s after its cut. The slowest resume after a kill took 3.46 s, and 3.97 s at commit 9786827, both on shared cores.
+No run has more than 24 homes, fills a disk, drops unsynced writes or aims at a rolled-back vote.
+
+The five earlier bugs were planted again, and each was reported. So were a fetch that bills nothing (37 wrong records), and an
+expiry that omits or repeats the record (49 and 20). Three rules changed after they failed, one changed beforehand, and the recorder had a bug:
+
+| Reported | Why it changed |
+|---|---|
+| A regeneration after the only router was paused for 6.5 s | An outage of several routers was already exempt. That of the only one now is too |
+| A billed non-streaming call that got no reply | Counted separately if the outcome was committed before the connection broke |
+| A received completion with the status `never_fetched` | Counted separately if only routers of 0.5.0 served it |
+| Nothing yet: a request that got only `router_stalled` reached an engine | An adopter may run it. It must still be unbilled, and a 429 must still start and store nothing |
+| A cancellation that nobody had asked for | The HTTP library had silently repeated a delete, and reported only the refused second connection |
+
+### Limits that remain
+
+- A router that is paused or starved refuses late. With six busy loops for each core, the slowest refusal took 1.43 s, and the late ones
+  spent about 85% of their time waiting for a core. No request started late, against 66 with release 0.5.0.
+- A non-streaming call is billed once its outcome commits, even if its router dies before the reply: 4 were.
+- During an upgrade, a router of 0.5.0 bills as before (25 unacknowledged requests), and serves a deferred completion without billing it (12).
+- A request with a key starts after its commit, so a slow journal can make it late: 2 were.
+- A request with a key can run after a `router_stalled`, if another router has adopted it: 2 did, unbilled.
+- A repeat of a key bills the request even if that repeat gets no 200. It happened once, at commit fdb37d1.
+
+## Findings in release 0.6
+
+All were reproduced, and are fixed.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| **P4:** after a stall of 6.5 s, an accepted request started 5.7 s late | The node had closed the link, so no rejection arrived, and the request moved | After a stall, any loss of the first attempt is a refusal |
+| **P4:** 8 of 9 keyed requests started up to 0.8 s late, after a stall and a slow commit | The stall was forgotten after 0.3 s, so the journal was blamed | Any stall since the submission counts |
+| 322 replies of 503 had no `retry-after-ms`, as in release 0.5.0 | A router without the registry refused during authentication | That path adds the delay |
+| **P4, new at 630bb03:** 108 of 180 accepted requests moved, after stalls of up to 0.65 s | A burst's reservation asked for less than the deadline, and the grant's limit counted from there. Nodes rejected timely grants | The limit allows for the difference |
 
 ## Findings in release 0.5
 
@@ -201,12 +274,13 @@ Considered for the first finding, and not built: replying busy when a rejection 
 acknowledgement. On real links it usually arrives later, and a power cut would cause busy replies on an
 idle fleet.
 
-## Open findings
+## Findings that release 0.5 left open
+
+Release 0.6 [fixed](refusals.md) the first two.
 
 - **A request without a key can get 503 `journal_unavailable` with `x-should-retry: true`, and still run and be billed.**
   Its router was paused during the commit and lost its session, and the adopter cannot know that nobody acknowledged the
-  record. A targeted run had 6 of 12, and release 0.4.0 had 8 of 12. It also happened once by chance. It is now documented,
-  and an idempotency key avoids a second run.
+  record. A targeted run had 6 of 12, and release 0.4.0 had 8 of 12. It also happened once by chance.
 - **A starved router can start a request late**, if a stall falls between its last check and the grant. With 2 ms of each
   222 ms, 1 to 10 of about 500 accepted requests did, by up to 2.8 s. Release 0.4.0 had 16 and 26.
 - Release 0.4's empty `Error in sys.excepthook` did not appear in 24 stops under load, on either release. A probable cause was
@@ -256,3 +330,16 @@ checker and scenarios are unchanged. The source was broken in ten ways, and the 
 | A slow lookup of a key; a home that calls requests invalid; one of two killed replicas returns | Stricter | Unchanged |
 | Admission, trailing fields, a remembered stall, full disks, the wait for a learner | They follow changed signatures and files | Unchanged |
 | Huge pages keep the heap's content | Deleted with its feature | |
+
+The tests and harnesses that release 0.6 changed were compared up to commit 29c19d4. None is weaker, and the project's checker
+and scenarios are unchanged. The source was broken in ten ways, and the tests of the changed code caught nine.
+
+| Test | Verdict | Now |
+|---|---|---|
+| Two queries bill a deferred completion once | Too weak: it passed without the compare-and-swap | Reported |
+| Overload control: goodput when slots limit the fleet | Stricter: 95% again, instead of 93% | Unchanged |
+| The simulator's audit | It accepts deferred usage and a released key, and has two new rules for billing | Unchanged |
+| Supervisors with watermarks; the random faults of replicas | Stricter: no stale log may start, and one excuse for a wait is gone | Unchanged |
+| Three tests of the recovery without a copy | Deleted with their feature | |
+| A gray event's return time | It omits homes whose links never heal, so its figures are not comparable with earlier ones | Unchanged |
+| A benchmark with more routers than cores | etcd gets its own cores, and packets can only be later. No limit or workload changed | Unchanged |
