@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -56,3 +57,23 @@ async def test_each_completion_gets_one_record_with_tokens_only_if_it_was_served
         (request_id, *(("completed", 3) if request_id in served_ids else ("never_fetched", 0)))
         for request_id in sorted(outcomes)
     ]
+
+
+async def test_query_that_another_overtakes_bills_nothing(tmp_path):
+    async with open_store_with_sessions(tmp_path) as store:
+        journal, work = RequestJournal(store), build_work()
+        outcome, usage = build_ending(work)
+        outcome = replace(outcome, is_usage_deferred=True)
+        await journal.finalize(await journal.create(work, RECORD, b"body"), outcome, usage)
+
+        async def transact_after_another_query(transaction):
+            if transaction.puts:
+                assert await journal.bill(outcome, 300.0)
+                await retention.seal_receipts(store, RECEIPTS)
+            return await store.transact(transaction)
+
+        slow_journal = RequestJournal(SimpleNamespace(transact=transact_after_another_query))
+        assert await slow_journal.bill(outcome, 301.0)
+        await retention.seal_receipts(store, RECEIPTS)
+        records, _ = await retention.read_usage(store, 0, 10)
+    assert records == [replace(usage, finished_at=300.0)]
