@@ -53,6 +53,9 @@ The independent check broke the first version twice. A stall of over 5 s closes 
 moved and started 5.7 s late. Any loss after a stall now refuses it. And the router looked for a stall only in the last 0.3 s,
 so one that a commit of 0.36 s followed counted as a slow journal: 8 of 9 such requests started late.
 
+It also caught a conflict with the placement of bursts, whose reservations ask for less time than the deadline. The node's limit counted from
+that time, so after stalls of about 0.6 s it rejected 108 of 180 timely grants. The limit now allows for the difference.
+
 ## `router_stalled` was never retried
 
 The first test that asserted the retry header of this refusal failed. The code was missing from the set of transient ones, although

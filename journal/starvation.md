@@ -105,3 +105,20 @@ At that rate, a collection at the threshold of 200,000 objects would take about 
 it, so it was made rarer. Each refused dial to etcd left 16 objects, among them the batch with its prompts. Each
 closed link and each failed handshake kept its TLS buffers. After `quarter/journal-3.toml` a router now has about
 260 unreachable objects; the failed dials of one bootstrap used to leave about 4,000.
+
+## Results of release 0.4
+
+The `quarter/` metro ran at 113 requests/s on 8 cores, with its routers pinned to one core and its
+replicas to another. Busy loops shared those cores for 20 s, in which about 2,270 requests arrived. Release 0.3.0 alternated
+with commit 370b27d (seeds 2 to 4, first case) or d9d4dfd (seed 2). Recovery ends with the last second that had over three late or refused requests.
+
+| Starved | Release | Completed | On time | Refusal p50 | P4 violations | Recovered after |
+|---|---|---|---|---|---|---|
+| Routers and journal, to about a third of their CPU time | 0.3.0 | 602, 396, 211 | 85, 36, 21 | 0.64, 0.36, 0.41 s | 186, 41, 226 | 1, 2, 2 s |
+| | Now | 654, 733, 901 | 246, 83, 133 | 0.18, 0.22, 0.24 s | **2, 18, 16** | 1, 1, 0 s |
+| All routers, to 6% of a core each | 0.3.0 | 277 | 50 | 3.8 s | 1,930 | 6 s |
+| | Now | 329 | 37 | **1.2 s** | **564** | 4 s |
+| One router, to 5% of a core | 0.3.0 | 2,265 | 1,994 | 3.8 s | 250 | 2 s |
+| | Now | 2,233 | **1,742** | **1.0 s** | **73** | 0 s |
+
+Every accepted request completed, and no stream restarted. [refusals.md](refusals.md) ended the late starts.
