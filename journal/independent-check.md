@@ -336,7 +336,7 @@ and scenarios are unchanged. The source was broken in ten ways, and the tests of
 
 | Test | Verdict | Now |
 |---|---|---|
-| Two queries bill a deferred completion once | Too weak: it passed without the compare-and-swap | Reported |
+| Two queries bill a deferred completion once | Too weak: it passed without the compare-and-swap | A test was added, and fails without it |
 | Overload control: goodput when slots limit the fleet | Stricter: 95% again, instead of 93% | Unchanged |
 | The simulator's audit | It accepts deferred usage and a released key, and has two new rules for billing | Unchanged |
 | Supervisors with watermarks; the random faults of replicas | Stricter: no stale log may start, and one excuse for a wait is gone | Unchanged |
