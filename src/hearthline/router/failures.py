@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from hearthline.protocol.errors import Failure
+from hearthline.protocol.errors import Failure, RequestError
 
 _RETRY_AFTER_S = 0.8
 
@@ -53,11 +53,11 @@ NO_CAPACITY = Failure(503, "no_capacity", "The request had to move, and no GPU t
 TIMED_OUT = Failure(504, "request_timeout", "The request ran longer than the limit.")
 
 
-def add_retry_delay(failure: Failure, add_jitter: Callable[[float], float]) -> Failure:
-    """Mark a refusal as transient. SDKs obey the delay exactly, so it carries the jitter."""
-    if failure.status not in (429, 503):
-        return failure
-    return replace(failure, retry_after_ms=round(1000 * add_jitter(_RETRY_AFTER_S)))
+def create_client_error(failure: Failure, add_jitter: Callable[[float], float]) -> RequestError:
+    """A refusal gets a retry delay. SDKs obey the delay exactly, so it carries the jitter."""
+    if failure.status in (429, 503):
+        failure = replace(failure, retry_after_ms=round(1000 * add_jitter(_RETRY_AFTER_S)))
+    return RequestError(failure)
 
 
 def describe_abandonment(request_id: str, attempt: int | None, next_attempt: int) -> Failure:

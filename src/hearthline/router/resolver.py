@@ -69,9 +69,7 @@ class Resolver:
             failure = failures.JOURNAL_UNAVAILABLE
             if isinstance(error, RequestError):
                 failure = error.failure
-            raise RequestError(
-                failures.add_retry_delay(failure, self._context.runtime.add_jitter)
-            ) from None
+            raise failures.create_client_error(failure, self._context.runtime.add_jitter) from None
         finally:
             self.active_count -= 1
 

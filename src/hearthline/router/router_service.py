@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from hearthline.journal.records import Outcome, RequestInfo
-from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from hearthline.router.context import RouterContext
 from hearthline.router.outcomes import was_refused
@@ -43,7 +43,9 @@ class RouterService:
         try:
             return self._tenants.authenticate(api_key)
         except RequestError as error:
-            raise self._create_refusal(error.failure) from None
+            raise failures.create_client_error(
+                error.failure, self._context.runtime.add_jitter
+            ) from None
 
     def list_models(self) -> list[str]:
         return self._context.fleet.list_models()
@@ -54,7 +56,9 @@ class RouterService:
             return accepted
         state = await self.describe(submission.tenant, accepted)
         if isinstance(state, Outcome) and was_refused(state):
-            raise self._create_refusal(failures.KEY_RELEASED)
+            raise failures.create_client_error(
+                failures.KEY_RELEASED, self._context.runtime.add_jitter
+            )
         return state
 
     def abandon(self, request_id: str) -> None:
@@ -91,9 +95,6 @@ class RouterService:
 
     async def delete(self, tenant: str, request_id: str) -> None:
         await self._resolver.resolve_query(Query(Operation.DELETE, tenant, request_id))
-
-    def _create_refusal(self, failure: Failure) -> RequestError:
-        return RequestError(failures.add_retry_delay(failure, self._context.runtime.add_jitter))
 
     async def _get_outcome(self, query: Query, sink: Sink | None = None) -> Outcome:
         answer = await self._resolver.resolve_query(query, sink)

@@ -61,7 +61,7 @@ class SubmissionHandler:
         if not isinstance(result, Failure):
             return result
         self._context.metrics.refusals.labels(result.code).inc()
-        raise RequestError(failures.add_retry_delay(result, self._context.runtime.add_jitter))
+        raise failures.create_client_error(result, self._context.runtime.add_jitter)
 
     def abandon(self, request_id: str) -> None:
         request = self._requests.get_request(request_id)

@@ -46,8 +46,7 @@ def commit_whole_log(etcd_directory: Path) -> None:
     tail = read_log_tail(etcd_directory)
     if not (tail and tail.position):
         raise FileNotFoundError(f"{etcd_directory} has no Raft log")
-    term = max(tail.term, tail.position.term)
-    state = encode_integers(term, tail.vote, tail.position.entry_index)
+    state = encode_integers(_get_latest_term(tail), tail.vote, tail.position.entry_index)
     with tail.segment_path.open("r+b") as file:
         file.truncate(tail.end_offset)
         _append_records(file, tail, [], state)
@@ -133,7 +132,7 @@ def skip_terms(tail: LogTail) -> None:
 
     A log with an invalid record stays unchanged, because overwriting it would hide it from etcd.
     """
-    term = max(tail.term, (tail.position or EMPTY_LOG).term) + _RESTART_TERM_INCREMENT
+    term = _get_latest_term(tail) + _RESTART_TERM_INCREMENT
     with tail.segment_path.open("r+b") as file:
         file.seek(tail.end_offset)
         remainder = file.read()
@@ -141,11 +140,15 @@ def skip_terms(tail: LogTail) -> None:
             _append_records(file, tail, [], encode_integers(term, 0, tail.commit_index))
 
 
+def _get_latest_term(tail: LogTail) -> int:
+    return max(tail.term, (tail.position or EMPTY_LOG).term)
+
+
 def _append_in_new_term(
     tail: LogTail, entries: Sequence[bytes], source_term: int, commit_index: int
 ) -> None:
     """Replace the last segment atomically, so that no crash leaves `entries` without the state."""
-    term = max(source_term, tail.term, (tail.position or EMPTY_LOG).term) + _TERM_INCREMENT
+    term = max(source_term, _get_latest_term(tail)) + _TERM_INCREMENT
     output_path = tail.segment_path.with_suffix(".tmp")
     with tail.segment_path.open("rb") as segment, output_path.open("wb") as file:
         os.posix_fallocate(file.fileno(), 0, _SEGMENT_BYTES)
