@@ -12,9 +12,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hearthline.protocol.messages import GpuState
-from hearthline.router.admission import HedgeBudget, TokenBucket
-from hearthline.router.fair_shares import FairShares, Shedding, compute_fair_level
-from hearthline.router.overload import Admission, Load, OverloadControl, measure_occupancy
+from hearthline.router.admission.fair_shares import FairShares, Shedding, compute_fair_level
+from hearthline.router.admission.overload import Admission, Load, OverloadControl, measure_occupancy
+from hearthline.router.admission.rate_limits import HedgeBudget, TokenBucket
 
 CAPACITY_PER_S = 100
 SERVICE_S = 4

@@ -17,9 +17,9 @@ from hearthline.protocol.messages import (
     Report,
     Reserve,
 )
-from hearthline.router.demand import Demand
-from hearthline.router.fleet import Fleet
-from hearthline.router.placement import Placer
+from hearthline.router.fleet.fleet import Fleet
+from hearthline.router.placement.demand import Demand
+from hearthline.router.placement.search import Placer
 from tests.support.node import run_in_virtual_time
 
 RTT_S = 0.02

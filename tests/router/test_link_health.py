@@ -1,6 +1,6 @@
 import pytest
 
-from hearthline.router.link_health import HEALTHY_RTT_S, LinkHealth, Reputation
+from hearthline.router.fleet.link_health import HEALTHY_RTT_S, LinkHealth, Reputation
 
 
 def feed_samples(health, *samples_s):

@@ -7,14 +7,14 @@ import pytest
 
 from hearthline.journal.sessions import Member
 from hearthline.protocol.messages import TenantCounts
-from hearthline.router.load_exchange import (
+from hearthline.router.admission.overload import Admission, Load
+from hearthline.router.admission.tenants import Tenants
+from hearthline.router.cluster.load_exchange import (
     MAX_RECIPIENT_COUNT,
     MAX_SHARED_TENANT_COUNT,
     MIN_REQUEST_COUNT,
     LoadExchange,
 )
-from hearthline.router.overload import Admission, Load
-from hearthline.router.tenants import Tenants
 
 
 def create_exchange(router_count=2, index=0):

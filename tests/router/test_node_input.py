@@ -17,8 +17,8 @@ from hearthline.protocol.messages import (
     Hello,
     Prefix,
 )
-from hearthline.router.attempt import Attempt
-from hearthline.router.fleet import Fleet
+from hearthline.router.fleet.fleet import Fleet
+from hearthline.router.requests.attempt import Attempt
 from hearthline.runtime import Runtime
 from tests.support.mock_node import IDLE_STATES
 

@@ -10,9 +10,9 @@ import uvloop
 
 from hearthline.protocol.listener import Listener
 from hearthline.protocol.sliced_reader import ONSET_LAG_S
-from hearthline.router.context import RouterContext
-from hearthline.router.reservations import ReservationSet
-from hearthline.router.saturation import CommitLag, LoopLag
+from hearthline.router.admission.saturation import CommitLag, LoopLag
+from hearthline.router.placement.reservations import ReservationSet
+from hearthline.router.requests.context import RouterContext
 from hearthline.runtime import Runtime
 
 CONNECTION_COUNT = 200
@@ -131,7 +131,9 @@ def test_stall_is_remembered_while_the_backlog_is_read_and_then_forgotten(monkey
             raise TimeoutError
         clock_s[0] += interval_s + delay_s
 
-    monkeypatch.setattr("hearthline.router.saturation.asyncio", SimpleNamespace(sleep=sleep))
+    monkeypatch.setattr(
+        "hearthline.router.admission.saturation.asyncio", SimpleNamespace(sleep=sleep)
+    )
     with pytest.raises(TimeoutError):
         uvloop.run(loop_lag.run(Runtime(get_time=lambda: clock_s[0])))
     assert stalls_s == [0, 6, 6, 6, 6, 6, 6, 0, 0]

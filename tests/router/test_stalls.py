@@ -6,9 +6,9 @@ from types import SimpleNamespace
 import pytest
 
 from hearthline.protocol.messages import StopReason
-from hearthline.router.link_health import Reputation
-from hearthline.router.outcomes import Loss
-from hearthline.router.stalls import StallDetector, Verdict
+from hearthline.router.fleet.link_health import Reputation
+from hearthline.router.requests.outcomes import Loss
+from hearthline.router.requests.stalls import StallDetector, Verdict
 
 
 @pytest.fixture

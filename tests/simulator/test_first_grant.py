@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from hearthline.journal import keys
 from hearthline.journal.requests import RequestJournal
-from hearthline.router.lifecycle import OwnedRequest
-from hearthline.router.node_link import NodeLink
-from hearthline.router.saturation import LoopLag
-from hearthline.router.submissions import SubmissionHandler
+from hearthline.router.admission.saturation import LoopLag
+from hearthline.router.fleet.node_link import NodeLink
+from hearthline.router.requests.lifecycle import OwnedRequest
+from hearthline.router.requests.submissions import SubmissionHandler
 from hearthline.testbed.scenario import Journal, Metro
 from hearthline.testbed.simulator.scheduler import Process
 from tests.support.simulator import (

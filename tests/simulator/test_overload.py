@@ -8,8 +8,8 @@ import pytest
 
 from hearthline.node.ledger import SlotLedger
 from hearthline.protocol.messages import Reserve
-from hearthline.router.overload import Admission, OverloadControl
-from hearthline.router.placement import Placer
+from hearthline.router.admission.overload import Admission, OverloadControl
+from hearthline.router.placement.search import Placer
 from hearthline.testbed.load.client import RetryingClient
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.scenario import Burst, GpuClass, Links, Metro, Workload, load_scenario

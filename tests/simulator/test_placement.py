@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.messages import Decline, Pull, Reserve
-from hearthline.router.placement import Placer
+from hearthline.router.placement.search import Placer
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
 from hearthline.testbed.report.stages import summarize_slowest
 from hearthline.testbed.scenario import GpuClass, Metro

@@ -11,9 +11,9 @@ from hearthline.journal.store import ABSENT, PRESENT, Transaction
 from hearthline.node.attempts import AttemptTable
 from hearthline.node.ledger import SlotLedger
 from hearthline.node.watchdog.enforcer import Enforcer
-from hearthline.router import lifecycle
-from hearthline.router.placement import Placer
-from hearthline.router.recovery import Recovery
+from hearthline.router.cluster.recovery import Recovery
+from hearthline.router.placement.search import Placer
+from hearthline.router.requests import lifecycle
 from hearthline.testbed.scenario import Event
 from hearthline.testbed.simulator.audit import Audit
 from hearthline.testbed.simulator.network import Host

@@ -41,7 +41,7 @@ def test_failure_prints_its_seed_its_trace_and_the_command_that_replays_it(monke
     def raise_error(*arguments):
         raise RuntimeError("planted")
 
-    monkeypatch.setattr("hearthline.router.attempt.sanitize_usage", raise_error)
+    monkeypatch.setattr("hearthline.router.requests.attempt.sanitize_usage", raise_error)
     result = CliRunner().invoke(main, ["simulate-faults", "--seeds", "7", "--trace"])
     assert result.exit_code == 1
     for expected in ("Grant(", "Seed 7 failed", "planted", "simulate-faults --seeds 7 --trace"):

@@ -37,7 +37,7 @@ def test_sealing_waits_until_a_pack_can_hold_its_long_requests_too():
 def test_nothing_is_packed_while_a_router_of_release_0_2_may_return(
     monkeypatch, arrival_s, pack_count
 ):
-    monkeypatch.setattr("hearthline.router.journal_maintenance._OLD_ROUTER_TIMEOUT_S", 30.0)
+    monkeypatch.setattr("hearthline.router.cluster.journal_maintenance._OLD_ROUTER_TIMEOUT_S", 30.0)
     cluster = create_cluster()
     heartbeat = Transaction(puts=[(keys.SESSION + b"~old", encode_value(Member("~old", "")))])
 

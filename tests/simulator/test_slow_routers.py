@@ -10,7 +10,7 @@ from hearthline.journal.records import Mode
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.store import QueueTimeoutError
 from hearthline.protocol.messages import Finish
-from hearthline.router.submissions import SubmissionHandler
+from hearthline.router.requests.submissions import SubmissionHandler
 from hearthline.testbed.scenario import Event, Links, Metro
 from hearthline.testbed.simulator.journal import SimulatedStore
 from tests.support.simulator import (

@@ -6,8 +6,8 @@ import contextlib
 import pytest
 
 from hearthline.journal import keys
-from hearthline.router.moves import MOVE_TIMEOUT_S
-from hearthline.router.readers import READER_TIMEOUT_S
+from hearthline.router.requests.moves import MOVE_TIMEOUT_S
+from hearthline.router.requests.readers import READER_TIMEOUT_S
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import Engines, Event

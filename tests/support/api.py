@@ -11,8 +11,8 @@ from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Chunk, Event
 from hearthline.router import failures
-from hearthline.router.readers import write_new_events
-from hearthline.router.service import Cursor, Sink, Submission
+from hearthline.router.requests.interfaces import Cursor, Sink, Submission
+from hearthline.router.requests.readers import write_new_events
 
 API_KEY = "test-key"
 MODEL = "test-model"

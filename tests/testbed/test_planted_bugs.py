@@ -7,8 +7,8 @@ import pytest
 
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
-from hearthline.router.router_service import RouterService
-from hearthline.router.service import Cursor
+from hearthline.router.requests.interfaces import Cursor
+from hearthline.router.service import RouterService
 from hearthline.testbed.simulator.configs import SimulationSettings
 from hearthline.testbed.simulator.panel import PanelClient
 from hearthline.testbed.simulator.runner import simulate_scenario

@@ -7,7 +7,7 @@ import click
 from hearthline.cli import _admin
 from hearthline.cli._admin import AdminError, MetroClient
 from hearthline.router.admin.schema import Overview
-from hearthline.router.homes import HomeState
+from hearthline.router.fleet.homes import HomeState
 
 _COLUMNS = ("ROUTER", "STATE", "REQUESTS", "STREAMS", "ACCEPTED", "REFUSED", "MOVES", "ADMIN URL")
 

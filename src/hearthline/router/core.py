@@ -12,22 +12,22 @@ from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
 from hearthline.journal.store import Store
 from hearthline.protocol.link import Link, LinkHandler, Network, Role
 from hearthline.protocol.messages import LINK_TIMEOUT_S, Ping
+from hearthline.router.admission.tenants import Tenants
+from hearthline.router.cluster.journal_maintenance import JournalMaintenance
+from hearthline.router.cluster.load_exchange import LoadExchange
+from hearthline.router.cluster.peers import Peers
+from hearthline.router.cluster.recovery import Recovery
+from hearthline.router.cluster.registry_follower import RegistryFollower
+from hearthline.router.cluster.resolver import Resolver
 from hearthline.router.config import RouterConfig
-from hearthline.router.context import RouterContext
-from hearthline.router.fleet import Fleet
-from hearthline.router.homes import Homes
-from hearthline.router.journal_maintenance import JournalMaintenance
-from hearthline.router.load_exchange import LoadExchange
-from hearthline.router.node_link import TICK_INTERVAL_S
-from hearthline.router.ownership import OwnedRequests
-from hearthline.router.peers import Peers
-from hearthline.router.placement import Placer
-from hearthline.router.recovery import Recovery
-from hearthline.router.registry_follower import RegistryFollower
-from hearthline.router.resolver import Resolver
-from hearthline.router.router_service import RouterService
-from hearthline.router.submissions import SubmissionHandler
-from hearthline.router.tenants import Tenants
+from hearthline.router.fleet.fleet import Fleet
+from hearthline.router.fleet.homes import Homes
+from hearthline.router.fleet.node_link import TICK_INTERVAL_S
+from hearthline.router.placement.search import Placer
+from hearthline.router.requests.context import RouterContext
+from hearthline.router.requests.ownership import OwnedRequests
+from hearthline.router.requests.submissions import SubmissionHandler
+from hearthline.router.service import RouterService
 from hearthline.runtime import Runtime
 
 _KEEP_ALIVE_INTERVAL_S = LINK_TIMEOUT_S / 4

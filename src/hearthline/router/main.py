@@ -19,13 +19,13 @@ from hearthline.protocol.listener import Listener, abort_transports
 from hearthline.protocol.sliced_reader import SlicedReader
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.router.admin.application import create_admin_application
+from hearthline.router.admin.enrolment import create_enrolment_server
 from hearthline.router.api import create_application
 from hearthline.router.api.errors import is_safe_to_log
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
-from hearthline.router.enrolment import create_enrolment_server
 from hearthline.router.memory import manage_garbage
-from hearthline.router.placement import Placer
+from hearthline.router.placement.search import Placer
 from hearthline.runtime import Runtime
 
 _HTTP_SHUTDOWN_TIMEOUT_S = 1.5

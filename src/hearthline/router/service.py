@@ -1,98 +1,110 @@
-"""The interface between the HTTP surface and the request lifecycle.
+"""The `RequestService` of a router."""
 
-Every method raises `RequestError` for an error that the client should see. A caller whose client
-disconnects cancels its task.
-"""
+from msgspec.structs import replace
 
-from collections.abc import Sequence
-from typing import Protocol
-
-import msgspec
-
-from hearthline.journal.records import Mode, Outcome, Prompt, RequestInfo
-from hearthline.protocol.events import Event
-
-
-class Submission(msgspec.Struct, frozen=True):
-    """A validated request from an authenticated tenant."""
-
-    tenant: str
-    model: str
-    prompt: Prompt
-    mode: Mode
-    received_at: float
-    """From `Runtime.get_time`. The deadline counts from here."""
-    deadline_ms: int | None = None
-    include_usage: bool = False
-    api_context: bytes = b""
-    idempotency_key: str | None = None
-    body_hash: bytes = b""
-    """Identifies the client's request, if it has an `idempotency_key`."""
-    waited_s: float = 0.0
-    """How long its last byte had been in the socket at `received_at`, as far as is known."""
+from hearthline.journal.records import Outcome, RequestInfo
+from hearthline.protocol.errors import RequestError
+from hearthline.router import failures
+from hearthline.router.admission.tenants import Tenants
+from hearthline.router.cluster.queries import Operation, Query
+from hearthline.router.cluster.resolver import Resolver
+from hearthline.router.requests.context import RouterContext
+from hearthline.router.requests.interfaces import Cursor, Sink, Submission
+from hearthline.router.requests.outcomes import was_refused
+from hearthline.router.requests.readers import find_cursor_conflict
+from hearthline.router.requests.submissions import SubmissionHandler
 
 
-class Cursor(msgspec.Struct):
-    """A reader's position. The service binds and advances it as it writes events."""
+class RouterService:
+    def __init__(
+        self,
+        context: RouterContext,
+        tenants: Tenants,
+        submissions: SubmissionHandler,
+        resolver: Resolver,
+    ) -> None:
+        self._context = context
+        self._tenants = tenants
+        self._submissions = submissions
+        self._resolver = resolver
 
-    attempt: int | None = None
-    next_sequence: int = 0
-    is_fresh: bool = False
-    """The client is known to hold no event of any attempt, as after a POST."""
-
-
-def get_info(state: RequestInfo | Outcome) -> RequestInfo:
-    return state if isinstance(state, RequestInfo) else state.info
-
-
-class Sink(Protocol):
-    def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
-        """Deliver validated events, of which the first has the number `sequence`.
-
-        This runs in a node link's callback, so it must be quick, and must not raise.
-        """
-
-
-class RequestService(Protocol):
     @property
     def is_ready(self) -> bool:
-        """Whether the router has a journal session and a node, and is not draining."""
+        context = self._context
+        return (
+            not context.is_draining
+            and self._tenants.is_loaded
+            and context.knows_fleet
+            and context.membership.is_journal_available
+            and any(not node.health.is_unresponsive for node in context.fleet.nodes.values())
+        )
 
     def authenticate(self, api_key: str) -> str:
-        """Return the tenant of `api_key`."""
+        try:
+            return self._tenants.authenticate(api_key)
+        except RequestError as error:
+            raise failures.create_client_error(
+                error.failure, self._context.runtime.add_jitter
+            ) from None
 
-    def list_models(self) -> list[str]: ...
+    def list_models(self) -> list[str]:
+        return self._context.fleet.list_models()
 
     async def submit(self, submission: Submission) -> RequestInfo | Outcome:
-        """Admit, place and commit a request. After the return, its ID may go to the client.
-
-        A repeated idempotency key returns the first request's current state, as `describe` does.
-        """
+        accepted = await self._submissions.submit(submission)
+        if isinstance(accepted, RequestInfo):
+            return accepted
+        state = await self.describe(submission.tenant, accepted)
+        if isinstance(state, Outcome) and was_refused(state):
+            raise failures.create_client_error(
+                failures.KEY_RELEASED, self._context.runtime.add_jitter
+            )
+        return state
 
     def abandon(self, request_id: str) -> None:
-        """Report that the client of `submit` left without learning the ID."""
+        self._submissions.abandon(request_id)
 
     async def describe(
         self, tenant: str, request_id: str, cursor: Cursor | None = None
     ) -> RequestInfo | Outcome:
-        """Return at once the outcome if there is one, and check that `cursor` can be served.
-
-        With a `cursor`, a failed request raises its stored failure.
-        """
+        query = Query(Operation.DESCRIBE, tenant, request_id, cursor)
+        answer = await self._resolver.resolve_query(query)
+        if cursor and answer.outcome:
+            if answer.outcome.failure:
+                raise RequestError(answer.outcome.failure)
+            _check_cursor(cursor, answer.outcome)
+        return answer.outcome or answer.info
 
     async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
-        """Write one attempt's events from `cursor` to `sink`, and return the committed outcome.
-
-        The caller writes the outcome's events that follow the advanced `cursor`. They include the
-        one with the finish reason, which therefore waits for the commit. The outcome may be a
-        failure. If the stream cannot finish but the request goes on, this raises.
-        """
+        try:
+            outcome = await self._get_outcome(
+                Query(Operation.FOLLOW, tenant, request_id, cursor), sink
+            )
+            if not outcome.failure:
+                _check_cursor(cursor, outcome)
+        except RequestError as error:
+            failure = replace(error.failure, request_id=request_id, attempt=cursor.attempt)
+            raise RequestError(failure) from None
+        return outcome
 
     async def fetch(self, tenant: str, request_id: str, wait_s: float | None) -> Outcome:
-        """Return the outcome. Raises `request_pending` after `wait_s`, unless that is None."""
+        return await self._get_outcome(Query(Operation.FETCH, tenant, request_id, wait_s=wait_s))
 
     async def cancel(self, tenant: str, request_id: str) -> Outcome:
-        """Make cancellation the outcome unless there is one, and return the outcome."""
+        return await self._get_outcome(Query(Operation.CANCEL, tenant, request_id))
 
     async def delete(self, tenant: str, request_id: str) -> None:
-        """Cancel the request if it is unfinished, and erase its text."""
+        await self._resolver.resolve_query(Query(Operation.DELETE, tenant, request_id))
+
+    async def _get_outcome(self, query: Query, sink: Sink | None = None) -> Outcome:
+        answer = await self._resolver.resolve_query(query, sink)
+        assert answer.outcome, f"{query.operation.name} was answered without an outcome"
+        return answer.outcome
+
+
+def _check_cursor(cursor: Cursor, outcome: Outcome) -> None:
+    request_id, was_restarted = outcome.info.request_id, outcome.was_restarted
+    if failure := find_cursor_conflict(
+        cursor, request_id, outcome.attempt, was_restarted=was_restarted
+    ):
+        raise RequestError(failure)

@@ -9,8 +9,8 @@ from typing import Any
 
 import msgspec
 
-from hearthline.router.fleet import GRAY_LOG_MESSAGE, HEALED_LOG_MESSAGE
-from hearthline.router.recovery import ADOPTION_LOG_MESSAGE
+from hearthline.router.cluster.recovery import ADOPTION_LOG_MESSAGE
+from hearthline.router.fleet.fleet import GRAY_LOG_MESSAGE, HEALED_LOG_MESSAGE
 from hearthline.testbed.history import RouterEvent
 
 _LOGGER_NAME = "hearthline.router"

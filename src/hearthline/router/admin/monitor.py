@@ -14,7 +14,7 @@ from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.authority import read_certificate
 from hearthline.router.admin.schema import Home, JournalUsage, Overview, Readiness
 from hearthline.router.core import Router
-from hearthline.router.homes import HomeState
+from hearthline.router.fleet.homes import HomeState
 
 _JOURNAL_SAMPLE_MAX_AGE_S = 2.0
 """`/metrics` needs no token, so its callers must not be able to load the journal."""

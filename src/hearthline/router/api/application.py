@@ -14,7 +14,7 @@ from hearthline.router.api.errors import INTERNAL_ERROR, create_error_response, 
 from hearthline.router.api.event_stream import WRITE_BUFFER_BYTES, write_body_end
 from hearthline.router.api.inputs import MAX_BODY_BYTES
 from hearthline.router.api.responses.endpoints import ResponsesEndpoints
-from hearthline.router.service import RequestService
+from hearthline.router.requests.interfaces import RequestService
 from hearthline.runtime import Runtime
 
 _logger = logging.getLogger(__name__)

@@ -13,7 +13,7 @@ from hearthline.router.api.completions import encode_completion
 from hearthline.router.api.endpoints import Endpoints, ParsedRequest, get_failure_status
 from hearthline.router.api.errors import create_invalid_request_error, render_error
 from hearthline.router.api.inputs import RetrieveQuery, validate_fields
-from hearthline.router.service import Cursor
+from hearthline.router.requests.interfaces import Cursor
 
 DEFAULT_WAIT_S = 30.0
 MAX_MESSAGE_COUNT = 4096

@@ -2,9 +2,9 @@
 
 import dataclasses
 
-from hearthline.router.demand import Demand
-from hearthline.router.placement import Placer
-from hearthline.router.reservations import Reservation, ReservationSet
+from hearthline.router.placement.demand import Demand
+from hearthline.router.placement.reservations import Reservation, ReservationSet
+from hearthline.router.placement.search import Placer
 
 _PROBE_COUNT = 2
 _QUEUE_S = 30.0

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import Any
 
-from hearthline.router.fair_shares import compute_fair_level
+from hearthline.router.admission.fair_shares import compute_fair_level
 from hearthline.testbed.report.events import WINDOW_S
 from hearthline.testbed.report.samples import Sample, divide, summarize_samples
 from hearthline.testbed.scenario import Burst

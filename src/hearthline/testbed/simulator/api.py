@@ -13,8 +13,8 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Event
 from hearthline.router.api.errors import create_error_response
 from hearthline.router.api.prompts import build_prompt
-from hearthline.router.readers import write_new_events
-from hearthline.router.service import Cursor, RequestService, Submission, get_info
+from hearthline.router.requests.interfaces import Cursor, RequestService, Submission, get_info
+from hearthline.router.requests.readers import write_new_events
 from hearthline.runtime import Runtime
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.load.transport import CallRecorder

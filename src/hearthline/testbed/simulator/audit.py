@@ -24,7 +24,7 @@ from hearthline.journal.records import (
 )
 from hearthline.journal.store import Result, Transaction
 from hearthline.protocol.messages import Grant, Message
-from hearthline.router.outcomes import was_refused
+from hearthline.router.requests.outcomes import was_refused
 from hearthline.testbed.checker.violation import Promise, Violation, create_violation
 from hearthline.testbed.history import Call, RequestRecord, format_submission_label
 from hearthline.testbed.outcomes import reports_failure

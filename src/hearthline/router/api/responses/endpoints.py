@@ -16,7 +16,7 @@ from hearthline.router.api.responses.rendering import (
     render_response,
 )
 from hearthline.router.api.responses.translation import translate_request
-from hearthline.router.service import Cursor
+from hearthline.router.requests.interfaces import Cursor
 
 
 class ResponsesEndpoints(Endpoints):

@@ -1,0 +1,1 @@
+"""Whether a new request may search for a GPU."""

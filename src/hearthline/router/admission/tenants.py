@@ -1,0 +1,44 @@
+"""The tenants that a router serves."""
+
+from collections import defaultdict
+
+from hearthline.journal.registry import Registry, Tenant
+from hearthline.protocol.credentials import hash_secret
+from hearthline.protocol.errors import RequestError
+from hearthline.router import failures
+from hearthline.router.admission.rate_limits import TokenBucket
+
+
+class Tenants:
+    def __init__(self) -> None:
+        self.is_loaded = False
+        """Until the registry has been read, any key might be a revoked one."""
+        self._by_name: dict[str, Tenant] = {}
+        self._names_by_key_hash: dict[str, str] = {}
+        self._buckets: defaultdict[str, TokenBucket] = defaultdict(TokenBucket)
+
+    def apply_registry(self, registry: Registry) -> None:
+        self.is_loaded = True
+        self._by_name = registry.tenants
+        self._names_by_key_hash = {
+            digest: key.tenant for digest, key in registry.api_keys.items() if not key.is_revoked
+        }
+
+    def authenticate(self, api_key: str) -> str:
+        if name := self._names_by_key_hash.get(hash_secret(api_key)):
+            return name
+        if not self.is_loaded:
+            raise RequestError(failures.JOURNAL_UNAVAILABLE)
+        raise RequestError(failures.INVALID_API_KEY)
+
+    def get_weight(self, name: str) -> float:
+        tenant = self._by_name.get(name)
+        return tenant.weight if tenant else 1.0
+
+    def take_rate_token(self, name: str, router_count: int, now: float) -> bool:
+        """Apply this router's equal part of the tenant's limit, with one second of burst."""
+        tenant = self._by_name.get(name)
+        if not tenant or not tenant.requests_per_s:
+            return True
+        rate_per_s = tenant.requests_per_s / router_count
+        return self._buckets[name].take_token(rate_per_s, 1 + rate_per_s, now)

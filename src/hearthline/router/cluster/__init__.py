@@ -1,0 +1,1 @@
+"""What a router does together with other routers: queries by ID, recovery and the registry."""

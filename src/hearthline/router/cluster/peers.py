@@ -1,0 +1,231 @@
+"""Calls between routers, which let any router answer for any request."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from typing import TypeAlias
+
+import msgspec
+
+from hearthline.journal.requests import OwnershipLostError
+from hearthline.protocol.errors import Failure, ProtocolError, RequestError
+from hearthline.protocol.events import Event
+from hearthline.protocol.link import Link, Network
+from hearthline.protocol.messages import (
+    Abort,
+    Call,
+    Message,
+    Ping,
+    Relay,
+    Reply,
+    Report,
+    TenantCounts,
+)
+from hearthline.router.cluster.queries import Answer, Query
+from hearthline.router.fleet.node_link import TICK_INTERVAL_S
+from hearthline.router.requests.interfaces import Sink
+from hearthline.runtime import Runtime
+
+_DIAL_TIMEOUT_S = 1.0
+_CALLER_TIMEOUT_TICK_COUNT = round(1.4 / TICK_INTERVAL_S)
+"""Shorter than a session, so that a reader is waiting at the adopter when it takes over."""
+_CALLEE_TIMEOUT_TICK_COUNT = round(5.0 / TICK_INTERVAL_S)
+_IDLE_TICK_COUNT = round(10.0 / TICK_INTERVAL_S)
+
+QueryHandler: TypeAlias = Callable[[Query, Sink, str], Awaitable[Answer]]
+"""Answers a query from a router of the given metro."""
+CountsHandler: TypeAlias = Callable[[Sequence[TenantCounts]], None]
+
+
+class PeerUnavailableError(Exception):
+    """The peer did not answer, or does not own the request. The query may be asked again."""
+
+
+@dataclass(frozen=True, slots=True)
+class _PendingCall:
+    query: Query
+    sink: Sink | None
+    reply: asyncio.Future[Reply]
+
+
+class _CallerLink:
+    def __init__(self, link: Link) -> None:
+        self.link = link
+        self.is_open = True
+        self.unsent_counts: tuple[TenantCounts, ...] = ()
+        self._calls: dict[int, _PendingCall] = {}
+        self._last_handle = 0
+        self._silent_tick_count = 0
+        self._idle_tick_count = 0
+
+    async def call(self, query: Query, sink: Sink | None) -> Reply:
+        self._last_handle = handle = self._last_handle + 1
+        call = _PendingCall(query, sink, asyncio.get_running_loop().create_future())
+        self._calls[handle] = call
+        self.link.send(Call(handle, msgspec.msgpack.encode(query)))
+        try:
+            return await call.reply
+        finally:
+            if self._calls.pop(handle, None):
+                self.link.send(Abort(handle))
+
+    def handle_tick(self) -> None:
+        self._silent_tick_count += 1
+        counts, self.unsent_counts = self.unsent_counts, ()
+        self._idle_tick_count = 0 if self._calls or counts else self._idle_tick_count + 1
+        if self._silent_tick_count > _CALLER_TIMEOUT_TICK_COUNT:
+            self.link.close("the peer is silent")
+        elif self._idle_tick_count > _IDLE_TICK_COUNT:
+            self.link.close("the link is idle")
+        else:
+            self.link.send(Ping(0, counts))
+
+    def handle_message(self, message: Message) -> None:
+        self._silent_tick_count = 0
+        if isinstance(message, Relay):
+            call = self._calls.get(message.handle)
+            if call and call.sink and (cursor := call.query.cursor):
+                cursor.attempt = message.attempt
+                cursor.next_sequence = message.sequence + len(message.events)
+                call.sink.write_events(message.attempt, message.sequence, message.events)
+        elif isinstance(message, Reply):
+            call = self._calls.pop(message.handle, None)
+            if call and not call.reply.done():
+                call.reply.set_result(message)
+        elif not isinstance(message, Report):
+            raise ProtocolError(f"unexpected {type(message).__name__} from a called router")
+
+    def handle_close(self, reason: str) -> None:
+        self.is_open = False
+        for handle in list(self._calls):
+            self.handle_message(Reply(handle, None, None))
+
+
+@dataclass(frozen=True, slots=True)
+class _RelaySink:
+    link: Link
+    handle: int
+
+    def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
+        self.link.send(Relay(self.handle, attempt, sequence, list(events)))
+
+
+class _CalleeLink:
+    def __init__(
+        self, link: Link, runtime: Runtime, answer_query: QueryHandler, record_counts: CountsHandler
+    ) -> None:
+        self.link = link
+        self.is_open = True
+        self._runtime = runtime
+        self._answer_query = answer_query
+        self._record_counts = record_counts
+        self._tasks: dict[int, asyncio.Task[None]] = {}
+        self._silent_tick_count = 0
+
+    def handle_tick(self) -> None:
+        self._silent_tick_count += 1
+        if self._silent_tick_count > _CALLEE_TIMEOUT_TICK_COUNT:
+            self.link.close("the peer is silent")
+
+    def handle_message(self, message: Message) -> None:
+        self._silent_tick_count = 0
+        if isinstance(message, Call):
+            self._tasks[message.handle] = self._runtime.spawn_task(self._serve_call(message))
+        elif isinstance(message, Abort):
+            if task := self._tasks.pop(message.handle, None):
+                task.cancel()
+        elif isinstance(message, Ping):
+            self._record_counts(message.tenant_counts)
+            self.link.send(Report(message.ping_id, []))
+        else:
+            raise ProtocolError(f"unexpected {type(message).__name__} from a calling router")
+
+    def handle_close(self, reason: str) -> None:
+        """The caller's clients did not leave, so their requests must not count as abandoned."""
+        self.is_open = False
+
+    async def _serve_call(self, call: Call) -> None:
+        answer: bytes | None = None
+        failure: Failure | None = None
+        try:
+            query = msgspec.msgpack.decode(call.query, type=Query)
+            sink = _RelaySink(self.link, call.handle)
+            answer = msgspec.msgpack.encode(
+                await self._answer_query(query, sink, self.link.peer.metro)
+            )
+        except RequestError as error:
+            failure = error.failure
+        except OwnershipLostError:
+            pass
+        finally:
+            if self._tasks.pop(call.handle, None):
+                self.link.send(Reply(call.handle, answer, failure))
+
+
+class Peers:
+    """Links to other routers, opened on demand and closed when idle."""
+
+    def __init__(self, network: Network, runtime: Runtime) -> None:
+        self._network = network
+        self._runtime = runtime
+        self._callers: dict[str, _CallerLink] = {}
+        self._dials: dict[str, asyncio.Task[None]] = {}
+        self._links: list[_CallerLink | _CalleeLink] = []
+
+    def accept_link(
+        self, link: Link, answer_query: QueryHandler, record_counts: CountsHandler
+    ) -> _CalleeLink:
+        callee = _CalleeLink(link, self._runtime, answer_query, record_counts)
+        self._links.append(callee)
+        return callee
+
+    async def call(self, address: str, query: Query, sink: Sink | None) -> Answer:
+        """Ask the router at `address`. The query's cursor advances with each relayed event."""
+        if not self._get_open_caller(address):
+            await asyncio.shield(self._start_dial(address))
+        if caller := self._get_open_caller(address):
+            reply = await caller.call(query, sink)
+            if reply.failure:
+                raise RequestError(reply.failure)
+            if reply.answer:
+                return msgspec.msgpack.decode(reply.answer, type=Answer)
+        raise PeerUnavailableError
+
+    def send_counts(self, address: str, counts: Sequence[TenantCounts]) -> None:
+        """Add `counts` to this tick's ping. Without a link, drop them and open one."""
+        if caller := self._get_open_caller(address):
+            caller.unsent_counts = tuple(counts)
+        else:
+            self._start_dial(address)
+
+    def handle_tick(self) -> None:
+        self._links = [peer for peer in self._links if peer.is_open]
+        for peer in self._links:
+            peer.handle_tick()
+
+    def close_links(self, reason: str) -> None:
+        for peer in self._links:
+            peer.link.close(reason)
+
+    def _get_open_caller(self, address: str) -> _CallerLink | None:
+        caller = self._callers.get(address)
+        return caller if caller and caller.is_open else None
+
+    def _start_dial(self, address: str) -> asyncio.Task[None]:
+        if address not in self._dials:
+            self._dials[address] = self._runtime.spawn_task(self._dial(address))
+        return self._dials[address]
+
+    async def _dial(self, address: str) -> None:
+        def create_caller(link: Link) -> _CallerLink:
+            caller = self._callers[address] = _CallerLink(link)
+            self._links.append(caller)
+            return caller
+
+        try:
+            async with asyncio.timeout(_DIAL_TIMEOUT_S):
+                await self._network.dial(address, create_caller)
+        except OSError:
+            pass
+        finally:
+            del self._dials[address]

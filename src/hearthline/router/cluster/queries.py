@@ -1,0 +1,31 @@
+"""A client's query about an accepted request, in the form in which routers forward it."""
+
+import enum
+
+import msgspec
+
+from hearthline.journal.records import Outcome, RequestInfo
+from hearthline.router.requests.interfaces import Cursor
+
+
+class Operation(enum.IntEnum):
+    DESCRIBE = 0
+    FOLLOW = 1
+    FETCH = 2
+    CANCEL = 3
+    DELETE = 4
+
+
+class Query(msgspec.Struct):
+    operation: Operation
+    tenant: str
+    request_id: str
+    cursor: Cursor | None = None
+    wait_s: float | None = None
+    """For `FETCH`: the time left before the answer is `request_pending`."""
+
+
+class Answer(msgspec.Struct, frozen=True):
+    info: RequestInfo
+    outcome: Outcome | None
+    """None only for `DESCRIBE` of an unfinished request."""

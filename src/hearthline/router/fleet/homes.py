@@ -1,0 +1,60 @@
+"""Which homes may link to this router and take work, and the state of each."""
+
+import enum
+
+from hearthline.journal.registry import Registry
+from hearthline.protocol.link import Link
+from hearthline.router.fleet.fleet import Fleet
+
+
+class HomeState(enum.StrEnum):
+    """The first state that applies, in this order."""
+
+    GONE = "gone"
+    """It had a link since this router started, and now has none that answers."""
+    DRAINED = "drained"
+    CAPPED = "capped"
+    """Its power lease, or a failed engine, allows fewer slots than it has."""
+    GRAY = "gray"
+    BUSY = "busy"
+    """At least one slot is in use."""
+    IDLE = "idle"
+
+
+class Homes:
+    def __init__(self, fleet: Fleet) -> None:
+        self.metros: dict[str, str] = {}
+        """The metro of each unrevoked home that has linked since this router started, by ID."""
+        self._fleet = fleet
+        self.revoked_ids: set[str] = set()
+
+    def apply_registry(self, registry: Registry) -> None:
+        self.revoked_ids = registry.revoked_homes
+        self.metros = {k: metro for k, metro in self.metros.items() if k not in self.revoked_ids}
+        self._fleet.drained_ids = registry.drained_homes
+        self._fleet.invalidate_pools()
+        self.close_revoked_links()
+
+    def admit_link(self, link: Link) -> None:
+        if link.peer.name in self.revoked_ids:
+            link.close("this home was revoked")
+        else:
+            self.metros[link.peer.name] = link.peer.metro
+
+    def close_revoked_links(self) -> None:
+        """Called periodically too, because a link joins the fleet only with its `Hello`."""
+        if not self.revoked_ids.isdisjoint(self._fleet.nodes):
+            for node in self._fleet.nodes.values():
+                self.admit_link(node.link)
+
+    def classify_home(self, node_id: str) -> HomeState:
+        node = self._fleet.nodes.get(node_id)
+        if not node or node.health.is_unresponsive:
+            return HomeState.GONE
+        if node_id in self._fleet.drained_ids:
+            return HomeState.DRAINED
+        if any(gpu.state.allowed_slots < gpu.info.slots for gpu in node.gpus):
+            return HomeState.CAPPED
+        if node.health.is_gray:
+            return HomeState.GRAY
+        return HomeState.BUSY if any(gpu.state.used_slots for gpu in node.gpus) else HomeState.IDLE

@@ -1,0 +1,1 @@
+"""The search for a GPU, by reservations on sampled homes."""

@@ -1,0 +1,1 @@
+"""The requests that this router owns, from admission to their outcome."""

@@ -1,0 +1,98 @@
+"""The interface between the HTTP surface and the request lifecycle.
+
+Every method raises `RequestError` for an error that the client should see. A caller whose client
+disconnects cancels its task.
+"""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+import msgspec
+
+from hearthline.journal.records import Mode, Outcome, Prompt, RequestInfo
+from hearthline.protocol.events import Event
+
+
+class Submission(msgspec.Struct, frozen=True):
+    """A validated request from an authenticated tenant."""
+
+    tenant: str
+    model: str
+    prompt: Prompt
+    mode: Mode
+    received_at: float
+    """From `Runtime.get_time`. The deadline counts from here."""
+    deadline_ms: int | None = None
+    include_usage: bool = False
+    api_context: bytes = b""
+    idempotency_key: str | None = None
+    body_hash: bytes = b""
+    """Identifies the client's request, if it has an `idempotency_key`."""
+    waited_s: float = 0.0
+    """How long its last byte had been in the socket at `received_at`, as far as is known."""
+
+
+class Cursor(msgspec.Struct):
+    """A reader's position. The service binds and advances it as it writes events."""
+
+    attempt: int | None = None
+    next_sequence: int = 0
+    is_fresh: bool = False
+    """The client is known to hold no event of any attempt, as after a POST."""
+
+
+def get_info(state: RequestInfo | Outcome) -> RequestInfo:
+    return state if isinstance(state, RequestInfo) else state.info
+
+
+class Sink(Protocol):
+    def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
+        """Deliver validated events, of which the first has the number `sequence`.
+
+        This runs in a node link's callback, so it must be quick, and must not raise.
+        """
+
+
+class RequestService(Protocol):
+    @property
+    def is_ready(self) -> bool:
+        """Whether the router has a journal session and a node, and is not draining."""
+
+    def authenticate(self, api_key: str) -> str:
+        """Return the tenant of `api_key`."""
+
+    def list_models(self) -> list[str]: ...
+
+    async def submit(self, submission: Submission) -> RequestInfo | Outcome:
+        """Admit, place and commit a request. After the return, its ID may go to the client.
+
+        A repeated idempotency key returns the first request's current state, as `describe` does.
+        """
+
+    def abandon(self, request_id: str) -> None:
+        """Report that the client of `submit` left without learning the ID."""
+
+    async def describe(
+        self, tenant: str, request_id: str, cursor: Cursor | None = None
+    ) -> RequestInfo | Outcome:
+        """Return at once the outcome if there is one, and check that `cursor` can be served.
+
+        With a `cursor`, a failed request raises its stored failure.
+        """
+
+    async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
+        """Write one attempt's events from `cursor` to `sink`, and return the committed outcome.
+
+        The caller writes the outcome's events that follow the advanced `cursor`. They include the
+        one with the finish reason, which therefore waits for the commit. The outcome may be a
+        failure. If the stream cannot finish but the request goes on, this raises.
+        """
+
+    async def fetch(self, tenant: str, request_id: str, wait_s: float | None) -> Outcome:
+        """Return the outcome. Raises `request_pending` after `wait_s`, unless that is None."""
+
+    async def cancel(self, tenant: str, request_id: str) -> Outcome:
+        """Make cancellation the outcome unless there is one, and return the outcome."""
+
+    async def delete(self, tenant: str, request_id: str) -> None:
+        """Cancel the request if it is unfinished, and erase its text."""

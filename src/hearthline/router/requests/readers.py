@@ -1,0 +1,85 @@
+"""The clients that wait on a request, and the rule that keeps each of them on one attempt."""
+
+import asyncio
+from collections.abc import Callable
+
+import msgspec
+
+from hearthline.journal.records import Outcome
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.events import Event
+from hearthline.router import failures
+from hearthline.router.requests.interfaces import Cursor, Sink
+
+READER_TIMEOUT_S = 30.0
+"""How long a request outlives its client, and how long a client waits for a stalled commit."""
+
+
+def find_cursor_conflict(
+    cursor: Cursor, request_id: str, attempt: int, *, was_restarted: bool
+) -> Failure | None:
+    """Return why the events of the current `attempt` must not be written at `cursor`."""
+    if cursor.attempt is None:
+        if was_restarted and not cursor.is_fresh:
+            return failures.describe_abandonment(request_id, None, attempt)
+    elif cursor.attempt < attempt:
+        return failures.describe_abandonment(request_id, cursor.attempt, attempt)
+    elif cursor.attempt > attempt:
+        return failures.describe_unknown_attempt(cursor.attempt, attempt)
+    return None
+
+
+def write_new_events(cursor: Cursor, sink: Sink, attempt: int, events: list[Event]) -> None:
+    """Write the part of an attempt's `events` that follows `cursor`, and bind and advance it."""
+    sequence = cursor.next_sequence
+    if sequence < len(events):
+        cursor.attempt, cursor.next_sequence = attempt, len(events)
+        sink.write_events(attempt, sequence, events[sequence:])
+
+
+class Stream(msgspec.Struct, frozen=True):
+    cursor: Cursor
+    sink: Sink
+
+
+class Readers:
+    """Each reader is a future for the outcome. One that follows the events also has a `Stream`."""
+
+    def __init__(self) -> None:
+        self.streams: list[Stream] = []
+        """Changed only in place, because the attempt that relays to it holds a reference."""
+        self._waiters: dict[asyncio.Future[Outcome], Stream | None] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._waiters)
+
+    def add_reader(self, stream: Stream | None) -> asyncio.Future[Outcome]:
+        waiter: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
+        self._waiters[waiter] = stream
+        if stream:
+            self.streams.append(stream)
+        return waiter
+
+    def remove_reader(self, waiter: asyncio.Future[Outcome]) -> None:
+        if stream := self._waiters.pop(waiter, None):
+            self.streams[:] = [other for other in self.streams if other is not stream]
+
+    def finish_readers(self, outcome: Outcome) -> None:
+        for waiter in list(self._waiters):
+            self.remove_reader(waiter)
+            if not waiter.done():
+                waiter.set_result(outcome)
+
+    def fail_readers(self, create_error: Callable[[], Exception]) -> None:
+        for waiter in list(self._waiters):
+            self._fail_reader(waiter, create_error())
+
+    def fail_streams(self, find_failure: Callable[[Cursor], Failure | None]) -> None:
+        for waiter, stream in list(self._waiters.items()):
+            if stream and (failure := find_failure(stream.cursor)):
+                self._fail_reader(waiter, RequestError(failure))
+
+    def _fail_reader(self, waiter: asyncio.Future[Outcome], error: Exception) -> None:
+        self.remove_reader(waiter)
+        if not waiter.done():
+            waiter.set_exception(error)
