@@ -12,7 +12,6 @@ from hearthline.protocol.events import MAX_OUTPUT_BYTES, Chunk
 from hearthline.protocol.framing import MAX_FRAME_BYTES, encode_frame
 from hearthline.protocol.messages import (
     Adopt,
-    Call,
     Cancel,
     Events,
     Finish,
@@ -24,6 +23,7 @@ from hearthline.protocol.messages import (
     Stopped,
     StopReason,
 )
+from hearthline.protocol.peer_messages import Call
 from tests.support.cluster import fetch_json, start_cluster
 from tests.support.mock_node import IDLE_STATES, run_mock_node
 from tests.support.sdk import assert_single_run, build_chat_request, fetch_text, join_text

@@ -10,7 +10,7 @@ from hearthline.protocol.addresses import split_address
 from hearthline.protocol.authority import Authority
 from hearthline.protocol.credentials import ROUTER_HOSTNAME, create_client_context
 from hearthline.protocol.framing import FrameDecoder, encode_frame
-from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.link import Identity, Message, Role
 from hearthline.protocol.messages import (
     PROTOCOL_VERSION,
     Cancel,
@@ -20,7 +20,6 @@ from hearthline.protocol.messages import (
     GpuState,
     Grant,
     Hello,
-    Message,
     Ping,
     Pull,
     Report,

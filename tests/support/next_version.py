@@ -12,7 +12,7 @@ from hearthline.protocol import framing, messages
 _encode_frame = framing.encode_frame
 
 
-def encode_extended_frame(message: messages.Message) -> bytes:
+def encode_extended_frame(message) -> bytes:
     fields = msgspec.msgpack.decode(_encode_frame(message)[4:])
     payload = msgspec.msgpack.encode([*fields, {"added_field": 1}])
     return struct.pack(">I", len(payload)) + payload

@@ -16,7 +16,7 @@ from hearthline.node.ledger import Reservation, SlotLedger
 from hearthline.node.links import LinkManager
 from hearthline.node.power import LEASE_DURATION_S, PowerLease
 from hearthline.protocol.errors import ProtocolError
-from hearthline.protocol.link import Link, Network
+from hearthline.protocol.link import Link, Message, Network
 from hearthline.protocol.messages import (
     MIN_PREFIX_TOKENS,
     MIN_PROTOCOL_VERSION,
@@ -29,7 +29,6 @@ from hearthline.protocol.messages import (
     GpuState,
     Grant,
     Hello,
-    Message,
     Ping,
     Priority,
     Release,

@@ -15,13 +15,12 @@ from hearthline.node.ledger import Reservation, Route
 from hearthline.node.output import Output, OutputTooLargeError
 from hearthline.node.usage import build_usage
 from hearthline.protocol.grants import read_grant_body
-from hearthline.protocol.link import Link
+from hearthline.protocol.link import Link, Message
 from hearthline.protocol.messages import (
     MIN_PREFIX_TOKENS,
     Events,
     Finish,
     Grant,
-    Message,
     Stopped,
     StopReason,
 )

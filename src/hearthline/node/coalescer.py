@@ -3,8 +3,7 @@
 import asyncio
 from typing import Protocol
 
-from hearthline.protocol.link import Link
-from hearthline.protocol.messages import Message
+from hearthline.protocol.link import Link, Message
 
 
 class Flushable(Protocol):

@@ -7,13 +7,12 @@ from typing import Protocol, TypeAlias
 
 from hearthline.node.config import NodeConfig
 from hearthline.protocol.errors import ProtocolError
-from hearthline.protocol.link import Link, Network, Role
+from hearthline.protocol.link import Link, Message, Network, Role
 from hearthline.protocol.messages import (
     LINK_TIMEOUT_S,
     MIN_PROTOCOL_VERSION,
     PROTOCOL_VERSION,
     Directory,
-    Message,
     Welcome,
 )
 from hearthline.runtime import Runtime
@@ -111,6 +110,7 @@ class LinkManager:
         elif type(message) is Welcome:
             if not MIN_PROTOCOL_VERSION <= message.version <= PROTOCOL_VERSION:
                 raise ProtocolError(f"protocol version {message.version} is not supported")
+            link.version = message.version
         else:
             self._listener.handle_link_message(link, message)
 

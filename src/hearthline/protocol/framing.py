@@ -6,7 +6,7 @@ import msgspec
 
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
-from hearthline.protocol.messages import Message
+from hearthline.protocol.link import Message
 
 MAX_FRAME_BYTES = MAX_OUTPUT_BYTES + (2 << 20)
 """Room for the largest outcome together with its request's metadata."""

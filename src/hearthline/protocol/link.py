@@ -5,7 +5,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol, TypeAlias
 
-from hearthline.protocol.messages import Message
+from hearthline.protocol.messages import NodeMessage
+from hearthline.protocol.peer_messages import PeerMessage
+
+Message: TypeAlias = NodeMessage | PeerMessage
 
 
 class Role(enum.StrEnum):
@@ -25,6 +28,9 @@ class Identity:
 
 class Link(Protocol):
     """An ordered, reliable, authenticated channel. No method raises or calls the handler."""
+
+    version: int
+    """The protocol version. It is 1 until the handler has sent or received `Welcome`."""
 
     @property
     def peer(self) -> Identity: ...

@@ -1,7 +1,8 @@
-"""Messages on links between a router and a node, and between two routers.
+"""Messages on a link between a router and a node.
 
-A message is a msgpack array: its tag, then its fields in order. Within one protocol version a
-message may only gain trailing fields with defaults, which older receivers ignore.
+A message is a msgpack array: its tag, then its fields in order. A receiver ignores trailing fields
+that it does not know, so a message may gain fields with defaults. An unknown tag or enum value
+closes the link, so one marked "Protocol 2" is sent only if `Link.version` is at least 2.
 
 A `handle` is a number that the router picks, unique on its link. It names a reservation and then
 the attempt granted on it, so a node can speak only about its own work. Times are durations,
@@ -13,10 +14,9 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
-from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 MIN_PROTOCOL_VERSION = 1
 MAX_GPU_COUNT = 8
 
@@ -29,6 +29,9 @@ MIN_PREFIX_TOKENS = 128
 
 LINK_TIMEOUT_S = 5.0
 """Either end closes a link on which it has received nothing for this long."""
+IDLE_PING_INTERVAL_S = 5.0
+IDLE_LINK_TIMEOUT_S = 9.0
+"""Replaces `LINK_TIMEOUT_S` on a protocol 2 link that has no reservation or running attempt."""
 
 _SlotCount = Annotated[int, msgspec.Meta(ge=0, le=256)]
 _Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_COUNT)]
@@ -36,11 +39,11 @@ _Rate = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
 _Text = Annotated[str, msgspec.Meta(max_length=2000)]
 
 
-class _Fields(msgspec.Struct, array_like=True, frozen=True, gc=False):
+class Fields(msgspec.Struct, array_like=True, frozen=True, gc=False):
     pass
 
 
-class GpuInfo(_Fields, frozen=True):
+class GpuInfo(Fields, frozen=True):
     """What does not change while the agent runs."""
 
     model: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
@@ -48,7 +51,7 @@ class GpuInfo(_Fields, frozen=True):
     slots: _SlotCount
 
 
-class GpuState(_Fields, frozen=True):
+class GpuState(Fields, frozen=True):
     """A GPU's load when the message was sent."""
 
     used_slots: _SlotCount
@@ -66,7 +69,7 @@ class GpuState(_Fields, frozen=True):
 _GpuStates = Annotated[list[GpuState], msgspec.Meta(max_length=MAX_GPU_COUNT)]
 
 
-class Prefix(_Fields, frozen=True):
+class Prefix(Fields, frozen=True):
     """The first `token_count` estimated tokens of a prompt, as a hash salted with the tenant."""
 
     fingerprint: int
@@ -81,6 +84,8 @@ class Priority(enum.IntEnum):
     NEW = 1
     SURPLUS = 2
     """New work that must leave headroom: another metro's, or that of a tenant above its share."""
+    FLEX = 3
+    """Protocol 2. Work that runs only on an otherwise idle GPU, and may be preempted."""
 
 
 class StopReason(enum.IntEnum):
@@ -104,9 +109,13 @@ class StopReason(enum.IntEnum):
     """Answer to `Adopt`: the node does not have the attempt."""
     SUPERSEDED = 8
     """Another router holds the attempt with a higher revision. The attempt goes on."""
+    PREEMPTED = 9
+    """Protocol 2. Interactive work needed the GPU of this flex attempt."""
+    ENGINE_CRASHED = 10
+    """Protocol 2. The engine's process ended while it ran the attempt."""
 
 
-class Hello(_Fields, frozen=True, tag=1):
+class Hello(Fields, frozen=True, tag=1):
     """Node to router, first on a link. The node's ID and metro are in its certificate."""
 
     min_version: int
@@ -115,30 +124,38 @@ class Hello(_Fields, frozen=True, tag=1):
     states: _GpuStates
     accepts_compression: bool = False
     """Whether a `Grant` may have `is_compressed`."""
+    release: Annotated[str, msgspec.Meta(max_length=40)] = ""
+    """The agent's version, for operators."""
+    instance_id: Annotated[bytes, msgspec.Meta(max_length=16)] = b""
+    """Random for each start of the agent. It tells a redial from a second machine with this ID."""
 
 
-class Welcome(_Fields, frozen=True, tag=2):
+class Welcome(Fields, frozen=True, tag=2):
     """Router to node: the highest version that both support."""
 
     version: int
 
 
-class Goodbye(_Fields, frozen=True, tag=3):
+class Goodbye(Fields, frozen=True, tag=3):
     """Either direction, last on a link: why the sender closes it."""
 
     reason: _Text
 
 
-class Directory(_Fields, frozen=True, tag=4):
+class Directory(Fields, frozen=True, tag=4):
     """Router to a node of its metro: keep one link to each group, trying addresses in order.
 
     Each router of the node's metro is a group of its own. A neighbouring metro is one group.
+    A node that supports protocol 2 dials every address, and a neighbour's routers send it their
+    metro's addresses too.
     """
 
     groups: list[list[str]]
+    neighbours: list[str] | None = None
+    """The metros, besides its own, for which the node may work. None from a protocol 1 router."""
 
 
-class TenantCounts(_Fields, frozen=True):
+class TenantCounts(Fields, frozen=True):
     """A tenant's new requests for a model, and its busy replies, since the last `Ping`."""
 
     model: str
@@ -147,22 +164,24 @@ class TenantCounts(_Fields, frozen=True):
     refusal_count: _Count
 
 
-class Ping(_Fields, frozen=True, tag=5):
+class Ping(Fields, frozen=True, tag=5):
     """From a router, on any link that it has not measured for a second. Answered by `Report`."""
 
     ping_id: int
     tenant_counts: tuple[TenantCounts, ...] = ()
     """Only to another router of the same metro."""
+    max_version: int = 1
+    """In the first `Ping` on a link to another router: the caller's `PROTOCOL_VERSION`."""
 
 
-class Report(_Fields, frozen=True, tag=6):
+class Report(Fields, frozen=True, tag=6):
     """Answer to `Ping`. A node also sends it, with `ping_id` 0, when `allowed_slots` changes."""
 
     ping_id: int
     states: _GpuStates
 
 
-class Reserve(_Fields, frozen=True, tag=7):
+class Reserve(Fields, frozen=True, tag=7):
     """Router to node: pull this request if the GPU can start it in time. Answered at once."""
 
     handle: int
@@ -179,7 +198,7 @@ class Reserve(_Fields, frozen=True, tag=7):
     priority: Priority = Priority.NEW
 
 
-class Pull(_Fields, frozen=True, tag=8):
+class Pull(Fields, frozen=True, tag=8):
     """Node to router: a slot is held for this reservation. It may be granted once."""
 
     handle: int
@@ -189,7 +208,7 @@ class Pull(_Fields, frozen=True, tag=8):
     states: _GpuStates
 
 
-class Decline(_Fields, frozen=True, tag=9):
+class Decline(Fields, frozen=True, tag=9):
     """Node to router: no pull now. If `is_queued`, a `Pull` or a final `Decline` may follow."""
 
     handle: int
@@ -197,13 +216,13 @@ class Decline(_Fields, frozen=True, tag=9):
     states: _GpuStates
 
 
-class Release(_Fields, frozen=True, tag=10):
+class Release(Fields, frozen=True, tag=10):
     """Router to node: drop this reservation or its hold."""
 
     handle: int
 
 
-class Grant(_Fields, frozen=True, tag=11):
+class Grant(Fields, frozen=True, tag=11):
     """Router to node: run the request on the slot that `handle` pulled."""
 
     handle: int
@@ -219,7 +238,7 @@ class Grant(_Fields, frozen=True, tag=11):
     """The node rejects the grant this long after the end of `Reserve.time_left_ms`. Signed."""
 
 
-class Events(_Fields, frozen=True, tag=12):
+class Events(Fields, frozen=True, tag=12):
     """Node to router: consecutive events, of which the first has the number `sequence`."""
 
     handle: int
@@ -227,7 +246,7 @@ class Events(_Fields, frozen=True, tag=12):
     events: list[Event]
 
 
-class Finish(_Fields, frozen=True, tag=13):
+class Finish(Fields, frozen=True, tag=13):
     """Node to router: the remaining events, ending with the one that has the finish reason."""
 
     handle: int
@@ -237,7 +256,7 @@ class Finish(_Fields, frozen=True, tag=13):
     """The engine's `usage` JSON object, or the node's own counts if it sent none."""
 
 
-class Stopped(_Fields, frozen=True, tag=14):
+class Stopped(Fields, frozen=True, tag=14):
     """Node to router: no more events follow. Sent once the engine call has ended."""
 
     handle: int
@@ -245,7 +264,7 @@ class Stopped(_Fields, frozen=True, tag=14):
     message: _Text = ""
 
 
-class Adopt(_Fields, frozen=True, tag=15):
+class Adopt(Fields, frozen=True, tag=15):
     """Router to node: replay this attempt from event 0 on `handle`, and keep sending there.
 
     The node obeys only the highest `revision` of the record that it has seen; a grant counts as
@@ -259,7 +278,7 @@ class Adopt(_Fields, frozen=True, tag=15):
     revision: int
 
 
-class Cancel(_Fields, frozen=True, tag=16):
+class Cancel(Fields, frozen=True, tag=16):
     """Router to node: stop and forget this attempt. Always answered by `Stopped` on `handle`.
 
     It is fenced by `revision` and leaves a tombstone, as `Adopt` does.
@@ -271,51 +290,21 @@ class Cancel(_Fields, frozen=True, tag=16):
     revision: int
 
 
-class Confirm(_Fields, frozen=True, tag=17):
+class Confirm(Fields, frozen=True, tag=17):
     """Router to node: the outcome is committed, so the attempt's events can be dropped."""
 
     request_id: str
     attempt: int
 
 
-class Cached(_Fields, frozen=True, tag=18):
+class Cached(Fields, frozen=True, tag=18):
     """Node to each router of its metro, deferred: this GPU is computing these prefixes."""
 
     gpu_index: Annotated[int, msgspec.Meta(ge=0)]
     fingerprints: Annotated[list[int], msgspec.Meta(max_length=8)]
 
 
-class Call(_Fields, frozen=True, tag=32):
-    """Router to router: answer a client's query about a request."""
-
-    handle: int
-    query: bytes
-
-
-class Relay(_Fields, frozen=True, tag=33):
-    """Router to router: events for a call that follows a stream."""
-
-    handle: int
-    attempt: int
-    sequence: int
-    events: list[Event]
-
-
-class Reply(_Fields, frozen=True, tag=34):
-    """Router to router: the end of a call. With neither field, the caller should ask again."""
-
-    handle: int
-    answer: bytes | None
-    failure: Failure | None
-
-
-class Abort(_Fields, frozen=True, tag=35):
-    """Router to router: the client of this call has left."""
-
-    handle: int
-
-
-Message: TypeAlias = (
+NodeMessage: TypeAlias = (
     Hello
     | Welcome
     | Goodbye
@@ -334,8 +323,4 @@ Message: TypeAlias = (
     | Cancel
     | Confirm
     | Cached
-    | Call
-    | Relay
-    | Reply
-    | Abort
 )

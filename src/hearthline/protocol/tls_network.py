@@ -19,9 +19,9 @@ from hearthline.protocol.credentials import (
 )
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.framing import MAX_FRAME_BYTES, FrameDecoder, encode_frame
-from hearthline.protocol.link import HandlerFactory, Identity, LinkHandler
+from hearthline.protocol.link import HandlerFactory, Identity, LinkHandler, Message
 from hearthline.protocol.listener import TLS_BUFFER_BYTES, Listener, abort_transports
-from hearthline.protocol.messages import Goodbye, Message
+from hearthline.protocol.messages import Goodbye
 from hearthline.protocol.sliced_reader import SlicedReader
 
 CONNECT_TIMEOUT_S = 5.0
@@ -45,6 +45,7 @@ class _TlsLink(asyncio.Protocol):
         "_transport",
         "_transports",
         "peer",
+        "version",
     )
 
     peer: Identity
@@ -52,6 +53,7 @@ class _TlsLink(asyncio.Protocol):
     _handler: LinkHandler
 
     def __init__(self, create_handler: HandlerFactory, transports: set[asyncio.Transport]) -> None:
+        self.version = 1
         self._create_handler = create_handler
         self._transports = transports
         self._decoder = FrameDecoder()

@@ -10,17 +10,9 @@ import msgspec
 from hearthline.journal.requests import OwnershipLostError
 from hearthline.protocol.errors import Failure, ProtocolError, RequestError
 from hearthline.protocol.events import Event
-from hearthline.protocol.link import Link, Network
-from hearthline.protocol.messages import (
-    Abort,
-    Call,
-    Message,
-    Ping,
-    Relay,
-    Reply,
-    Report,
-    TenantCounts,
-)
+from hearthline.protocol.link import Link, Message, Network
+from hearthline.protocol.messages import PROTOCOL_VERSION, Ping, Report, TenantCounts, Welcome
+from hearthline.protocol.peer_messages import Abort, Call, Relay, Reply
 from hearthline.router.cluster.queries import Answer, Query
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
 from hearthline.router.requests.interfaces import Sink
@@ -57,6 +49,7 @@ class _CallerLink:
         self._last_handle = 0
         self._silent_tick_count = 0
         self._idle_tick_count = 0
+        link.send(Ping(0, max_version=PROTOCOL_VERSION))
 
     async def call(self, query: Query, sink: Sink | None) -> Reply:
         self._last_handle = handle = self._last_handle + 1
@@ -92,6 +85,8 @@ class _CallerLink:
             call = self._calls.pop(message.handle, None)
             if call and not call.reply.done():
                 call.reply.set_result(message)
+        elif isinstance(message, Welcome):
+            self.link.version = message.version
         elif not isinstance(message, Report):
             raise ProtocolError(f"unexpected {type(message).__name__} from a called router")
 
@@ -135,6 +130,9 @@ class _CalleeLink:
             if task := self._tasks.pop(message.handle, None):
                 task.cancel()
         elif isinstance(message, Ping):
+            if message.max_version > 1:
+                self.link.version = min(message.max_version, PROTOCOL_VERSION)
+                self.link.send(Welcome(self.link.version))
             self._record_counts(message.tenant_counts)
             self.link.send(Report(message.ping_id, []))
         else:

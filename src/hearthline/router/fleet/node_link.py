@@ -5,7 +5,7 @@ from typing import Protocol, TypeAlias
 
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.grants import compress_grant
-from hearthline.protocol.link import Link
+from hearthline.protocol.link import Link, Message
 from hearthline.protocol.messages import (
     LINK_TIMEOUT_S,
     MIN_PROTOCOL_VERSION,
@@ -18,7 +18,6 @@ from hearthline.protocol.messages import (
     GpuState,
     Grant,
     Hello,
-    Message,
     Ping,
     Pull,
     Report,
@@ -231,6 +230,7 @@ class NodeLink:
             raise ProtocolError("Hello needs at least one GPU, and one state for each")
         self.gpus = [Gpu(self, i, info, hello.states[i]) for i, info in enumerate(hello.gpus)]
         self._accepts_compression = hello.accepts_compression
+        self.link.version = version
         self.link.send(Welcome(version))
         self._fleet.add_node(self)
         self.send_ping(self._get_time())

@@ -23,7 +23,8 @@ from hearthline.journal.records import (
     decode_value,
 )
 from hearthline.journal.store import Result, Transaction
-from hearthline.protocol.messages import Grant, Message
+from hearthline.protocol.link import Message
+from hearthline.protocol.messages import Grant
 from hearthline.router.requests.outcomes import was_refused
 from hearthline.testbed.checker.violation import Promise, Violation, create_violation
 from hearthline.testbed.history import Call, RequestRecord, format_submission_label

@@ -14,8 +14,7 @@ from typing import Any
 
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.framing import FrameDecoder, encode_frame
-from hearthline.protocol.link import HandlerFactory, Identity, LinkHandler
-from hearthline.protocol.messages import Message
+from hearthline.protocol.link import HandlerFactory, Identity, LinkHandler, Message
 from hearthline.protocol.tls_network import CONNECT_TIMEOUT_S
 from hearthline.testbed.simulator.scheduler import Process, ProcessState, Scheduler
 
@@ -133,6 +132,7 @@ class SimulatedLink:
     def __init__(self, owner: "SimulatedNetwork", peer: "SimulatedNetwork") -> None:
         self.owner = owner
         self.peer = peer.identity
+        self.version = 1
         self._fabric = owner.fabric
         self._channel = Channel(owner.fabric, owner.host, peer.host, peer.process)
         self._decoder = FrameDecoder()

@@ -6,7 +6,8 @@ from collections.abc import Callable
 from hearthline.journal import keys
 from hearthline.journal.records import Record, decode_value
 from hearthline.journal.store import Result, Transaction
-from hearthline.protocol.messages import Message, Ping, Report
+from hearthline.protocol.link import Message
+from hearthline.protocol.messages import Ping, Report
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.network import SimulatedLink
 from hearthline.testbed.simulator.scheduler import START_TIME_S, Process
