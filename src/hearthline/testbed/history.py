@@ -71,7 +71,7 @@ class RequestRecord(Record):
     """Everything that one client sent and received for one trace row."""
 
     label: str
-    """Unique in the run. It is the body's `user` field, which the engine logs. The Nth
+    """Unique in the run. It is the body's `fake_label`, which the engine logs. The Nth
     resubmission of an unacknowledged request has `LABEL/N` there."""
     metro: str
     tenant: str
@@ -151,7 +151,7 @@ class History(msgspec.Struct):
 
 
 def format_submission_label(record: RequestRecord, call_index: int) -> str:
-    """Return the `user` field of the submission at `call_index` of `record.calls`."""
+    """Return the `fake_label` of the submission at `call_index` of `record.calls`."""
     earlier_count = sum(call.result != "unreachable" for call in record.calls[:call_index])
     return f"{record.label}/{earlier_count}" if earlier_count else record.label
 

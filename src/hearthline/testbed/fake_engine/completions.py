@@ -33,7 +33,7 @@ class _StreamOptions(msgspec.Struct):
 
 
 class _Metadata(msgspec.Struct):
-    """Copies of two top-level fields that sglang-router drops. Values in `metadata` are strings."""
+    """Copies of the fields that sglang-router drops. Values in `metadata` are strings."""
 
     fake_output_tokens: Annotated[str, msgspec.Meta(pattern=r"^[1-9][0-9]{0,8}$")] | None = None
     user: str | None = None
@@ -48,7 +48,9 @@ class ChatRequest(msgspec.Struct):
     max_tokens: PositiveInt | None = None
     max_completion_tokens: PositiveInt | None = None
     fake_output_tokens: PositiveInt = 64
+    fake_label: str | None = None
     user: str | None = None
+    """After decoding, the run's label: `fake_label`, or else `user` in `metadata` or the body."""
     cache_salt: str | None = None
     """As in vLLM: requests with different salts share no cached prefix."""
     metadata: _Metadata | None = None
@@ -57,6 +59,7 @@ class ChatRequest(msgspec.Struct):
         if metadata := self.metadata:
             self.fake_output_tokens = int(metadata.fake_output_tokens or self.fake_output_tokens)
             self.user = metadata.user or self.user
+        self.user = self.fake_label or self.user
 
     def build_prompt(self) -> Prompt:
         content = "".join(message.get_text() for message in self.messages)

@@ -37,7 +37,7 @@ class Tick(_Record, frozen=True):
 
 
 class Start(_Record, frozen=True):
-    """The engine accepted a request. `user` is the request's field of that name."""
+    """The engine accepted a request. `user` is the request's `fake_label`."""
 
     run: str
     user: str | None

@@ -43,7 +43,7 @@ def plan_requests(rows: Iterable[TraceRow], seed: int) -> list[Request]:
 
 
 def build_body(request: Request, model: str, label: str) -> bytes:
-    """Return the Chat Completions body, with `label` as its `user`."""
+    """Return the Chat Completions body, with `label` as its `fake_label`."""
     row = request.row
     text = build_text(request.text_key, row.prompt_tokens * BYTES_PER_TOKEN)
     # A later turn repeats the earlier messages, then adds an answer and a question.
@@ -66,7 +66,7 @@ def build_body(request: Request, model: str, label: str) -> bytes:
             "stream": row.is_streaming,
             "max_tokens": MAX_OUTPUT_TOKENS,
             "fake_output_tokens": row.output_tokens,
-            "user": label,
+            "fake_label": label,
             # sglang-router drops the two fields above, but forwards `metadata`.
             "metadata": {"user": label, "fake_output_tokens": str(row.output_tokens)},
         }
