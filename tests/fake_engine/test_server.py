@@ -42,7 +42,9 @@ async def start_engine(log_path):
 
 async def test_sdk_streams_one_event_for_each_token(start_engine, log_path):
     url = await start_engine(model="100%d")
-    body = build_chat_body(10, stream=True, stream_options={"include_usage": True}, fake_label="r7")
+    body = build_chat_body(
+        10, stream=True, stream_options={"include_usage": True}, extra_body={"fake_label": "r7"}
+    )
     async with openai.AsyncOpenAI(base_url=f"{url}/v1", api_key="unused") as client:
         *tokens, finish, usage = [c async for c in await client.chat.completions.create(**body)]
         assert [model.id async for model in client.models.list()] == ["100%d"]

@@ -146,7 +146,9 @@ class Audit:
     def _observe_work(self, metro: str, work: Work) -> None:
         request_id, claim = work.info.request_id, (metro, work.info.idempotency_hash)
         if not work.info.idempotency_hash:
-            self._unkeyed_ids_by_label[msgspec.json.decode(work.prompt.body)["user"]] = request_id
+            self._unkeyed_ids_by_label[msgspec.json.decode(work.prompt.body)["fake_label"]] = (
+                request_id
+            )
         elif claim in self._idempotency_hashes:
             self.add_violation("P1", "key_used_twice", f"{request_id} repeats a request")
         self._idempotency_hashes.add(claim)
