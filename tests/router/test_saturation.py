@@ -10,9 +10,9 @@ import uvloop
 
 from hearthline.protocol.listener import Listener
 from hearthline.protocol.sliced_reader import ONSET_LAG_S
+from hearthline.router.admission.readiness import Readiness
 from hearthline.router.admission.saturation import CommitLag, LoopLag
 from hearthline.router.placement.reservations import ReservationSet
-from hearthline.router.requests.context import RouterContext
 from hearthline.runtime import Runtime
 
 CONNECTION_COUNT = 200
@@ -111,14 +111,14 @@ def test_commit_lag_sheds_only_while_many_writes_are_slow(write_count, duration_
 @pytest.mark.parametrize(("last_link_at", "expected_ready_at"), [(1, 2), (3, 3.3), (60, 5)])
 def test_router_refuses_requests_while_its_homes_arrive(last_link_at, expected_ready_at):
     now = 0.0
-    context = RouterContext("denver", Runtime(get_time=lambda: now), None, None, None, None)
-    while context.is_starting:
+    readiness = Readiness(Runtime(get_time=lambda: now), None, None)
+    while readiness.is_starting:
         if now <= last_link_at:
-            context.record_new_link()
+            readiness.record_new_link()
         now += 0.01
     assert now == pytest.approx(expected_ready_at, abs=0.03)
-    context.record_new_link()
-    assert not context.is_starting
+    readiness.record_new_link()
+    assert not readiness.is_starting
 
 
 def test_stall_is_remembered_while_the_backlog_is_read_and_then_forgotten(monkeypatch):

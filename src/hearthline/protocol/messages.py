@@ -196,6 +196,8 @@ class Reserve(Fields, frozen=True, tag=7):
     queue_ms: int = 0
     """How long the node may queue the reservation if it has no free slot."""
     priority: Priority = Priority.NEW
+    is_suspect: bool = False
+    """The request may have crashed an engine. A GPU holds or runs one such request at a time."""
 
 
 class Pull(Fields, frozen=True, tag=8):
@@ -244,6 +246,8 @@ class Events(Fields, frozen=True, tag=12):
     handle: int
     sequence: int
     events: list[Event]
+    token_count: _Count = 0
+    """The attempt's tokens so far, or 0 from a protocol 1 node."""
 
 
 class Finish(Fields, frozen=True, tag=13):

@@ -12,6 +12,9 @@ from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
 from hearthline.journal.store import Store
 from hearthline.protocol.link import Link, LinkHandler, Network, Role
 from hearthline.protocol.messages import LINK_TIMEOUT_S, Ping
+from hearthline.router.admission.control import AdmissionControl
+from hearthline.router.admission.readiness import Readiness
+from hearthline.router.admission.saturation import CommitLag
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.cluster.journal_maintenance import JournalMaintenance
 from hearthline.router.cluster.load_exchange import LoadExchange
@@ -23,6 +26,7 @@ from hearthline.router.config import RouterConfig
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.homes import Homes
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
+from hearthline.router.metrics import Metrics
 from hearthline.router.placement.search import Placer
 from hearthline.router.requests.context import RouterContext
 from hearthline.router.requests.ownership import OwnedRequests
@@ -55,8 +59,19 @@ class Router:
         )
         fleet = Fleet(config.metro, runtime, prefix_affinity=config.prefix_affinity)
         placer = create_placer(fleet, runtime)
+        commit_lag = CommitLag()
+        self.runtime, self.membership, self.fleet = runtime, membership, fleet
+        self.readiness, self.metrics = Readiness(runtime, membership, commit_lag), Metrics()
         self.context = context = RouterContext(
-            config.metro, runtime, RequestJournal(store), membership, fleet, placer
+            config.metro,
+            runtime,
+            RequestJournal(store),
+            membership,
+            fleet,
+            placer,
+            self.readiness,
+            self.metrics,
+            commit_lag,
         )
         self.homes = Homes(fleet)
         self.registry = RegistryFollower(store, membership, self.tenants, self.homes)
@@ -64,9 +79,15 @@ class Router:
         self._recovery = Recovery(context, self.requests)
         self._resolver = Resolver(context, self.requests, self._peers, config.journal.retention_s)
         self._load_exchange = LoadExchange(membership, self._peers, self.tenants)
-        submissions = SubmissionHandler(
-            context, self.requests, self.tenants, self._load_exchange.overload_by_model
+        admission = AdmissionControl(
+            fleet,
+            membership,
+            self.tenants,
+            commit_lag,
+            self._load_exchange.overload_by_model,
+            sheds_load=placer.sheds_load,
         )
+        submissions = SubmissionHandler(context, self.requests, admission)
         self.service = RouterService(context, self.tenants, submissions, self._resolver)
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
@@ -90,7 +111,14 @@ class Router:
             self.registry.run(),
             context.membership.run(),
             self._recovery.run(),
-            JournalMaintenance(context, self.store, self.config.journal.retention_s).run(),
+            JournalMaintenance(
+                self.config.metro,
+                self.runtime,
+                self.membership,
+                self.readiness,
+                self.store,
+                self.config.journal.retention_s,
+            ).run(),
             self._run_ticks(),
             context.loop_lag.run(context.runtime),
             *process_loops,
@@ -109,14 +137,14 @@ class Router:
         node = self.context.fleet.accept_link(link)
         if link.peer.role is Role.NODE:
             self.homes.admit_link(link)
-            self.context.record_new_link()
+            self.context.readiness.record_new_link()
         else:
             link.close(f"a certificate with the role {link.peer.role} cannot open a link")
         return node
 
     async def drain(self) -> None:
         """Refuse new requests, and wait up to `drain_timeout_s` for those in progress."""
-        self.context.is_draining = True
+        self.context.readiness.is_draining = True
         get_time = self.context.runtime.get_time
         timeout_at = get_time() + self.config.drain_timeout_s
         while (self.requests or self._resolver.active_count) and get_time() < timeout_at:
@@ -125,7 +153,7 @@ class Router:
     async def stop(self) -> None:
         """Hand the remaining requests to the other routers, and end their clients' calls."""
         context = self.context
-        context.is_draining = context.is_stopping = True
+        context.readiness.is_draining = context.readiness.is_stopping = True
         for loop in self._loops:
             loop.cancel()
         self._peers.close_links("the router is stopping")
@@ -142,7 +170,7 @@ class Router:
             await context.runtime.wait_for_input()
             now = context.runtime.get_time()
             if now - slept_at > SESSION_TIMEOUT_S:
-                context.resumed_at = now
+                context.readiness.resumed_at = now
             if now - slept_at > 2 * TICK_INTERVAL_S:
                 # The loop was blocked: read what arrived before judging anyone late.
                 if now - pinged_at > _KEEP_ALIVE_INTERVAL_S:

@@ -60,7 +60,7 @@ async def serve_router(
             link_listener = network.listen(config.link_address, router.accept_link, link_reader)
         except (OSError, ValueError) as error:
             raise ConfigError(f"router {config.router_id} cannot start: {error}") from error
-        loop_lag = router.context.loop_lag
+        loop_lag = router.fleet.loop_lag
         router.start(
             manage_garbage(router.requests.__len__),
             link_reader.follow_lag(lambda: loop_lag.get_relay_lag_s(len(router.requests))),
@@ -74,7 +74,7 @@ async def serve_router(
 
 
 async def _wait_for_stop(router: Router, stop_signals: asyncio.Queue[signal.Signals]) -> None:
-    spawn_task = router.context.runtime.spawn_task
+    spawn_task = router.runtime.spawn_task
     crash, first_signal = spawn_task(router.wait_for_crash()), spawn_task(stop_signals.get())
     await asyncio.wait([crash, first_signal], return_when=asyncio.FIRST_COMPLETED)
     if crash.done():

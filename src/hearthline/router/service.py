@@ -32,9 +32,9 @@ class RouterService:
     def is_ready(self) -> bool:
         context = self._context
         return (
-            not context.is_draining
+            not context.readiness.is_draining
             and self._tenants.is_loaded
-            and context.knows_fleet
+            and context.readiness.is_discovery_complete
             and context.membership.is_journal_available
             and any(not node.health.is_unresponsive for node in context.fleet.nodes.values())
         )

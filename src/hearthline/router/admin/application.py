@@ -55,7 +55,7 @@ class _Endpoints:
         self._router = router
         self._store = router.store
         self._monitor = Monitor(router)
-        registry = router.context.metrics.registry
+        registry = router.metrics.registry
         registry.register(self._monitor)
         ProcessCollector(namespace="hearthline", registry=registry)
         self._render_metrics = make_aiohttp_handler(registry)
@@ -94,7 +94,7 @@ class _Endpoints:
 
     async def _change_registry(self, request: web.Request) -> web.Response:
         change: Change = msgspec.json.decode(await request.read(), type=Change)
-        now = self._router.context.runtime.get_wall_time()
+        now = self._router.runtime.get_wall_time()
         await update_registry(self._store, lambda registry: change.apply(registry, now))
         fields = {"change": msgspec.to_builtins(change), "client": request.remote}
         _logger.info("registry changed", extra=fields)

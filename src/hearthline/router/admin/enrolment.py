@@ -66,7 +66,7 @@ class _Issuer:
     async def enrol_home(self, request: web.Request) -> web.Response:
         router = self._router
         body, public_key = await _read_request(request)
-        token_hash, now = hash_secret(body.token_secret), router.context.runtime.get_wall_time()
+        token_hash, now = hash_secret(body.token_secret), router.runtime.get_wall_time()
         (await self._read_registry()).check_token(token_hash, body.public_key, now)
         registry = await update_registry(
             router.store, lambda latest: latest.redeem_token(token_hash, body.public_key, now)

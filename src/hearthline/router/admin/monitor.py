@@ -38,35 +38,35 @@ class Monitor(Collector):
 
     async def sample_journal(self) -> None:
         """Refresh the journal's figures for `describe_router` and `collect`."""
-        store, context = self._router.store, self._router.context
+        store, runtime = self._router.store, self._router.runtime
         async with self._sample_lock:
-            if context.runtime.get_time() - self._sampled_at < _JOURNAL_SAMPLE_MAX_AGE_S:
+            if runtime.get_time() - self._sampled_at < _JOURNAL_SAMPLE_MAX_AGE_S:
                 return
             try:
                 status, backlog = await store.get_status(), await read_usage_backlog(store)
             except StoreUnavailableError:
                 self._journal_usage = None
             else:
-                now = context.runtime.get_wall_time()
+                now = runtime.get_wall_time()
                 self._journal_usage = JournalUsage(
                     status.used_bytes,
                     status.quota_bytes,
                     backlog.end_cursor - backlog.start_cursor,
                     now - (backlog.oldest_finished_at or now),
                 )
-            self._sampled_at = context.runtime.get_time()
+            self._sampled_at = runtime.get_time()
 
     def describe_readiness(self) -> Readiness:
-        router, context = self._router, self._router.context
-        nodes = [node for node in context.fleet.nodes.values() if not node.health.is_unresponsive]
+        router = self._router
+        nodes = [node for node in router.fleet.nodes.values() if not node.health.is_unresponsive]
         return Readiness(
             router.config.router_id,
-            context.metro,
+            router.config.metro,
             router.service.is_ready,
-            router_count=len(context.membership.members),
+            router_count=len(router.membership.members),
             node_count=len(nodes),
             local_node_count=sum(
-                node.link.peer.metro == context.metro
+                node.link.peer.metro == router.config.metro
                 and any(gpu.state.allowed_slots for gpu in node.gpus)
                 for node in nodes
             ),
@@ -75,11 +75,11 @@ class Monitor(Collector):
         )
 
     def describe_router(self) -> Overview:
-        context, metrics = self._router.context, self._router.context.metrics
+        router, metrics = self._router, self._router.metrics
         return Overview(
             self.describe_readiness(),
-            context.is_draining,
-            context.membership.is_journal_available,
+            router.readiness.is_draining,
+            router.membership.is_journal_available,
             self._journal_usage,
             [self._describe_home(node_id) for node_id in sorted(self._router.homes.metros)],
             sorted(self._router.homes.revoked_ids),
@@ -116,7 +116,7 @@ class Monitor(Collector):
         homes = self._router.homes
         home = Home(node_id, homes.metros[node_id], homes.classify_home(node_id).value)
         if home.state != HomeState.GONE:
-            node = self._router.context.fleet.nodes[node_id]
+            node = self._router.fleet.nodes[node_id]
             home.slots = sum(gpu.info.slots for gpu in node.gpus)
             home.allowed_slots = sum(gpu.state.allowed_slots for gpu in node.gpus)
             home.used_slots = sum(gpu.state.used_slots for gpu in node.gpus)

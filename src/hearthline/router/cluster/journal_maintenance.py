@@ -13,8 +13,10 @@ from hearthline.journal.deferred_usage import expire_deferred_usage
 from hearthline.journal.records import decode_value, encode_value
 from hearthline.journal.retention import expire_batches, seal_receipts
 from hearthline.journal.scans import SLICE_DURATION_S, select_created, split_prefix
+from hearthline.journal.sessions import Membership
 from hearthline.journal.store import Store, StoreUnavailableError, Transaction
-from hearthline.router.requests.context import RouterContext
+from hearthline.router.admission.readiness import Readiness
+from hearthline.runtime import Runtime
 
 ADMISSION_QUOTA_SHARE = 0.8
 """New requests are refused above this share. The rest is for accepted requests' outcomes."""
@@ -33,9 +35,19 @@ _MAX_SEALING_DELAY_SHARE = 0.05
 
 
 class JournalMaintenance:
-    def __init__(self, context: RouterContext, store: Store, retention_s: float) -> None:
-        self._context = context
-        self._membership = context.membership
+    def __init__(
+        self,
+        metro: str,
+        runtime: Runtime,
+        membership: Membership,
+        readiness: Readiness,
+        store: Store,
+        retention_s: float,
+    ) -> None:
+        self._metro = metro
+        self._runtime = runtime
+        self._membership = membership
+        self._readiness = readiness
         self._store = store
         self._retention_s = retention_s
         self._max_sealing_delay_s = min(
@@ -74,11 +86,11 @@ class JournalMaintenance:
     async def _check_quota(self) -> None:
         status = await self._store.get_status()
         limit_bytes = ADMISSION_QUOTA_SHARE * status.quota_bytes
-        self._context.has_journal_space = status.used_bytes < limit_bytes
+        self._readiness.has_journal_space = status.used_bytes < limit_bytes
 
     async def _record_old_routers(self) -> None:
         if self._has_old_router:
-            put = keys.OLD_ROUTER_SEEN, encode_value(self._context.runtime.get_wall_time())
+            put = keys.OLD_ROUTER_SEEN, encode_value(self._runtime.get_wall_time())
             await self._store.transact(Transaction(puts=[put], is_quota_exempt=True))
 
     async def _check_pack_support(self, now: float) -> bool:
@@ -91,7 +103,7 @@ class JournalMaintenance:
         """Seal the newest receipts that are due, and in rotation those of two other slices."""
         if not self._membership.is_first_member:
             return
-        metro, now = self._context.metro, self._context.runtime.get_wall_time()
+        metro, now = self._metro, self._runtime.get_wall_time()
         start_at = now - self._max_sealing_delay_s
         due_at = await self._find_sealing_bound(start_at, now - _MIN_SEALING_DELAY_S)
         other_ranges = [
@@ -112,14 +124,14 @@ class JournalMaintenance:
         """
         if start_at >= end_at:
             return start_at
-        records = select_created(keys.RECORD, self._context.metro, start_at, end_at)
+        records = select_created(keys.RECORD, self._metro, start_at, end_at)
         result = await self._store.transact(Transaction(reads=[replace(records, limit=1)]))
         return start_at if result.entries else end_at
 
     async def _expire_outcomes(self) -> None:
         if not self._should_free_space:
             return
-        metro, now = self._context.metro, self._context.runtime.get_wall_time()
+        metro, now = self._metro, self._runtime.get_wall_time()
         finished_before = now - self._retention_s
         await expire_batches(self._store, finished_before)
         key_range = select_created(keys.DEFERRED_USAGE, metro, -math.inf, finished_before)

@@ -72,7 +72,7 @@ class Recovery:
         context = self._context
         if not context.fleet.nodes or context.fleet.is_mostly_silent:
             return pass_index >= _NO_FLEET_PASS_COUNT
-        if context.is_starting and orphan.record.node_id not in context.fleet.nodes:
+        if context.readiness.is_starting and orphan.record.node_id not in context.fleet.nodes:
             return False  # Its home may still be waiting for a handshake.
         # The first pass divides the orphans among the watchers. Later ones take what is left.
         watchers = context.membership.list_watchers()
@@ -85,7 +85,11 @@ class Recovery:
         context = self._context
         async with self._claim_slots:
             session_id = context.membership.session_id
-            if not session_id or context.is_draining or not context.membership.is_journal_available:
+            if (
+                not session_id
+                or context.readiness.is_draining
+                or not context.membership.is_journal_available
+            ):
                 return
             try:
                 current, work = await context.journal.claim(orphan, session_id)

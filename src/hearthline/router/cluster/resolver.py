@@ -79,7 +79,7 @@ class Resolver:
             try:
                 return await self.resolve_query(query, sink)
             except RequestError:
-                if not self._context.is_stopping:
+                if not self._context.readiness.is_stopping:
                     raise
         elif request := self._requests.get_request(query.request_id):
             try:
@@ -91,7 +91,7 @@ class Resolver:
     async def _query_own_metro(self, query: Query, sink: Sink | None, created_at: float) -> Answer:
         context, runtime = self._context, self._context.runtime
         timeout_at = self._get_timeout_at(query)
-        while not context.is_stopping:
+        while not context.readiness.is_stopping:
             if outcome := await self._read_outcome_if_stale(query.request_id):
                 return Answer(outcome.info, outcome)
             if request := self._requests.get_request(query.request_id):
@@ -145,14 +145,14 @@ class Resolver:
         timeout_at = self._get_timeout_at(query)
         index = runtime.rng.randrange(len(addresses))
         tries_left = max(_MAX_METRO_TRIES, len(addresses))
-        while tries_left and not self._context.is_stopping:
+        while tries_left and not self._context.readiness.is_stopping:
             started_at = runtime.get_time()
             with contextlib.suppress(PeerUnavailableError):
                 forwarded = self._shorten_wait(query, timeout_at)
                 return await self._peers.call(addresses[index], forwarded, sink)
             index = (index + 1) % len(addresses)
             tries_left -= runtime.get_time() - started_at < _ESTABLISHED_CALL_S
-        is_stopping = self._context.is_stopping
+        is_stopping = self._context.readiness.is_stopping
         raise RequestError(failures.DRAINING if is_stopping else failures.METRO_UNAVAILABLE)
 
     def _get_timeout_at(self, query: Query) -> float:

@@ -36,6 +36,12 @@ class Demand:
     """The least context that is worth trying, if an engine has already found its own too small."""
     waited_s: float = 0.0
     """Its time in the socket before `started_at`, which the client counts too."""
+    backlog_wait_s: float = 0.0
+    """The part of `waited_s` that a stall of the router caused."""
+    excluded_node_ids: tuple[str, ...] = ()
+    """Nodes that must not be offered, because they have refused the request."""
+    is_suspect: bool = False
+    """It may have crashed an engine. See `Reserve.is_suspect`."""
     is_in_burst: bool = False
     """It arrived together with others, which probably compete for the same GPUs."""
 

@@ -98,6 +98,7 @@ def choose_gpus(
         if (
             start_at + prefill_s > demand.deadline_at
             or gpu in excluded
+            or gpu.node.node_id in demand.excluded_node_ids
             or gpu in costs
             or not state.allowed_slots
             or health.is_unresponsive

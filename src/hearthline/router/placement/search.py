@@ -1,14 +1,23 @@
 """Late binding: reserve on a few sampled GPUs, and pick the cheapest of those that pull."""
 
+import asyncio
+import dataclasses
 import math
 from collections.abc import Callable, Iterable
+from typing import Protocol
 
+from hearthline.journal.records import Mode
 from hearthline.protocol.messages import Priority
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.link_health import GRAY_RTT_S
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.fleet.pools import Pool
-from hearthline.router.placement.demand import TARGET_FIRST_TOKEN_S, Demand, compute_link_delay_s
+from hearthline.router.placement.demand import (
+    TARGET_FIRST_TOKEN_S,
+    Demand,
+    compute_deadline_s,
+    compute_link_delay_s,
+)
 from hearthline.router.placement.ranking import (
     ROUND_COUNT,
     Round,
@@ -45,6 +54,11 @@ _PRE_BURST_OCCUPANCY = 0.25
 """Only a burst fills a class of GPUs from this within a second or two. An overload is slower."""
 
 
+class Search(Protocol):
+    def cancel(self) -> object:
+        """Release every reservation. The search's callback is not called afterwards."""
+
+
 class Placer:
     """Finds a GPU that holds a slot for a request. No prompt leaves the router here."""
 
@@ -56,6 +70,39 @@ class Placer:
         self._runtime = runtime
         self._non_burst_demands: dict[int, Demand] = {}
         """Of the searches in progress, by `id`."""
+
+    def start_search(
+        self, demand: Demand, handle_result: Callable[[Reservation | None], None]
+    ) -> Search:
+        """Call `handle_result` once, with an offer that it must grant or release, or with None.
+
+        With an infinite `demand.deadline_at`, the search ends only with an offer.
+        """
+        return self._runtime.spawn_task(self._run_search(demand, handle_result))
+
+    async def _run_search(
+        self, demand: Demand, handle_result: Callable[[Reservation | None], None]
+    ) -> None:
+        is_accepted = demand.deadline_at == math.inf
+        handle_result(await (self._wait_for_offer if is_accepted else self.find_offer)(demand))
+
+    async def _wait_for_offer(self, demand: Demand) -> Reservation:
+        """Accepted work prefers a late start to none, so each round accepts slower GPUs."""
+        deadline_factor = 1
+        while True:
+            now, pool = self._runtime.get_time(), self._fleet.get_pool(demand.model)
+            deadline_s = compute_deadline_s(pool, demand.prompt.token_count, Mode.STREAMING)
+            round_demand = dataclasses.replace(
+                demand,
+                started_at=now,
+                deadline_at=now + deadline_factor * deadline_s,
+                priority=Priority.ACCEPTED,
+                is_interactive=demand.is_interactive and deadline_factor < 4,
+            )
+            if offer := await self.find_offer(round_demand):
+                return offer
+            deadline_factor = min(2 * deadline_factor, 16)
+            await asyncio.sleep(self._runtime.add_jitter(0.1))
 
     async def find_offer(self, demand: Demand) -> Reservation | None:
         """Return a pull that meets the deadline. The caller must grant or release it.

@@ -30,6 +30,13 @@ class Submission(msgspec.Struct, frozen=True):
     """Identifies the client's request, if it has an `idempotency_key`."""
     waited_s: float = 0.0
     """How long its last byte had been in the socket at `received_at`, as far as is known."""
+    key_id: str = ""
+    """Names the API key in the usage record."""
+    is_flex: bool = False
+    is_stored: bool = True
+    """False after an explicit `store: false`."""
+    needs_confirmation: bool = False
+    """Another router forwarded it, and may have given up before the acknowledgement arrives."""
 
 
 class Cursor(msgspec.Struct):

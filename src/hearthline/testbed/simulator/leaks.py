@@ -21,7 +21,7 @@ def count_resources(cluster: SimulatedCluster) -> dict[str, int]:
     for router_id, simulated in cluster.routers.items():
         router = simulated.router
         counts[f"{router_id} requests"] = len(router.requests)
-        nodes = router.context.fleet.nodes.values()
+        nodes = router.fleet.nodes.values()
         counts[f"{router_id} handles"] = sum(len(node.receivers) for node in nodes)
     for node_id, home in cluster.homes.items():
         counts[f"{node_id} engine runs"] = sum(len(engine.outputs) for engine in home.engines)

@@ -1,0 +1,71 @@
+"""Whether this router can take a new request at all, whatever its tenant and model."""
+
+import math
+
+from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S
+from hearthline.journal.sessions import Membership
+from hearthline.protocol.errors import Failure
+from hearthline.router import failures
+from hearthline.router.admission.saturation import CommitLag
+from hearthline.runtime import Runtime
+
+_REDIAL_S = 2.0
+_REDIAL_GAP_S = 0.3
+"""Links that follow each other more closely than this have waited in the listener's backlog."""
+_MAX_START_S = 5.0
+
+
+class Readiness:
+    def __init__(self, runtime: Runtime, membership: Membership, commit_lag: CommitLag) -> None:
+        self.has_journal_space = True
+        self.is_draining = False
+        """The router takes no new work."""
+        self.is_stopping = False
+        """The router also ends the calls in progress."""
+        self.resumed_at = -math.inf
+        """When the process last resumed from a pause of more than `SESSION_TIMEOUT_S`."""
+        self._get_time = runtime.get_time
+        self._membership = membership
+        self._commit_lag = commit_lag
+        self._started_at = runtime.get_time()
+        self._ready_at = self._started_at + _REDIAL_S
+
+    @property
+    def is_starting(self) -> bool:
+        """The handshakes of all its homes at once would make a new router's requests late."""
+        return self._get_time() < self._ready_at
+
+    @property
+    def is_discovery_complete(self) -> bool:
+        """False just after a start or a pause, when homes may not have dialled this router yet."""
+        # A session outlasts a pause if no other router was running to end it.
+        started_at = max(self._membership.session_started_at, self.resumed_at)
+        has_redialled = self._get_time() - started_at > _REDIAL_S
+        return self._membership.is_session_certain and has_redialled and not self.is_starting
+
+    def record_new_link(self) -> None:
+        """Prolong the start for as long as homes keep arriving."""
+        if self.is_starting:
+            ready_at = max(self._ready_at, self._get_time() + _REDIAL_GAP_S)
+            self._ready_at = min(ready_at, self._started_at + _MAX_START_S)
+
+    def find_refusal(self, now: float) -> Failure | None:
+        """Return why no new request can be committed. With None, the router has a session."""
+        membership = self._membership
+        if self.is_draining:
+            return failures.DRAINING
+        if not membership.session_id or not membership.is_journal_available:
+            return failures.JOURNAL_UNAVAILABLE
+        if self._commit_lag.get_lag_s(now) > TRANSACTION_TIMEOUT_S:
+            return failures.JOURNAL_UNAVAILABLE
+        if now < self._ready_at:
+            return failures.NOT_READY
+        return None if self.has_journal_space else failures.JOURNAL_FULL
+
+    def classify_refusal(self, failure: Failure) -> Failure:
+        """Busy means load. If the cause may be this router, its client should try another."""
+        if failure.code not in (failures.FLEET_BUSY.code, "model_not_found"):
+            return failure
+        if self.is_draining:
+            return failures.DRAINING
+        return failure if self.is_discovery_complete else failures.NOT_READY
