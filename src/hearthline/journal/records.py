@@ -51,6 +51,13 @@ class RequestInfo(Stored, frozen=True):
     """Opaque to the lifecycle: what the API needs to render the request again, up to 1 MiB."""
     idempotency_hash: bytes = b""
     """Hash of the tenant and its `Idempotency-Key`."""
+    created_journal_s: float | None = None
+    """Journal time at admission, or None if release 0.6.0 admitted the request."""
+    key_id: str = ""
+    """The ID of the API key that submitted the request."""
+    is_flex: bool = False
+    is_stored: bool = True
+    """False for `store: false`: the outcome's text is erased a minute after its delivery."""
 
 
 class Prompt(Stored, frozen=True):
@@ -92,6 +99,10 @@ class Record(Stored, frozen=True):
     """While the request is moving, the node that may still run the previous attempt."""
     abandoned_attempts: tuple[AbandonedAttempt, ...] = ()
     """For operators: the last `MAX_ABANDONED_ATTEMPTS`, oldest first."""
+    crash_count: int = 0
+    """Attempts that were running when their engine crashed."""
+    reclaimed_node_ids: tuple[str, ...] = ()
+    """Homes whose one reported power cut was exempt from `started_count`."""
 
 
 class Outcome(Stored, frozen=True):
@@ -128,6 +139,13 @@ class UsageRecord(Stored, frozen=True):
     completion_tokens: int = 0
     is_estimated: bool = False
     """The node's counts were implausible, and these are the router's estimates."""
+    key_id: str = ""
+    cached_tokens: int = 0
+    """The part of `prompt_tokens` that the engine had cached."""
+    gpu_ms: int = 0
+    """How long the billed attempt held its slot."""
+    is_adjustment: bool = False
+    """The counts add to those of the request's first record."""
 
 
 class Receipt(Stored, frozen=True):

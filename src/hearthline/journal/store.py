@@ -74,6 +74,8 @@ class Transaction(msgspec.Struct, frozen=True):
     """Whether it moves many keys or a pack, which other transactions should not queue behind."""
     is_urgent: bool = False
     """Whether it is a heartbeat, which must not queue behind other transactions."""
+    tenant: str = ""
+    """The tenant whose data it moves. Other tenants do not queue behind its large values."""
 
     @property
     def needs_quota(self) -> bool:

@@ -1,0 +1,18 @@
+"""What one router knows about its journal as a whole."""
+
+from dataclasses import dataclass
+
+
+@dataclass(slots=True)
+class JournalState:
+    time_s: float = 0.0
+    """Journal time as of the last heartbeat, so it is valid during a session. See `clock.py`."""
+    format_version: int | None = None
+    """None until the registry has been read. While it is 1, routers of release 0.6.0 may run."""
+
+    @property
+    def has_format_2(self) -> bool:
+        return self.format_version == 2
+
+    def get_time_s(self) -> float:
+        return self.time_s
