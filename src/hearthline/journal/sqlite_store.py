@@ -38,6 +38,7 @@ CREATE TABLE IF NOT EXISTS entries (
     key BLOB PRIMARY KEY, revision INTEGER NOT NULL, value BLOB NOT NULL
 );
 CREATE TABLE IF NOT EXISTS counter AS SELECT 1 AS revision;
+CREATE TABLE IF NOT EXISTS identity AS SELECT random() & {(1 << 63) - 1} AS cluster_id;
 PRAGMA busy_timeout = {TRANSACTION_TIMEOUT_S * 1000:.0f};
 """
 
@@ -46,6 +47,7 @@ class SqliteStore:
     def __init__(self, connection: sqlite3.Connection, quota_bytes: int) -> None:
         self._connection = connection
         self._quota_bytes = quota_bytes
+        (self._cluster_id,) = connection.execute("SELECT cluster_id FROM identity").fetchone()
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         self._queue = CommitQueue(
             lambda batch: self._run_in_thread(lambda: self._commit_batch(batch)),
@@ -103,14 +105,15 @@ class SqliteStore:
 
     def _apply_transaction(self, transaction: Transaction, revision: int) -> Result:
         if not all(self._check_condition(*condition) for condition in transaction.conditions):
-            return Result(False, revision, self._read_entries(transaction.conflict_reads))
+            entries = self._read_entries(transaction.conflict_reads)
+            return Result(False, revision, entries, self._cluster_id)
         for key, value in transaction.puts:
             self._connection.execute(
                 "REPLACE INTO entries VALUES (?, ?, ?)", (key, revision, value)
             )
         for key in transaction.deletes:
             self._connection.execute("DELETE FROM entries WHERE key = ?", (key,))
-        return Result(True, revision, self._read_entries(transaction.reads))
+        return Result(True, revision, self._read_entries(transaction.reads), self._cluster_id)
 
     def _check_condition(self, key: bytes, expected_revision: int) -> bool:
         query = "SELECT revision FROM entries WHERE key = ?"

@@ -85,9 +85,14 @@ class Transaction(msgspec.Struct, frozen=True):
 class Result(msgspec.Struct, frozen=True):
     is_applied: bool
     revision: int
-    """The revision of the puts, if any were applied. Revisions only grow."""
+    """The revision of the puts, if any were applied. Under one `cluster_id`, it only grows."""
     entries: Sequence[Entry] = ()
     """The existing keys among `reads` or `conflict_reads`, in the order requested."""
+    cluster_id: int = 0
+    """Changes with each bootstrap, restore and forced recovery, which can lose commits.
+
+    Revisions and counters are comparable only under one cluster ID. It is unsigned, of 64 bits.
+    """
 
 
 class StoreStatus(msgspec.Struct, frozen=True):

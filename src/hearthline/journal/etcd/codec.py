@@ -33,6 +33,7 @@ class _TransactionResponse(msgspec.Struct, gc=False):
 class Header(msgspec.Struct, gc=False):
     revision: int = 0
     member_id: int = 0
+    cluster_id: int = 0
 
 
 class _BatchResponse(msgspec.Struct, gc=False):
@@ -71,6 +72,7 @@ def decode_batch(body: bytearray) -> list[Result]:
                 if operation.response_range
                 for item in operation.response_range.kvs
             ],
+            batch.header.cluster_id,
         )
         for response in batch.responses
         if (nested := response.response_txn)

@@ -23,6 +23,7 @@ class MemoryDatabase:
         self.quota_bytes = quota_bytes
         self.is_quota_hard = False
         """Whether the quota models a full disk, which refuses exempt puts too."""
+        self.cluster_id = 1
         self.entries: dict[bytes, Entry] = {}
         self._sorted_keys: list[bytes] = []
         self._revision = 1
@@ -37,7 +38,8 @@ class MemoryDatabase:
         if needs_space and self._used_bytes >= self.quota_bytes:
             raise StoreFullError(f"the quota of {self.quota_bytes} bytes is exhausted")
         if not all(self._check_condition(*condition) for condition in transaction.conditions):
-            return Result(False, self._revision, self.read_entries(transaction.conflict_reads))
+            entries = self.read_entries(transaction.conflict_reads)
+            return Result(False, self._revision, entries, self.cluster_id)
         if transaction.puts or transaction.deletes:
             self._revision += 1
         for key in transaction.deletes:
@@ -51,7 +53,7 @@ class MemoryDatabase:
                 bisect.insort(self._sorted_keys, key)
             self.entries[key] = Entry(key, value, self._revision)
             self._used_bytes += len(key) + len(value)
-        return Result(True, self._revision, self.read_entries(transaction.reads))
+        return Result(True, self._revision, self.read_entries(transaction.reads), self.cluster_id)
 
     def read_entries(self, reads: Sequence[bytes | KeyRange]) -> list[Entry]:
         keys: list[bytes] = []
