@@ -8,6 +8,7 @@ import weakref
 import pytest
 
 from hearthline.journal.commit_queue import MAX_QUEUED_TRANSACTIONS, CommitQueue
+from hearthline.journal.commit_scheduler import CommitScheduler
 from hearthline.journal.store import Result, StoreUnavailableError, Transaction
 
 HOUR_S = 3600.0
@@ -81,3 +82,24 @@ async def test_full_queue_refuses_at_once():
     await queue.close()
     results = await asyncio.gather(*futures, return_exceptions=True)
     assert all(isinstance(result, StoreUnavailableError) for result in results)
+
+
+@pytest.mark.parametrize("size_bytes", [50_000, 1_000_000])
+async def test_backlog_of_one_tenant_delays_no_commit_of_another(size_bytes):
+    is_released, value = asyncio.Event(), bytes(size_bytes)
+
+    async def commit_batch(batch):
+        if sum(len(each.puts[0][1]) for each in batch if each.tenant == "large") > 200_000:
+            await is_released.wait()
+        return [Result(True, 1)] * len(batch)
+
+    def submit_put(tenant, index, value):
+        return scheduler.submit(Transaction(puts=[(b"%d" % index, value)], tenant=tenant))
+
+    scheduler = CommitScheduler(commit_batch, lambda: HOUR_S)
+    backlog = [submit_put("large", index, value) for index in range(100)]
+    await asyncio.gather(submit_put("small", 100, b""), submit_put("other", 101, value))
+    assert sum(future.done() for future in backlog) <= 2
+    is_released.set()
+    await asyncio.gather(*backlog)
+    await submit_put("large", 0, value)

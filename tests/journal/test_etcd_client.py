@@ -92,7 +92,7 @@ async def test_long_stall_draws_few_tries(open_mock_store):
     tried_indexes.clear()
     writes = []
     for _ in range(10):
-        writes.append(asyncio.create_task(store.transact(Transaction())))
+        writes.append(asyncio.ensure_future(store.transact(Transaction())))
         await asyncio.sleep(0.1)
     await asyncio.gather(*writes, return_exceptions=True)
     assert len(tried_indexes) <= 15
@@ -108,7 +108,7 @@ async def test_outage_names_its_cause_and_gives_no_watermark(open_mock_store):
 
 async def test_watermark_waits_for_a_response_in_flight(open_mock_store):
     store, _ = await open_mock_store(succeed)
-    write = asyncio.create_task(store.transact(Transaction()))
+    write = asyncio.ensure_future(store.transact(Transaction()))
     await asyncio.sleep(0)
     assert (await store.get_watermark()).revision == (await write).revision
 
@@ -124,10 +124,10 @@ async def test_watermark_does_not_wait_for_a_later_batch(open_mock_store):
         return await succeed(request)
 
     store, _ = await open_mock_store(answer_only_deletes)
-    earlier = asyncio.create_task(store.transact(Transaction(deletes=[b"key"])))
+    earlier = asyncio.ensure_future(store.transact(Transaction(deletes=[b"key"])))
     watermark = asyncio.create_task(store.get_watermark())
     await asyncio.sleep(0.01)
-    later = asyncio.create_task(store.transact(Transaction(reads=[b"key"], is_urgent=True)))
+    later = asyncio.ensure_future(store.transact(Transaction(reads=[b"key"], is_urgent=True)))
     assert (await watermark).revision == (await earlier).revision
     await asyncio.sleep(0.01)
     assert later.cancel()

@@ -162,7 +162,7 @@ async def test_batch_cannot_hide_a_write_from_a_later_condition(store, prefix):
 
 
 async def test_cancelled_caller_does_not_affect_its_batch(store, prefix):
-    cancelled = asyncio.create_task(store.transact(Transaction(reads=[prefix])))
+    cancelled = asyncio.ensure_future(store.transact(Transaction(reads=[prefix])))
     survivor = asyncio.create_task(create_keys(store, {prefix + b"k": b""}))
     await asyncio.sleep(0)
     cancelled.cancel()

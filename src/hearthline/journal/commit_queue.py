@@ -44,7 +44,18 @@ class CommitQueue:
     A store may therefore evaluate all conditions of a batch before it applies any write.
     """
 
-    def __init__(self, commit_batch: CommitBatch, get_stall_timeout_s: Callable[[], float]) -> None:
+    def __init__(
+        self,
+        commit_batch: CommitBatch,
+        get_stall_timeout_s: Callable[[], float],
+        max_batch_transactions: int = MAX_BATCH_TRANSACTIONS,
+        handle_idle: Callable[[], object] | None = None,
+    ) -> None:
+        """`handle_idle` is called whenever the last unanswered transaction gets its result."""
+        self.queued_bytes_by_tenant: dict[str, int] = {}
+        """Bytes submitted since the queue was last empty."""
+        self._max_batch_transactions = max_batch_transactions
+        self._handle_idle = handle_idle
         self._commit_batch = commit_batch
         self._get_stall_timeout_s = get_stall_timeout_s
         self._loop = asyncio.get_running_loop()
@@ -67,6 +78,8 @@ class CommitQueue:
         future: asyncio.Future[Result] = self._loop.create_future()
         expires_at = self._loop.time() + TRANSACTION_TIMEOUT_S
         self._queue.append(_Submission(transaction, written_keys, size_bytes, expires_at, future))
+        queued_bytes = self.queued_bytes_by_tenant
+        queued_bytes[transaction.tenant] = queued_bytes.get(transaction.tenant, 0) + size_bytes
         if transaction.max_delay_s < self._delay_s:
             self._delay_s = transaction.max_delay_s
             if self._current_task is None:
@@ -129,16 +142,19 @@ class CommitQueue:
             timer.cancel()
             self._tasks.discard(task)
             self._release_turn(task)
+            if self._handle_idle and not self._queue and not self._tasks:
+                self._handle_idle()
 
     def _take_batch(self) -> list[_Submission]:
         now = self._loop.time()
         batch: list[_Submission] = []
         written_keys: set[bytes] = set()
         size_bytes = 0
-        while self._queue and len(batch) < MAX_BATCH_TRANSACTIONS:
+        while self._queue and len(batch) < self._max_batch_transactions:
             submission = self._queue[0]
             if submission.expires_at < now:
-                _resolve(self._queue.popleft(), QueueTimeoutError("timed out in the queue"))
+                error = QueueTimeoutError(f"timed out in the queue after {TRANSACTION_TIMEOUT_S} s")
+                _resolve(self._queue.popleft(), error)
                 continue
             size_bytes += submission.size_bytes
             if batch and (
@@ -150,6 +166,8 @@ class CommitQueue:
             written_keys |= submission.written_keys
             batch.append(self._queue.popleft())
         self._delay_s = 0.0 if self._queue else math.inf
+        if not self._queue:
+            self.queued_bytes_by_tenant.clear()
         return batch
 
 

@@ -13,7 +13,8 @@ from pathlib import Path
 from typing import Self, TypeVar
 
 from hearthline.config import ConfigError
-from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S, CommitQueue
+from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S
+from hearthline.journal.commit_scheduler import CommitScheduler
 from hearthline.journal.store import (
     ABSENT,
     PRESENT,
@@ -49,7 +50,7 @@ class SqliteStore:
         self._quota_bytes = quota_bytes
         (self._cluster_id,) = connection.execute("SELECT cluster_id FROM identity").fetchone()
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
-        self._queue = CommitQueue(
+        self._scheduler = CommitScheduler(
             lambda batch: self._run_in_thread(lambda: self._commit_batch(batch)),
             lambda: _STALL_TIMEOUT_S,
         )
@@ -62,8 +63,8 @@ class SqliteStore:
         except (OSError, sqlite3.Error) as error:
             raise ConfigError(f"journal.sqlite_path {path}: {error}") from error
 
-    async def transact(self, transaction: Transaction) -> Result:
-        return await self._queue.submit(transaction)
+    def transact(self, transaction: Transaction) -> asyncio.Future[Result]:
+        return self._scheduler.submit(transaction)
 
     async def get_status(self) -> StoreStatus:
         return StoreStatus(await self._run_in_thread(self._read_used_bytes), self._quota_bytes)
@@ -72,7 +73,7 @@ class SqliteStore:
         """Do nothing: SQLite keeps no history, and reuses the pages of deleted rows at once."""
 
     async def close(self) -> None:
-        await self._queue.close()
+        await self._scheduler.close()
         await asyncio.to_thread(self._executor.shutdown)
         await asyncio.to_thread(self._connection.close)
 

@@ -4,7 +4,7 @@ It has no leases and no watches. Sessions, expiry and recovery are built above i
 store.
 """
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from typing import Protocol
 
 import msgspec
@@ -102,7 +102,7 @@ class StoreStatus(msgspec.Struct, frozen=True):
 
 
 class Store(Protocol):
-    async def transact(self, transaction: Transaction) -> Result:
+    def transact(self, transaction: Transaction) -> Awaitable[Result]:
         """Run `transaction` linearizably, even if it only reads.
 
         Raises `StoreUnavailableError` after about one second without an answer. The store retries

@@ -8,7 +8,8 @@ from collections.abc import Sequence
 
 import msgspec
 
-from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S, CommitQueue
+from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S
+from hearthline.journal.commit_scheduler import CommitScheduler, create_failed_future
 from hearthline.journal.etcd import maintenance
 from hearthline.journal.etcd.codec import decode_batch, encode_batch
 from hearthline.journal.etcd.compaction import Compactor
@@ -54,10 +55,7 @@ class EtcdStore:
         self._quota_bytes = quota_bytes
         self._loop = asyncio.get_running_loop()
         self._runtime = Runtime()
-        self._queue = CommitQueue(self._commit_batch, self._get_try_timeout_s)
-        self._bulk_queue = CommitQueue(self._commit_batch, lambda: TRANSACTION_TIMEOUT_S)
-        self._urgent_queue = CommitQueue(self._commit_batch, lambda: TRANSACTION_TIMEOUT_S)
-        self._queues = self._queue, self._bulk_queue, self._urgent_queue
+        self._scheduler = CommitScheduler(self._commit_batch, self._get_try_timeout_s)
         self._marker_prefix = b"\0" + secrets.token_bytes(12)
         self._try_count = 0
         self._watermark: CommitWatermark | None = None
@@ -69,13 +67,12 @@ class EtcdStore:
         self._compactor = Compactor(self, quota_bytes)
         self._runtime.spawn_task(self._poll_status())
 
-    async def transact(self, transaction: Transaction) -> Result:
+    def transact(self, transaction: Transaction) -> asyncio.Future[Result]:
         # etcd's own quota is only a backstop: it limits the file, which needs a rewrite to shrink.
         if transaction.needs_quota and self._used_bytes >= self._quota_bytes:
-            raise StoreFullError(f"the quota of {self._quota_bytes} bytes is used up")
-        if transaction.is_urgent:
-            return await self._urgent_queue.submit(transaction)
-        return await (self._bulk_queue if transaction.is_bulk else self._queue).submit(transaction)
+            error = StoreFullError(f"the quota of {self._quota_bytes} bytes is used up")
+            return create_failed_future(error)
+        return self._scheduler.submit(transaction)
 
     async def get_status(self) -> StoreStatus:
         status = await self._refresh_status()
@@ -91,13 +88,12 @@ class EtcdStore:
 
     async def get_watermark(self) -> CommitWatermark | None:
         """Return the latest commit seen, including any whose response is still on its way."""
-        await asyncio.gather(*(queue.wait_for_started_batches() for queue in self._queues))
+        await self._scheduler.wait_for_started_batches()
         return self._watermark
 
     async def close(self) -> None:
         await self._runtime.cancel_tasks()
-        for queue in self._queues:
-            await queue.close()
+        await self._scheduler.close()
         for endpoint in self._endpoints:
             endpoint.close()
 
