@@ -8,12 +8,12 @@ import re
 import pytest
 
 from hearthline.config import ConfigError
+from hearthline.node.calls import CallTable
 from hearthline.node.engine import HttpEngine
 from hearthline.node.gauge import ActivityGauge
 from hearthline.node.http import HttpPoller
 from hearthline.node.panel import HttpPanel
 from hearthline.node.state_files import EngineRecord
-from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.protocol.messages import StopReason
 from hearthline.runtime import Runtime
 from hearthline.testbed.fake_engine.config import FakeEngineConfig
@@ -250,7 +250,7 @@ async def test_cancelled_call_stays_charged_while_the_gauge_counts_it():
     record = EngineRecord()
     async with serve_script(respond) as url:
         gauge = ActivityGauge(build_engine_config(url=url), "running")
-        engine = TrackedEngine(ScriptedEngine(), record, gauge, Runtime(), needs_watchdog=False)
+        engine = CallTable(ScriptedEngine(), record, gauge, Runtime())
         cancelled, _ = start_call(engine), start_call(engine)
         cancelled.call.cancel()
         for _ in range(2):

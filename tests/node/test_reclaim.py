@@ -6,7 +6,8 @@ from asyncio import sleep
 import pytest
 
 from hearthline.node.attempts import RETENTION_S
-from hearthline.node.power import LEASE_DURATION_S, PowerLease
+from hearthline.node.power import PowerLease
+from hearthline.node.time_budget import STREAM_LEASE_S
 from hearthline.protocol.messages import Cancel, Decline, Finish, Pull, Release, StopReason
 from tests.support.node import FULL_WATTS, IDLE_WATTS, SLOT_WATTS, with_home
 
@@ -106,6 +107,43 @@ async def test_stopping_the_agent_moves_its_work(home):
     assert home.router.handler is None
 
 
+@pytest.mark.parametrize(("slot_count", "allowed_slots"), [(3, 0), (4, 4)])
+@with_home(engine_keys={"active_watts": None})
+async def test_by_default_one_stream_needs_the_watts_of_all_slots(home, slot_count, allowed_slots):
+    start_streams(home, [5])
+    home.panel.budget_watts = IDLE_WATTS + slot_count * SLOT_WATTS
+    await sleep(STREAM_LEASE_S)
+    assert list_cancelled(home) == [not allowed_slots]
+    assert home.router.get_states()[0].allowed_slots == allowed_slots
+
+
+@with_home(gpu_count=2, engine_keys={"active_watts": 3 * SLOT_WATTS})
+async def test_budget_for_one_gpu_keeps_the_gpu_with_more_streams(home):
+    for gpu_index, token_count in ((0, 90), (1, 5), (1, 5)):
+        home.router.start_attempt(gpu_index=gpu_index)
+        home.engines[gpu_index].calls[-1].emit_text("text", token_count)
+    home.panel.budget_watts = 2 * IDLE_WATTS + 5 * SLOT_WATTS
+    await sleep(STREAM_LEASE_S)
+    assert [len(engine.get_open_calls()) for engine in home.engines] == [0, 2]
+    assert [state.allowed_slots for state in home.router.get_states()] == [0, 4]
+
+
+@pytest.mark.parametrize("cancel_delay_s", [0.01, 0.23])
+@with_home()
+async def test_stream_is_cancelled_one_learned_stop_time_before_its_lease_ends(
+    home, cancel_delay_s
+):
+    home.engine.cancel_delay_s = cancel_delay_s
+    first_handle, _ = start_streams(home, [5, 5])
+    home.router.deliver(Cancel(70, f"a-{first_handle}", 1, revision=1))
+    await sleep(1)
+    home.panel.budget_watts = 0
+    await sleep(STREAM_LEASE_S - 0.15)
+    assert home.engine.get_open_calls()
+    await sleep(0.14)
+    assert not home.engine.get_open_calls()
+
+
 def act_randomly(home, rng, handles):
     router = home.router
     open_calls = [call for engine in home.engines for call in engine.get_open_calls()]
@@ -131,7 +169,7 @@ async def test_random_traffic_never_exceeds_slots_or_lease(home, seed):
     rng, handles, budgets = random.Random(seed), [], []
     for _ in range(2000):
         now = home.runtime.get_time()
-        budgets = [entry for entry in budgets if entry[0] > now - LEASE_DURATION_S]
+        budgets = [entry for entry in budgets if entry[0] > now - STREAM_LEASE_S]
         budgets.append((now, home.panel.budget_watts or 0))
         if rng.random() < 0.01:
             home.panel.budget_watts = rng.choice([None, 0, 250, 400, 700, FULL_WATTS])

@@ -9,6 +9,8 @@ from typing import Any
 
 from hearthline.node.agent import Agent
 from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.node.state_files import EngineRecord
+from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.protocol.framing import FrameDecoder, encode_frame
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.messages import Grant, Ping, Pull, Reserve, Stopped
@@ -28,6 +30,7 @@ def build_engine_config(**changes: Any) -> EngineConfig:
         "context_tokens": 16_384,
         "idle_watts": IDLE_WATTS,
         "watts_per_slot": SLOT_WATTS,
+        "active_watts": 0,
         "prefill_tokens_per_s": 1000,
         "decode_tokens_per_s": 100,
     }
@@ -197,7 +200,11 @@ class ScriptedHome:
         self.router, self.other_router = self.network.routers.values()
         self.engines = [ScriptedEngine() for _ in config.engines]
         self.engine = self.engines[0]
-        self.agent = Agent(config, runtime, self.network, self.panel, self.engines)
+        tracked_engines = [
+            TrackedEngine(engine, EngineRecord(), None, runtime, needs_watchdog=False)
+            for engine in self.engines
+        ]
+        self.agent = Agent(config, runtime, self.network, self.panel, tracked_engines)
 
     async def start(self) -> None:
         self.agent.start()
@@ -226,9 +233,10 @@ def run_in_virtual_time(create_subject):
     return decorate
 
 
-def with_home(gpu_count: int = 1, **changes: Any):
+def with_home(gpu_count: int = 1, engine_keys: dict[str, Any] | None = None, **changes: Any):
     async def create_home(runtime: Runtime) -> ScriptedHome:
-        config = build_node_config(engines=(build_engine_config(),) * gpu_count, **changes)
+        engine_config = build_engine_config(**engine_keys or {})
+        config = build_node_config(engines=(engine_config,) * gpu_count, **changes)
         home = ScriptedHome(config, runtime)
         await home.start()
         return home

@@ -6,15 +6,22 @@ import logging
 import math
 from collections.abc import Sequence
 
-from hearthline.node.attempt import STOP_TIMEOUT_S, Attempt
+from hearthline.node.attempt import Attempt
 from hearthline.node.attempts import AttemptTable
 from hearthline.node.coalescer import Coalescer
 from hearthline.node.config import NodeConfig
 from hearthline.node.gpu import Gpu
-from hearthline.node.interfaces import Engine, Panel
+from hearthline.node.interfaces import Panel
 from hearthline.node.ledger import Reservation, SlotLedger
 from hearthline.node.links import LinkManager
-from hearthline.node.power import LEASE_DURATION_S, PowerLease
+from hearthline.node.power import PowerLease
+from hearthline.node.time_budget import (
+    LEASE_CHECK_INTERVAL_S,
+    START_WINDOW_S,
+    STOP_TIMEOUT_S,
+    STREAM_LEASE_S,
+)
+from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.link import Link, Message, Network
 from hearthline.protocol.messages import (
@@ -39,9 +46,6 @@ from hearthline.protocol.messages import (
 )
 from hearthline.runtime import Runtime
 
-CANCEL_LEAD_S = 0.25
-"""Work is cancelled this long before its lease ends, so that the engine has stopped by then."""
-
 _BACKGROUND_COALESCE_S = 1.0
 _PING_INTERVAL_S = 1.0
 _PING_STATES_MAX_AGE_S = 0.1
@@ -60,11 +64,13 @@ class Agent:
         runtime: Runtime,
         network: Network,
         panel: Panel,
-        engines: Sequence[Engine],
+        engines: Sequence[TrackedEngine],
     ) -> None:
         self.config = config
-        self.lease = PowerLease(LEASE_DURATION_S - CANCEL_LEAD_S)
-        self.ledger = SlotLedger(config.engines, self.lease)
+        self.lease = PowerLease(START_WINDOW_S)
+        gpus = [Gpu(i, config.engines[i], engine.calls) for i, engine in enumerate(engines)]
+        self.ledger = SlotLedger(gpus, self.lease)
+        self._stream_lease = PowerLease(STREAM_LEASE_S)
         self.links = LinkManager(config, runtime, network, self)
         self._attempts = AttemptTable(config.engines)
         self._runtime = runtime
@@ -169,12 +175,12 @@ class Agent:
         elif reservation is None:
             link.send(Stopped(grant.handle, StopReason.REJECTED, "no slot meets the deadline"))
         else:
-            engine = self._engines[reservation.gpu.index]
             coalescer = self._stream_coalescer if grant.is_streaming else self._background_coalescer
             self._attempts.add_attempt(
-                Attempt(grant, reservation, engine, coalescer, self._runtime, self._handle_change)
+                Attempt(grant, reservation, coalescer, self._runtime, self._handle_change)
             )
             self._announce_prefixes(reservation)
+            self._schedule_timer(now + LEASE_CHECK_INTERVAL_S, now)
         self._publish_changes(now)
 
     def _announce_prefixes(self, reservation: Reservation) -> None:
@@ -192,11 +198,7 @@ class Agent:
                 self.links.broadcast_message(Report(0, self.ledger.get_states(now)))
         self._publish_changes(now)
 
-    def _handle_health(self, gpu: Gpu, is_healthy: bool, orphan_count: int = 0) -> None:
-        if orphan_count != gpu.orphan_count:
-            gpu.used_slots += orphan_count - gpu.orphan_count
-            gpu.orphan_count = orphan_count
-            self._publish_changes(self._runtime.get_time())
+    def _handle_health(self, gpu: Gpu, is_healthy: bool) -> None:
         if is_healthy != gpu.is_healthy and not self._is_stopping:
             gpu.is_healthy = is_healthy
             details = {"node": self.config.node_id, "gpu": gpu.index, "is_healthy": is_healthy}
@@ -206,6 +208,7 @@ class Agent:
     def _handle_confirmation(self, budget_watts: float, asked_at: float) -> None:
         now = self._runtime.get_time()
         self.lease.confirm_budget(budget_watts, asked_at)
+        self._stream_lease.confirm_budget(budget_watts, asked_at)
         if self.lease.get_newest_watts(now) != self._budget_watts:
             self._apply_lease(now)
 
@@ -214,9 +217,12 @@ class Agent:
         if budget_watts < self._budget_watts:
             self.ledger.drop_holds()
         self._budget_watts = budget_watts
-        self._attempts.enforce_power(budget_watts, self.lease.get_running_watts(now))
+        stop_time_s = max(gpu.calls.stop_time_s for gpu in self.ledger.gpus)
+        running_watts = self._stream_lease.get_running_watts(now + stop_time_s)
+        self._attempts.enforce_power(budget_watts, running_watts)
         self._publish_changes(now)
-        self._schedule_timer(self.lease.get_next_expiry(now), now)
+        cancel_at = self._stream_lease.get_next_expiry(now + stop_time_s) - stop_time_s
+        self._schedule_timer(min(cancel_at, self.lease.get_next_expiry(now)), now)
 
     def _publish_changes(self, now: float) -> None:
         """Tell the routers about a change of `allowed_slots`, and use any slot that is free."""
@@ -249,6 +255,8 @@ class Agent:
         if is_sweep_due:
             self._sweep_at = now + _SWEEP_INTERVAL_S
         self._schedule_timer(self._sweep_at, now)
+        if any(gpu.used_slots for gpu in self.ledger.gpus):
+            self._schedule_timer(now + LEASE_CHECK_INTERVAL_S, now)
         # The lease comes first: after a pause, its lapse is the cause and not a stalled engine.
         self._apply_lease(now)
         if is_sweep_due:

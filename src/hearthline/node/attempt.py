@@ -10,9 +10,10 @@ import enum
 from collections.abc import Callable
 
 from hearthline.node.coalescer import Coalescer
-from hearthline.node.interfaces import Engine, EngineCall, JsonObject
+from hearthline.node.interfaces import EngineCall, JsonObject
 from hearthline.node.ledger import Reservation, Route
 from hearthline.node.output import Output, OutputTooLargeError
+from hearthline.node.time_budget import NOTICE_S, STOP_TIMEOUT_S
 from hearthline.node.usage import build_usage
 from hearthline.protocol.grants import read_grant_body
 from hearthline.protocol.link import Link, Message
@@ -26,11 +27,6 @@ from hearthline.protocol.messages import (
 )
 from hearthline.runtime import Runtime
 
-STOP_TIMEOUT_S = 1.0
-"""After this long the router hears `Stopped` although the engine has not closed the call."""
-
-_WATCHDOG_DELAY_S = 2.0
-"""A further wait for unseen work, which a reclaim cancels that long before the watchdog acts."""
 _MAX_MESSAGE_LENGTH = 500
 _MIN_DECODE_SAMPLE_TOKENS = 16
 
@@ -49,7 +45,6 @@ class Attempt:
         self,
         grant: Grant,
         reservation: Reservation,
-        engine: Engine,
         coalescer: Coalescer,
         runtime: Runtime,
         handle_change: Callable[["Attempt"], None],
@@ -79,12 +74,11 @@ class Attempt:
         self._first_output_at = now
         self._last_output_decode_time = gpu.get_decode_time(now)
         self._stop_timer: asyncio.TimerHandle | None = None
-        gpu.used_slots += 1
         gpu.started_count += 1
         # While `gpu.started_count` has this value, the attempt has had the GPU to itself.
-        self._exclusive_start_count = gpu.started_count if gpu.used_slots == 1 else 0
+        self._exclusive_start_count = gpu.started_count if not gpu.used_slots else 0
         gpu.predictor.start_prefill(self._prefill, now)
-        self._call: EngineCall | None = engine.start_call(body, self)
+        self._call: EngineCall | None = gpu.calls.start_call(body, self)
 
     def is_charged(self) -> bool:
         return self._call is not None
@@ -186,8 +180,6 @@ class Attempt:
     def handle_close(self) -> None:
         self.handle_failure(StopReason.ENGINE_FAILED, "the stream ended without a finish reason")
         self._call = None
-        self.gpu.used_slots -= 1
-        self.gpu.overdue_calls.discard(self)
         if self.state is State.STOPPING:
             self._report_stop()
         self._handle_change(self)
@@ -229,10 +221,10 @@ class Attempt:
         self.gpu.predictor.remove_prefill(self._prefill, self._get_time())
 
     def _mark_overdue(self) -> None:
-        self.gpu.overdue_calls.add(self)
         if self.stop_reason is StopReason.RECLAIMED and not self.is_visible():
+            # The cancel came at the start of the notice, and the watchdog acts at its end.
             loop = asyncio.get_running_loop()
-            self._stop_timer = loop.call_later(_WATCHDOG_DELAY_S, self._report_stop)
+            self._stop_timer = loop.call_later(NOTICE_S - STOP_TIMEOUT_S, self._report_stop)
         else:
             self._report_stop()
         self._handle_change(self)

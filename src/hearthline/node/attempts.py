@@ -101,17 +101,18 @@ class AttemptTable:
         Unseen work that exceeds the newest lease moves at once, at no cost to its client. A
         visible stream may finish under any unexpired lease.
         """
-        running = self._get_running()
-        slot_counts = [0] * len(self._engines)
+        running = sorted(self._get_running(), key=_get_token_count, reverse=True)
+        kept = self._select_within_budget(running, newest_watts, running_watts)
+        if len(kept) == len(running):
+            return
+        # With `active_watts`, the budget may cover only some of the GPUs.
+        for index in range(len(self._engines)):
+            ordered = sorted(running, key=lambda attempt: attempt.gpu.index != index)
+            selection = self._select_within_budget(ordered, newest_watts, running_watts)
+            kept = max(kept, selection, key=_count_visible_and_total)
         for attempt in running:
-            slot_counts[attempt.gpu.index] += 1
-        running.sort(key=lambda attempt: (attempt.is_visible(), attempt.token_count))
-        for attempt in running:
-            budget_watts = running_watts if attempt.is_visible() else newest_watts
-            if compute_spare_watts(self._engines, slot_counts, budget_watts) >= 0:
-                return
-            slot_counts[attempt.gpu.index] -= 1
-            attempt.stop(StopReason.RECLAIMED, "the home's power budget was cut")
+            if attempt not in kept:
+                attempt.stop(StopReason.RECLAIMED, "the home's power budget was cut")
 
     def enforce_timeouts(self, now: float) -> None:
         # Stopping a prefill extends the others' stall timeouts, so all are judged beforehand.
@@ -125,6 +126,20 @@ class AttemptTable:
                 self._drop_retained(key)
         while self._tombstones and next(iter(self._tombstones.values())).expires_at <= now:
             self._tombstones.popitem(last=False)
+
+    def _select_within_budget(
+        self, attempts: list[Attempt], newest_watts: float, running_watts: float
+    ) -> list[Attempt]:
+        """Return each attempt that fits beside those selected before it, visible ones first."""
+        selected, slot_counts = [], [0] * len(self._engines)
+        for attempt in sorted(attempts, key=Attempt.is_visible, reverse=True):
+            slot_counts[attempt.gpu.index] += 1
+            budget_watts = running_watts if attempt.is_visible() else newest_watts
+            if compute_spare_watts(self._engines, slot_counts, budget_watts) >= 0:
+                selected.append(attempt)
+            else:
+                slot_counts[attempt.gpu.index] -= 1
+        return selected
 
     def _get_running(self) -> list[Attempt]:
         return [attempt for attempt in self._charged.values() if attempt.state is State.RUNNING]
@@ -150,6 +165,14 @@ class AttemptTable:
         if attempt := self._retained.pop(key, None):
             self._retained_bytes -= _estimate_memory_bytes(attempt)
         return attempt is not None
+
+
+def _get_token_count(attempt: Attempt) -> int:
+    return attempt.token_count
+
+
+def _count_visible_and_total(attempts: list[Attempt]) -> tuple[int, int]:
+    return sum(map(Attempt.is_visible, attempts)), len(attempts)
 
 
 def _estimate_memory_bytes(attempt: Attempt) -> int:

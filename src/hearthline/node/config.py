@@ -26,6 +26,8 @@ class EngineConfig(Config, frozen=True, omit_defaults=True):
     """A first estimate. The agent learns the real rate."""
     decode_tokens_per_s: _Rate
     """A first estimate. The agent learns the real rate."""
+    active_watts: Annotated[float, msgspec.Meta(ge=0)] | None = None
+    """The least that a working GPU draws above `idle_watts`. None is the draw of all slots."""
     pid_path: Path | None = None
     """A file with the engine's process ID, which the watchdog signals."""
     health_path: Annotated[str, msgspec.Meta(pattern=r"^/[!-~]*$")] = "/health"

@@ -1,5 +1,6 @@
 """The slots of one GPU, and whether its engine may be given work."""
 
+from hearthline.node.calls import CallTable
 from hearthline.node.config import EngineConfig
 from hearthline.node.prediction import Predictor
 
@@ -10,23 +11,23 @@ _PREFILL_STALL_FACTOR = 4.0
 
 
 class Gpu:
-    def __init__(self, index: int, config: EngineConfig) -> None:
+    def __init__(self, index: int, config: EngineConfig, calls: CallTable) -> None:
         self.index = index
         self.config = config
         self.predictor = Predictor(config)
         self.is_healthy = False
-        self.used_slots = 0
-        """Engine calls that have not closed, whether or not they were cancelled."""
-        self.orphan_count = 0
-        """The part of `used_slots` that an earlier agent process left behind."""
-        self.overdue_calls: set[object] = set()
-        """Cancelled calls that the engine has failed to stop in time."""
+        self.calls = calls
         self.started_count = 0
         self._failed_request_ids: set[str] = set()
         self._suspended_until = 0.0
 
+    @property
+    def used_slots(self) -> int:
+        return self.calls.charged_count
+
     def is_available(self, now: float) -> bool:
-        return self.is_healthy and not self.overdue_calls and now >= self._suspended_until
+        is_suspended = now < self._suspended_until or self.calls.has_overdue_call(now)
+        return self.is_healthy and not is_suspended
 
     def record_success(self) -> None:
         self._failed_request_ids.clear()

@@ -6,6 +6,7 @@ from typing import Any, Protocol, TypeAlias
 from hearthline.protocol.messages import StopReason
 
 JsonObject: TypeAlias = dict[str, Any]
+HealthHandler: TypeAlias = Callable[[bool], None]
 
 
 class Panel(Protocol):
@@ -52,11 +53,6 @@ class EngineCall(Protocol):
 class Gauge(Protocol):
     async def fetch_count(self, timeout_s: float) -> int:
         """Return the engine's own count of running requests, or raise `OSError` or `ValueError`."""
-
-
-class HealthHandler(Protocol):
-    def __call__(self, is_healthy: bool, orphan_count: int = 0, /) -> None:
-        """`orphan_count` calls of an earlier agent process may still run, and draw power."""
 
 
 class Engine(Protocol):

@@ -12,9 +12,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
-from hearthline.node.config import EngineConfig
 from hearthline.node.gpu import Gpu
-from hearthline.node.power import PowerLease, compute_spare_watts
+from hearthline.node.power import PowerLease, compute_slot_limit, compute_spare_watts
 from hearthline.node.prediction import Prefill
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.link import Link
@@ -54,10 +53,10 @@ class Reservation:
 
 
 class SlotLedger:
-    def __init__(self, engines: Sequence[EngineConfig], lease: PowerLease) -> None:
-        self.gpus = [Gpu(index, engine) for index, engine in enumerate(engines)]
+    def __init__(self, gpus: Sequence[Gpu], lease: PowerLease) -> None:
+        self.gpus = gpus
         self.has_buffer_space = True
-        self._engines = engines
+        self._engines = [gpu.config for gpu in gpus]
         self._lease = lease
         self._reservations: dict[Route, Reservation] = {}
         self._holds: list[Reservation] = []
@@ -68,12 +67,12 @@ class SlotLedger:
         """Return each GPU's limit, given what the other GPUs draw now."""
         used_slots = [gpu.used_slots for gpu in self.gpus]
         spare_watts = self._compute_spare_watts(used_slots, now)
-        allowed_slots = []
-        for gpu in self.gpus:
-            powered_slots = gpu.used_slots + int(spare_watts // gpu.config.watts_per_slot)
-            is_open = self.has_buffer_space and gpu.is_available(now) and powered_slots > 0
-            allowed_slots.append(min(gpu.config.slots, powered_slots) if is_open else 0)
-        return allowed_slots
+        return [
+            compute_slot_limit(gpu.config, gpu.used_slots, spare_watts)
+            if self.has_buffer_space and gpu.is_available(now)
+            else 0
+            for gpu in self.gpus
+        ]
 
     def get_states(self, now: float) -> list[GpuState]:
         return [
@@ -238,10 +237,9 @@ class SlotLedger:
         taken_slots = [other.used_slots for other in self.gpus]
         for hold in self._holds:
             taken_slots[hold.gpu.index] += 1
-        powered_slots = int(
-            self._compute_spare_watts(taken_slots, now) // gpu.config.watts_per_slot
-        )
-        return max(0, min(gpu.config.slots - taken_slots[gpu.index], powered_slots))
+        spare_watts = self._compute_spare_watts(taken_slots, now)
+        taken_count = taken_slots[gpu.index]
+        return max(0, compute_slot_limit(gpu.config, taken_count, spare_watts) - taken_count)
 
     def _has_headroom(self, gpu: Gpu, free_slots: int, now: float) -> bool:
         kept_slots = 0

@@ -10,6 +10,7 @@ from hearthline.node.gauge import create_gauge
 from hearthline.node.panel import HttpPanel
 from hearthline.node.state_files import AGENT_PID_FILE, lock_pid_file, map_engine_record
 from hearthline.node.status import publish_status
+from hearthline.node.time_budget import read_lease_clock
 from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.node.watchdog.launcher import WatchdogLauncher
 from hearthline.node.watchdog.main import get_pid_paths
@@ -19,7 +20,7 @@ from hearthline.runtime import Runtime
 
 async def serve_node(config: NodeConfig) -> None:
     """Run one home's agent until cancelled. Many may share an event loop."""
-    runtime, directory = Runtime(), config.state_directory
+    runtime, directory = Runtime(read_lease_clock), config.state_directory
     needs_watchdog = config.watchdog != "off"
     if needs_watchdog:
         get_pid_paths(config)

@@ -9,10 +9,8 @@ from typing import Annotated
 import msgspec
 
 from hearthline.node.http import HttpPoller
+from hearthline.node.time_budget import ANSWER_TIMEOUT_S, POLL_INTERVAL_S
 from hearthline.runtime import Runtime
-
-POLL_INTERVAL_S = 0.25
-ANSWER_TIMEOUT_S = 1.0
 
 _logger = logging.getLogger(__name__)
 

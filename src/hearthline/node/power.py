@@ -1,6 +1,6 @@
 """The power lease of a home, and the draw that it must cover.
 
-Each confirmation from the panel leases its watts for `LEASE_DURATION_S`, counted from when it was
+Each confirmation from the panel leases its watts for a fixed duration, counted from when it was
 asked for. New work must fit the newest lease and running work any unexpired one, so one rule
 covers both a cut and a silent panel.
 """
@@ -10,8 +10,6 @@ from collections import deque
 from collections.abc import Sequence
 
 from hearthline.node.config import EngineConfig
-
-LEASE_DURATION_S = 2.5
 
 _ROUNDING_WATTS = 1e-6
 
@@ -55,11 +53,28 @@ class PowerLease:
             self._leases.popleft()
 
 
+def compute_work_watts(engine: EngineConfig, slot_count: int) -> float:
+    """Return what `slot_count` active slots add to the engine's idle draw."""
+    if not slot_count:
+        return 0.0
+    if engine.active_watts is None:
+        return max(engine.slots, slot_count) * engine.watts_per_slot
+    return max(engine.active_watts, slot_count * engine.watts_per_slot)
+
+
+def compute_slot_limit(engine: EngineConfig, slot_count: int, spare_watts: float) -> int:
+    """Return the slots that fit, if the home has `spare_watts` while `slot_count` are active."""
+    available_watts = spare_watts + compute_work_watts(engine, slot_count)
+    if available_watts < compute_work_watts(engine, 1):
+        return 0
+    return int(min(engine.slots, available_watts // engine.watts_per_slot))
+
+
 def compute_draw_watts(engines: Sequence[EngineConfig], slot_counts: Sequence[int]) -> float:
     """Return the home's draw when each engine runs its number of `slot_counts`."""
     draw_watts = 0.0
     for engine, slot_count in zip(engines, slot_counts, strict=True):
-        draw_watts += engine.idle_watts + slot_count * engine.watts_per_slot
+        draw_watts += engine.idle_watts + compute_work_watts(engine, slot_count)
     return draw_watts
 
 

@@ -19,6 +19,7 @@ def build_agent_engine_config(scenario: Scenario, gpu: GpuClass, url: str) -> En
         context_tokens=scenario.engines.context_tokens,
         idle_watts=gpu.idle_watts,
         watts_per_slot=gpu.watts_per_slot,
+        active_watts=0,
         prefill_tokens_per_s=gpu.prefill_tokens_per_s,
         decode_tokens_per_s=gpu.decode_tokens_per_s,
     )

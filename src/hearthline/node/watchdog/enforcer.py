@@ -15,20 +15,20 @@ from typing import NamedTuple, Protocol
 
 from hearthline.node.config import NodeConfig
 from hearthline.node.interfaces import Panel
-from hearthline.node.power import LEASE_DURATION_S, PowerLease, compute_spare_watts
+from hearthline.node.power import PowerLease, compute_spare_watts, compute_work_watts
 from hearthline.node.state_files import EngineRecord, Phase
-from hearthline.node.tracked_engine import ORPHAN_TIMEOUT_S
+from hearthline.node.time_budget import (
+    GAUGE_TIMEOUT_S,
+    LEASE_CHECK_INTERVAL_S,
+    LEASE_DURATION_S,
+    MIN_STOP_TIME_S,
+    ORPHAN_TIMEOUT_S,
+)
 from hearthline.runtime import Runtime
 
-GRACE_S = 0.2
-"""Added to each lease. The agent polls the panel at other instants, and must get to act first."""
-GAUGE_TIMEOUT_S = 0.15
-CANCEL_TIMEOUT_S = GRACE_S / 2
-"""In a reclaim, the agent's last cancel precedes the suspension by at least `GRACE_S`."""
 DRAIN_TIMEOUT_S = ORPHAN_TIMEOUT_S + 0.5
 """Outlasts the work that a restarted agent only assumes, which is no reason to kill an engine."""
 
-_CHECK_INTERVAL_S = 0.25
 _FIRST_ANSWER_TIMEOUT_S = 0.5
 _RISE_TIMEOUT_S = 0.5
 _RISE_CHECK_INTERVAL_S = 0.02
@@ -73,7 +73,7 @@ class Enforcer:
         self._panel = panel
         self._engines = engines
         self._is_agent_alive = is_agent_alive
-        self._lease = PowerLease(LEASE_DURATION_S + GRACE_S)
+        self._lease = PowerLease(LEASE_DURATION_S)
         self._has_answer = asyncio.Event()
         self._resumed_at = [runtime.get_time()] * len(engines)
         self._checked_watts = math.inf
@@ -90,7 +90,7 @@ class Enforcer:
             while True:
                 checked_at = self._runtime.get_time()
                 due_at = min(
-                    checked_at + _CHECK_INTERVAL_S, self._lease.get_next_expiry(checked_at)
+                    checked_at + LEASE_CHECK_INTERVAL_S, self._lease.get_next_expiry(checked_at)
                 )
                 await self._check_engines(checked_at)
                 await asyncio.sleep(max(0.001, due_at - self._runtime.get_time()))
@@ -141,7 +141,7 @@ class Enforcer:
         slot_count = record.charged_count if active_count is None else active_count
         if not is_agent_alive:  # Its exit closed every call, and only a gauge shows the effect.
             return _Activity(slot_count, has_ignored_cancel=bool(active_count))
-        is_overdue = 0 < record.cancelled_at <= asked_at - CANCEL_TIMEOUT_S
+        is_overdue = 0 < record.cancelled_at <= asked_at - MIN_STOP_TIME_S
         return _Activity(slot_count, is_overdue and slot_count > record.uncancelled_count)
 
     def _fits_running_lease(self, slot_counts: list[int]) -> bool:
@@ -169,7 +169,7 @@ class Enforcer:
 
         def get_priority(index: int) -> tuple[bool, float]:
             slot_count, has_ignored_cancel = activities[index]
-            return has_ignored_cancel, slot_count * self._config.engines[index].watts_per_slot
+            return has_ignored_cancel, compute_work_watts(self._config.engines[index], slot_count)
 
         for index in sorted(range(len(activities)), key=get_priority, reverse=True):
             if self._fits_running_lease(slot_counts):

@@ -21,6 +21,7 @@ from hearthline.node.state_files import (
     lock_pid_file,
     map_engine_record,
 )
+from hearthline.node.time_budget import read_lease_clock
 from hearthline.node.watchdog.enforcer import Enforcer
 from hearthline.runtime import Runtime
 
@@ -96,7 +97,7 @@ async def serve_watchdog(config: NodeConfig) -> None:
 
 async def _watch_home(config: NodeConfig) -> bool:
     """Return True when an agent runs on other state files, and False when the home is gone."""
-    runtime, directory = Runtime(), config.state_directory
+    runtime, directory = Runtime(read_lease_clock), config.state_directory
     engines = [
         _EngineProcess(config.engines[index], pid_path, map_engine_record(directory, index))
         for index, pid_path in enumerate(get_pid_paths(config))

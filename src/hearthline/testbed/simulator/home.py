@@ -4,8 +4,8 @@ from collections.abc import Sequence
 
 from hearthline.node.agent import Agent
 from hearthline.node.config import NodeConfig
-from hearthline.node.interfaces import Engine
-from hearthline.node.panel import POLL_INTERVAL_S
+from hearthline.node.state_files import EngineRecord
+from hearthline.node.time_budget import POLL_INTERVAL_S
 from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.protocol.link import Identity, Role
 from hearthline.testbed.engine_configs import build_fake_engine_config
@@ -69,14 +69,18 @@ class SimulatedAgent(Program):
         runtime = process.runtime
         identity = Identity(Role.NODE, config.node_id, config.metro)
         self.network = SimulatedNetwork(self._fabric, home.host, process, identity)
-        engines: list[Engine] = [EngineClient(engine, process) for engine in home.engines]
-        poll_interval_s = _SPARSE_POLL_INTERVAL_S
+        clients = [EngineClient(engine, process) for engine in home.engines]
         if self._probes:
-            poll_interval_s = POLL_INTERVAL_S
             engines = [
-                TrackedEngine(engine, probe.record, probe, runtime, needs_watchdog=True)
-                for engine, probe in zip(engines, self._probes, strict=True)
+                TrackedEngine(client, probe.record, probe, runtime, needs_watchdog=True)
+                for client, probe in zip(clients, self._probes, strict=True)
             ]
+        else:
+            engines = [
+                TrackedEngine(client, EngineRecord(), None, runtime, needs_watchdog=False)
+                for client in clients
+            ]
+        poll_interval_s = POLL_INTERVAL_S if self._probes else _SPARSE_POLL_INTERVAL_S
         panel = PanelClient(home.panel, process, poll_interval_s)
         self.agent = Agent(config, runtime, self.network, panel, engines)
         process.call_later(runtime.rng.uniform(*_START_DELAY_RANGE_S), self.agent.start)

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
-from hearthline.node.panel import POLL_INTERVAL_S
+from hearthline.node.time_budget import POLL_INTERVAL_S
 from hearthline.testbed.history import BudgetChange
 from hearthline.testbed.simulator.scheduler import (
     WALL_TIME_OFFSET_S,

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any
 
-from hearthline.node.panel import POLL_INTERVAL_S
+from hearthline.node.time_budget import POLL_INTERVAL_S
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.fake_engine.prefix_cache import BYTES_PER_TOKEN

@@ -5,8 +5,8 @@ import signal
 from collections.abc import Sequence
 
 from hearthline.node.config import NodeConfig
-from hearthline.node.panel import POLL_INTERVAL_S
 from hearthline.node.state_files import EngineRecord
+from hearthline.node.time_budget import POLL_INTERVAL_S
 from hearthline.node.watchdog.enforcer import Enforcer
 from hearthline.testbed.simulator.engine import SimulatedEngine
 from hearthline.testbed.simulator.panel import PanelClient, SimulatedPanel

@@ -1,0 +1,179 @@
+"""The only count of the work that an engine may be doing.
+
+A call is charged from before it is sent until the engine has closed it. A cancelled call stays
+charged until the engine's gauge agrees. The `EngineRecord` is a copy of these counts for the
+watchdog and for the next agent process.
+"""
+
+import asyncio
+import logging
+from collections import deque
+
+from hearthline.node.interfaces import Engine, EngineCall, EngineListener, Gauge, JsonObject
+from hearthline.node.state_files import EngineRecord
+from hearthline.node.time_budget import (
+    INITIAL_STOP_TIME_S,
+    MAX_STOP_TIME_S,
+    MIN_STOP_TIME_S,
+    ORPHAN_TIMEOUT_S,
+    STOP_TIMEOUT_S,
+)
+from hearthline.protocol.messages import StopReason
+from hearthline.runtime import Runtime
+
+_GAUGE_POLL_INTERVAL_S = 0.1
+_GAUGE_REQUEST_TIMEOUT_S = 1.0
+_STOP_SAMPLE_COUNT = 16
+_STOP_TIME_SAFETY_FACTOR = 1.5
+_logger = logging.getLogger(__name__)
+
+
+class _ChargedCall:
+    """Sits between one engine call and its listener."""
+
+    def __init__(self, table: "CallTable", listener: EngineListener) -> None:
+        self.listener = listener
+        self.is_cancelled = False
+        self.is_decoding = False
+        self.inner_call: EngineCall
+        self._table = table
+
+    def cancel(self) -> None:
+        self.inner_call.cancel()
+        self.is_cancelled = True
+        self._table.record_cancel(self)
+
+    def pause_output(self) -> None:
+        self.inner_call.pause_output()
+
+    def resume_output(self) -> None:
+        self.inner_call.resume_output()
+
+    def handle_text(self, text: str, token_count: int) -> None:
+        self.is_decoding = True
+        self.listener.handle_text(text, token_count)
+
+    def handle_chunk(self, chunk: JsonObject) -> None:
+        self.is_decoding = True
+        self.listener.handle_chunk(chunk)
+
+    def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
+        self.is_decoding &= self.is_cancelled
+        self.listener.handle_finish(chunk, usage)
+
+    def handle_failure(self, reason: StopReason, message: str) -> None:
+        self.is_decoding = False
+        self.listener.handle_failure(reason, message)
+
+    def handle_close(self) -> None:
+        self._table.close_call(self)
+
+
+class CallTable:
+    """The charged calls of one engine."""
+
+    def __init__(
+        self, engine: Engine, record: EngineRecord, gauge: Gauge | None, runtime: Runtime
+    ) -> None:
+        self.charged_count = 0
+        self.orphan_count = record.charged_count
+        """The part of `charged_count` that an earlier agent process left behind."""
+        self.stop_time_s = INITIAL_STOP_TIME_S
+        """The time that the engine needs to drop a cancelled stream, with a safety factor."""
+        self._engine = engine
+        self._record = record
+        self._gauge = gauge
+        self._runtime = runtime
+        self._open_calls: list[_ChargedCall] = []
+        self._unverified_calls: list[_ChargedCall] = []
+        """Cancelled and disconnected, but perhaps still computed."""
+        self._cancel_times: dict[_ChargedCall | None, float] = {}
+        """Of the charged calls, oldest first. None is the orphans, if a gauge shows them."""
+        if self.orphan_count and gauge:
+            self._cancel_times[None] = runtime.get_time()
+        self._stop_samples_s: deque[float] = deque(maxlen=_STOP_SAMPLE_COUNT)
+        self._is_verifying = False
+        self._publish_counts()
+
+    def start_call(self, body: bytes, listener: EngineListener) -> EngineCall:
+        call = _ChargedCall(self, listener)
+        self._open_calls.append(call)
+        self._publish_counts()
+        call.inner_call = self._engine.start_call(body, call)
+        return call
+
+    def has_overdue_call(self, now: float) -> bool:
+        """Return whether a call is still charged `STOP_TIMEOUT_S` after its cancel."""
+        return bool(self._cancel_times) and now >= self._record.cancelled_at + STOP_TIMEOUT_S
+
+    def fail_open_calls(self, reason: StopReason, message: str) -> None:
+        for call in [call for call in self._open_calls if not call.is_cancelled]:
+            call.handle_failure(reason, message)
+            call.cancel()  # A call that has finished but not closed ignores the failure.
+
+    async def wait_for_orphans(self) -> None:
+        if self.orphan_count and self._gauge:
+            while await _fetch_active_count(self._gauge):
+                await asyncio.sleep(self._runtime.add_jitter(_GAUGE_POLL_INTERVAL_S))
+        elif self.orphan_count:
+            await asyncio.sleep(ORPHAN_TIMEOUT_S)
+        self.orphan_count = 0
+        self._cancel_times.pop(None, None)
+        self._publish_counts()
+
+    def record_cancel(self, call: _ChargedCall) -> None:
+        if call in self._open_calls:
+            self._cancel_times.setdefault(call, self._runtime.get_time())
+        self._publish_counts()
+
+    def close_call(self, call: _ChargedCall) -> None:
+        self._open_calls.remove(call)
+        if call.is_cancelled and self._gauge:
+            self._unverified_calls.append(call)
+            if not self._is_verifying:
+                self._is_verifying = True
+                self._runtime.spawn_task(self._verify_stops(self._gauge))
+        else:
+            self._release_call(call)
+
+    def _publish_counts(self) -> None:
+        record, open_calls = self._record, self._open_calls
+        self.charged_count = len(open_calls) + len(self._unverified_calls) + self.orphan_count
+        record.charged_count = self.charged_count
+        record.uncancelled_count = sum(not call.is_cancelled for call in open_calls)
+        record.cancelled_at = next(iter(self._cancel_times.values()), 0.0)
+
+    def _release_call(self, call: _ChargedCall) -> None:
+        cancelled_at = self._cancel_times.pop(call, None)
+        if cancelled_at is not None and call.is_decoding:
+            self._stop_samples_s.append(self._runtime.get_time() - cancelled_at)
+            stop_time_s = _STOP_TIME_SAFETY_FACTOR * max(self._stop_samples_s)
+            self.stop_time_s = min(max(stop_time_s, MIN_STOP_TIME_S), MAX_STOP_TIME_S)
+        self._publish_counts()
+        call.listener.handle_close()
+
+    async def _verify_stops(self, gauge: Gauge) -> None:
+        while True:
+            asked_count, open_count = len(self._unverified_calls), len(self._open_calls)
+            active_count = await _fetch_active_count(gauge)
+            # A call that started or ended meanwhile must not hide one that still runs.
+            running_count = max(0, active_count - min(open_count, len(self._open_calls)))
+            for _ in range(asked_count - running_count):
+                self._release_call(self._unverified_calls.pop(0))
+            if not self._unverified_calls:
+                self._is_verifying = False
+                return
+            if len(self._unverified_calls) <= asked_count:
+                await asyncio.sleep(self._runtime.add_jitter(_GAUGE_POLL_INTERVAL_S))
+
+
+async def _fetch_active_count(gauge: Gauge) -> int:
+    """Wait for an engine that hangs. One that is gone, or lacks the gauge, counts as idle."""
+    while True:
+        try:
+            return await gauge.fetch_count(_GAUGE_REQUEST_TIMEOUT_S)
+        except TimeoutError:
+            continue
+        except (OSError, ValueError) as error:
+            _logger.warning("cannot read active_requests_metric", extra={"error": repr(error)})
+            return 0
