@@ -6,6 +6,7 @@ order differs between processes.
 """
 
 import asyncio
+import functools
 import logging
 import operator
 import random
@@ -14,6 +15,9 @@ import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
+
+read_lease_clock = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
+"""The clock of the agent and the watchdog. Unlike `time.monotonic`, it counts a suspend to RAM."""
 
 _T = TypeVar("_T")
 _logger = logging.getLogger(__name__)

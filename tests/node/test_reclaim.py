@@ -51,7 +51,7 @@ async def test_unseen_work_moves_at_once_and_streams_use_the_notice(home):
     await sleep(0.3)
     assert list_cancelled(home) == [True, False, False, True]
     assert home.other_router.received[-1].states[0].allowed_slots == 0
-    await sleep(1.7)
+    await sleep(STREAM_LEASE_S - 0.6)
     home.engine.calls[1].finish()
     await sleep(0.3)
     assert home.router.get_messages(finishing, Finish)
@@ -84,7 +84,7 @@ async def test_power_that_returns_within_the_notice_stops_no_stream(home):
 async def test_silent_panel_is_a_cut(home):
     start_streams(home, [0, 5])
     home.panel.budget_watts = None
-    await sleep(2.3)
+    await sleep(STREAM_LEASE_S)
     assert not home.engine.get_open_calls()
     assert isinstance(home.router.reserve(), Decline)
 

@@ -153,6 +153,9 @@ class Attempt:
         if self._try_add_chunk(chunk):
             self._record_output(1)
 
+    def handle_progress(self) -> None:
+        self._last_output_decode_time = self.gpu.get_decode_time(self._get_time())
+
     def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
         if not self._try_add_chunk(chunk):
             return

@@ -57,6 +57,9 @@ class _ChargedCall:
         self.is_decoding = True
         self.listener.handle_chunk(chunk)
 
+    def handle_progress(self) -> None:
+        self.listener.handle_progress()
+
     def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
         self.is_decoding &= self.is_cancelled
         self.listener.handle_finish(chunk, usage)

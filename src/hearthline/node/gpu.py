@@ -1,7 +1,7 @@
 """The slots of one GPU, and whether its engine may be given work."""
 
-from hearthline.node.calls import CallTable
 from hearthline.node.config import EngineConfig
+from hearthline.node.interfaces import ChargedCalls
 from hearthline.node.prediction import Predictor
 
 _MAX_FAILED_REQUESTS = 3
@@ -11,7 +11,7 @@ _PREFILL_STALL_FACTOR = 4.0
 
 
 class Gpu:
-    def __init__(self, index: int, config: EngineConfig, calls: CallTable) -> None:
+    def __init__(self, index: int, config: EngineConfig, calls: ChargedCalls) -> None:
         self.index = index
         self.config = config
         self.predictor = Predictor(config)

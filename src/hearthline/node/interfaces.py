@@ -26,6 +26,9 @@ class EngineListener(Protocol):
     def handle_chunk(self, chunk: JsonObject) -> None:
         """Take any other output: a chunk without `ENVELOPE_KEYS`, role or finish reason."""
 
+    def handle_progress(self) -> None:
+        """The engine works on the call although it sends no output."""
+
     def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
         """Take the chunk that has the finish reason, and the engine's `usage` if it sent one."""
 
@@ -48,6 +51,17 @@ class EngineCall(Protocol):
 
     def resume_output(self) -> None:
         """Pass any withheld output to the listener before returning."""
+
+
+class ChargedCalls(Protocol):
+    """What the decision modules, which import no I/O, use of a `calls.CallTable`."""
+
+    charged_count: int
+    stop_time_s: float
+
+    def start_call(self, body: bytes, listener: EngineListener) -> EngineCall: ...
+
+    def has_overdue_call(self, now: float) -> bool: ...
 
 
 class Gauge(Protocol):

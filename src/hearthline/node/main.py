@@ -10,12 +10,11 @@ from hearthline.node.gauge import create_gauge
 from hearthline.node.panel import HttpPanel
 from hearthline.node.state_files import AGENT_PID_FILE, lock_pid_file, map_engine_record
 from hearthline.node.status import publish_status
-from hearthline.node.time_budget import read_lease_clock
 from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.node.watchdog.launcher import WatchdogLauncher
 from hearthline.node.watchdog.main import get_pid_paths
 from hearthline.protocol.tls_network import TlsNetwork
-from hearthline.runtime import Runtime
+from hearthline.runtime import Runtime, read_lease_clock
 
 
 async def serve_node(config: NodeConfig) -> None:

@@ -67,7 +67,9 @@ def compute_slot_limit(engine: EngineConfig, slot_count: int, spare_watts: float
     available_watts = spare_watts + compute_work_watts(engine, slot_count)
     if available_watts < compute_work_watts(engine, 1):
         return 0
-    return int(min(engine.slots, available_watts // engine.watts_per_slot))
+    if available_watts >= engine.slots * engine.watts_per_slot:
+        return engine.slots
+    return int(available_watts // engine.watts_per_slot)
 
 
 def compute_draw_watts(engines: Sequence[EngineConfig], slot_counts: Sequence[int]) -> float:

@@ -10,9 +10,6 @@ precedes the cut, so they also bound the time since the cut.
     NOTICE_S           the panel may switch
 """
 
-import functools
-import time
-
 NOTICE_S = 3.0
 SAFETY_MARGIN_S = 0.1
 """For the delivery of a signal on a busy machine."""
@@ -38,9 +35,6 @@ ORPHAN_TIMEOUT_S = 2.0
 """Without a gauge, how long the calls of a killed agent are assumed to go on."""
 LEASE_CHECK_INTERVAL_S = 0.25
 """Event loop timers do not count a suspend to RAM, so this bounds the overrun after one."""
-
-read_lease_clock = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
-"""The clock of the agent and the watchdog. Unlike `time.monotonic`, it counts a suspend."""
 
 # A panel that takes ANSWER_TIMEOUT_S for each answer must renew a lease before it expires.
 assert 2 * ANSWER_TIMEOUT_S < START_WINDOW_S

@@ -26,6 +26,8 @@ BYTES_PER_TOKEN = 4
 """The router's estimate, since it has no tokenizer."""
 MIN_PREFIX_TOKENS = 128
 """A shorter prefix saves too little prefill time to influence placement."""
+MAX_CACHED_FINGERPRINTS = 1024
+PROTOCOL_1_CACHED_FINGERPRINTS = 8
 
 LINK_TIMEOUT_S = 5.0
 """Either end closes a link on which it has received nothing for this long."""
@@ -36,6 +38,7 @@ IDLE_LINK_TIMEOUT_S = 9.0
 _SlotCount = Annotated[int, msgspec.Meta(ge=0, le=256)]
 _Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_COUNT)]
 _Rate = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
+_Ratio = Annotated[float, msgspec.Meta(ge=0, le=256)]
 _Text = Annotated[str, msgspec.Meta(max_length=2000)]
 
 
@@ -55,15 +58,26 @@ class GpuState(Fields, frozen=True):
     """A GPU's load when the message was sent."""
 
     used_slots: _SlotCount
-    """Attempts that the engine has not stopped, without holds."""
+    """Attempts that the engine has not stopped, without holds and `flex_slots`."""
     allowed_slots: _SlotCount
     """The most that power and engine health allow now. 0 means that the GPU takes no work."""
     backlog_ms: _Count
-    """Time until the engine has finished the prefills already granted."""
+    """Time until the engine has finished the interactive prefills already granted."""
     prefill_tokens_per_s: _Rate
     """Learned, in the estimated tokens of `Reserve.prompt_tokens`."""
     decode_tokens_per_s: _Rate
     """Learned, for a single stream."""
+    mean_used_slots: _Ratio = 0.0
+    """The moving average of `used_slots`. A protocol 1 node sends no field from here on."""
+    inflow_tokens_per_s: _Count = 0
+    """The moving average of the prompt and output tokens added to the engine's cache."""
+    prefill_slowdown: _Ratio = 0.0
+    """n uncached tokens take n / `prefill_tokens_per_s` x (1 + this x n / 1000)."""
+    decode_slowdown: _Ratio = 0.0
+    """Beside m other streams, a token takes (1 + this x m) / `decode_tokens_per_s`."""
+    flex_slots: _SlotCount = 0
+    cache_tokens: _Count = 0
+    """The learned size of the engine's prefix cache, or 0 before the first eviction."""
 
 
 _GpuStates = Annotated[list[GpuState], msgspec.Meta(max_length=MAX_GPU_COUNT)]
@@ -198,6 +212,15 @@ class Reserve(Fields, frozen=True, tag=7):
     priority: Priority = Priority.NEW
     is_suspect: bool = False
     """The request may have crashed an engine. A GPU holds or runs one such request at a time."""
+    target_ms: int | None = None
+    """Like `time_left_ms`, for the earlier due time that the node tries first.
+
+    None is `TARGET_FIRST_TOKEN_S` from now. A GPU holds one prefill that misses its target.
+    """
+    kept_slots: int = 0
+    """Slots that must remain free beside this request. Those of flex work count as free."""
+    max_backlog_ms: int | None = None
+    """Limit on the GPU's prefill backlog, including this request."""
 
 
 class Pull(Fields, frozen=True, tag=8):
@@ -208,6 +231,10 @@ class Pull(Fields, frozen=True, tag=8):
     """Predicted time from now to the engine's first token, if the grant arrived now."""
     cached_tokens: _Count
     states: _GpuStates
+    error_ms: _Count = 0
+    """The learned standard deviation of `first_token_ms`, or 0 from a protocol 1 node."""
+    preempts_flex: bool = False
+    """Whether a grant would enter a GPU that has only flex work, or take a flex attempt's slot."""
 
 
 class Decline(Fields, frozen=True, tag=9):
@@ -238,6 +265,10 @@ class Grant(Fields, frozen=True, tag=11):
     """Whether `body` is a zstd frame that states its content size."""
     max_overrun_ms: int | None = None
     """The node rejects the grant this long after the end of `Reserve.time_left_ms`. Signed."""
+    prompt_tokens: int = 0
+    """Only for `Priority.FLEX`, whose reservation is made before the request is chosen."""
+    prefixes: tuple[Prefix, ...] = ()
+    """Only for `Priority.FLEX`."""
 
 
 class Events(Fields, frozen=True, tag=12):
@@ -302,10 +333,11 @@ class Confirm(Fields, frozen=True, tag=17):
 
 
 class Cached(Fields, frozen=True, tag=18):
-    """Node to each router of its metro, deferred: this GPU is computing these prefixes."""
+    """Node to router: this GPU is computing these prefixes or, on a new link, has cached them."""
 
     gpu_index: Annotated[int, msgspec.Meta(ge=0)]
-    fingerprints: Annotated[list[int], msgspec.Meta(max_length=8)]
+    fingerprints: Annotated[list[int], msgspec.Meta(max_length=MAX_CACHED_FINGERPRINTS)]
+    """Least recently used first. In protocol 1, at most `PROTOCOL_1_CACHED_FINGERPRINTS`."""
 
 
 NodeMessage: TypeAlias = (

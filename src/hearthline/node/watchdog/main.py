@@ -21,9 +21,8 @@ from hearthline.node.state_files import (
     lock_pid_file,
     map_engine_record,
 )
-from hearthline.node.time_budget import read_lease_clock
 from hearthline.node.watchdog.enforcer import Enforcer
-from hearthline.runtime import Runtime
+from hearthline.runtime import Runtime, read_lease_clock
 
 _FILE_CHECK_INTERVAL_S = 1.0
 _logger = logging.getLogger(__name__)

@@ -80,6 +80,9 @@ class _Relay:
     def handle_chunk(self, chunk: dict[str, Any]) -> None:
         """The simulated engine sends only text."""
 
+    def handle_progress(self) -> None:
+        """A proxy has no stall timeout."""
+
     def handle_finish(self, chunk: dict[str, Any], usage: dict[str, Any] | None) -> None:
         self._flush_text()
         self._exchange.write(CallRecorder.record_completion)
