@@ -21,7 +21,6 @@ def test_requests_complete_through_gray_links_and_partitions(tmp_path):
     assert_accepted_requests_completed(report)
     assert sum(second["completed"] for second in report["per_second"][5:8]) > 0
     assert report["per_event"][1]["return_p50_s"] is not None
-    assert report["per_event"][1]["detection_p50_s"] is not None
     assert report["per_event"][-1]["interrupted_streams"] > 0
     assert report["reachable_duplicate_generations"] == 0
     assert report["unexpected_exits"] == []

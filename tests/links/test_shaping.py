@@ -41,9 +41,9 @@ def shared_links() -> Iterator[Links]:
     homes = {f"home-{index}": LinkProfile(20 + index, 20) for index in range(102)}
     metros = [
         MetroTopology(homes | {"home": HEALTHY}, ["router", "replica", "shaped"], ["shaped"]),
-        MetroTopology({"remote-home": HEALTHY}, ["remote-router"]),
+        MetroTopology({"remote-home": HEALTHY}, ["remote-router"], (), INTER_METRO_RTT_MS),
     ]
-    with open_links(None, metros, INTER_METRO_RTT_MS) as links:
+    with open_links(None, metros) as links:
         yield links
 
 

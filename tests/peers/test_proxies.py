@@ -27,11 +27,16 @@ from hearthline.testbed.peers.proxies import (
     prepare_proxy,
     wait_until_proxy_ready,
 )
+from hearthline.testbed.scenario import GpuClass
 from tests.support.fake_engine import CHAT_PATH, build_chat_body, call_json, get_stats
 
 ENDLESS_BODY = build_chat_body(stream=True, fake_output_tokens=30_000)
 
 requires_haproxy = pytest.mark.skipif(not shutil.which("haproxy"), reason="needs haproxy")
+
+
+def create_engine(url, slots, *watts):
+    return PeerEngine(url, GpuClass("gpu", 1, slots, 1000, 100, 0, *watts))
 
 
 @pytest.fixture
@@ -81,7 +86,7 @@ async def test_haproxy_keeps_long_prompts_off_slow_engines(stack, tmp_path):
 async def test_reclaim_behind_haproxy_diverts_requests_and_cuts_streams(stack, tmp_path):
     url, engine_urls = await start_proxy(stack, tmp_path, "haproxy", [9000, 1000])
     panels_url = await stack.enter_async_context(serve_panels(FakePanelConfig({"fast": 450})))
-    home = PeerHome(get_panel_url(panels_url, "fast"), [PeerEngine(engine_urls[0], 8, 50, 50)])
+    home = PeerHome(get_panel_url(panels_url, "fast"), [create_engine(engine_urls[0], 8, 50, 50)])
     stack.callback(asyncio.create_task(enforce_budgets([home])).cancel)
     short_body = build_chat_body(max_tokens=1)
 
@@ -130,5 +135,5 @@ def test_missing_program_says_how_to_install_it(monkeypatch):
     [(0, [0, 0]), (100, [0, 0]), (185, [2, 0]), (320, [4, 1]), (468, [4, 4]), (9000, [4, 4])],
 )
 def test_slot_limits_fit_the_budget(budget_watts, expected):
-    engines = [PeerEngine("", 4, 50, 42), PeerEngine("", 4, 50, 50)]
+    engines = [create_engine("", 4, 50, 42), create_engine("", 4, 50, 50)]
     assert compute_slot_limits(engines, budget_watts) == expected

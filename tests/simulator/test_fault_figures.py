@@ -51,14 +51,6 @@ def test_load_returns_to_normal_after_every_link_was_gray():
         assert second["ttft_p50_ms"] < 400
 
 
-def test_gray_links_are_detected_within_2_s_despite_lost_segments():
-    report = simulate_events(9, Event(1, "degrade_link", share=1, for_s=4), workload=Workload(5))
-    (figures,) = report["per_event"]
-    assert figures["link_count"] == 3 * 98
-    assert figures["detection_max_s"] < 2
-    assert figures["healing_max_s"] < 4
-
-
 def test_loss_of_the_leader_at_peak_keeps_its_10_s_window():
     report = simulate_events(11, Event(1, "kill", role="journal_leader", for_s=2))
     assert report["per_event"][0]["window"]["ttft_800_share"] >= 0.99

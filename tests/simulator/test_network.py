@@ -34,7 +34,7 @@ class Pair:
 
     def __init__(self, **link_fields):
         self.scheduler = Scheduler(seed=1)
-        fabric = Fabric(self.scheduler, 0.0, uses_codec=True)
+        fabric = Fabric(self.scheduler, {}, uses_codec=True)
         self.host = Host("home", "metro", **link_fields)
         identity = Identity(Role.NODE, "home", "metro")
         self.network = SimulatedNetwork(fabric, self.host, self.scheduler.main_process, identity)

@@ -6,7 +6,7 @@ import pytest
 from click.testing import CliRunner
 
 from hearthline.cli import main
-from hearthline.testbed.scenario import Event, Links, Metro, load_scenario
+from hearthline.testbed.scenario import Event, Links, Metro, Workload, load_scenario
 from hearthline.testbed.simulator.configs import SimulationSettings
 from hearthline.testbed.simulator.runner import simulate_scenario
 
@@ -41,24 +41,23 @@ def create_every_event():
             yield Event(3 + 4 * index, action, metro, role, for_s=3)
 
 
-@pytest.mark.parametrize("policy", ["hearthline", "sparrow", "haproxy", "sglang-router"])
+@pytest.mark.parametrize("policy", ["hearthline", "sparrow"])
 def test_every_policy_runs_every_event_in_several_metros(policy):
     scenario = load_short_scenario(
         metros=(Metro("east", 8, 0.25, 2, 5), Metro("west", 8, 0.25, 2, 3)),
         events=tuple(create_every_event()),
     )
     report = simulate_scenario(scenario, SimulationSettings(policy))
-    assert report["is_policy_model"] == (policy in ("haproxy", "sglang-router"))
     assert report["completed"] > 0.7 * report["offered"]
     if policy == "hearthline":
         assert report["violations"] == []
 
 
 def test_token_interval_does_not_change_when_streams_start_and_end():
-    scenario = load_short_scenario(links=Links(rtt_ms=(10, 45)))
+    scenario = load_short_scenario(metros=(Metro("m", 1),), workload=Workload(1), links=Links())
     fine, coarse = (
-        simulate_scenario(scenario, SimulationSettings("haproxy", token_interval_s))
+        simulate_scenario(scenario, SimulationSettings("hearthline", token_interval_s))
         for token_interval_s in (0.02, 1.0)
     )
-    for key in ("ttft_p50_ms", "ttft_p99_ms", "tpot_p99_ms"):
+    for key in ("served_ttft_p50_ms", "served_ttft_p99_ms", "tpot_p99_ms"):
         assert coarse[key] == pytest.approx(fine[key], rel=0.001)

@@ -3,9 +3,8 @@
 import msgspec
 import pytest
 
-from hearthline.testbed.history import FaultRecord, History, RouterEvent
+from hearthline.testbed.history import FaultRecord, History
 from hearthline.testbed.report.figures import build_report
-from hearthline.testbed.router_logs import read_router_log
 from tests.support.histories import (
     NODE_ID,
     create_error,
@@ -57,42 +56,8 @@ def test_resume_time_counts_from_the_later_of_the_fault_and_the_last_token(run_c
     figures = measure_event(event, "m-router-0", requests=[record], engine_runs=runs)
     assert (figures["interrupted_streams"], figures["resume_max_s"]) == (1, 2.5)
     assert figures["regenerated_streams"] == run_count - 1
-
-
-@pytest.mark.parametrize(
-    ("verdict_times", "expected"),
-    [
-        ([12, 21], (1, 1.5, 1)),
-        ([11, 12, 14, 21], (1, 3.5, 1)),
-        ([12], (1, 1.5, None)),
-        ([11, 12], (1, None, None)),
-        ([], (1, None, None)),
-        ([-5], (1, None, None)),
-        ([5, 21], (0, None, None)),
-    ],
-)
-def test_detection_is_the_gray_verdict_that_lasts_until_the_undo(verdict_times, expected):
-    events = [
-        RouterEvent("link_healed" if index % 2 else "link_gray", "m-router-0", NODE_ID, logged_at)
-        for index, logged_at in enumerate(verdict_times)
-    ]
-    figures = measure_event({"action": "degrade_link"}, NODE_ID, router_events=events)
-    assert (figures["link_count"], figures["detection_max_s"], figures["healing_max_s"]) == expected
-
-
-def test_adoption_time_comes_from_the_log_lines_about_the_faulty_router(tmp_path):
-    def format_line(second, router_id):
-        timestamp = f"1970-01-01T00:00:{second:02}+00:00"
-        fields = {"message": "request adopted", "previous_owner": f"{router_id}.00ff"}
-        return msgspec.json.encode({**fields, "timestamp": timestamp})
-
-    lines = [format_line(5, "m-router-0"), format_line(13, "m-router-0"), format_line(15, "other")]
-    path = tmp_path / "router.log"
-    path.write_bytes(b"\n".join([b"Traceback \xff", b"[]", b"{}", *lines, b'{"message": "req']))
-    events = list(read_router_log(path, "m-router-1"))
-    event = {"action": "kill", "role": "router"}
-    figures = measure_event(event, "m-router-0", router_events=events)
-    assert (figures["adoption_count"], figures["adoption_max_s"]) == (1, 2.5)
+    expected = (1, 2.5) if run_count == 1 else (0, None)
+    assert (figures["adoption_count"], figures["adoption_max_s"]) == expected
 
 
 def test_journal_has_recovered_after_its_last_refusal():

@@ -159,9 +159,3 @@ def test_report_command_checks_the_merged_histories(
     result = CliRunner().invoke(main, ["report", *map(str, paths)])
     assert result.exit_code == exit_code
     assert expected in result.output
-
-
-def test_simulated_peer_is_labelled_as_a_model(history, capsys):
-    details = {"policy": "haproxy", "is_policy_model": True}
-    publish_report(build_report(create_plan(), history, details), None)
-    assert "policy haproxy (model)" in capsys.readouterr().out

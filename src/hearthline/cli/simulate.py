@@ -24,7 +24,6 @@ _DEFAULTS = SimulationSettings()
     type=click.Choice(POLICIES),
     default=_DEFAULTS.policy,
     show_default=True,
-    help="haproxy and sglang-router are models of those programs' policies.",
 )
 @click.option(
     "--token-interval-ms",

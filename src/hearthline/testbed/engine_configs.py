@@ -3,10 +3,11 @@
 Real and simulated clusters both start from these, so that their results are comparable.
 """
 
+import random
 import zlib
 
 from hearthline.node.config import EngineConfig
-from hearthline.testbed.fake_engine.config import MODEL, FakeEngineConfig
+from hearthline.testbed.fake_engine.config import MODEL, EngineModel, FakeEngineConfig
 from hearthline.testbed.plan import Home
 from hearthline.testbed.scenario import GpuClass, Scenario
 
@@ -19,22 +20,23 @@ def build_agent_engine_config(scenario: Scenario, gpu: GpuClass, url: str) -> En
         context_tokens=scenario.engines.context_tokens,
         idle_watts=gpu.idle_watts,
         watts_per_slot=gpu.watts_per_slot,
-        active_watts=0,
+        active_watts=gpu.active_watts,
         prefill_tokens_per_s=gpu.prefill_tokens_per_s,
         decode_tokens_per_s=gpu.decode_tokens_per_s,
     )
 
 
 def build_fake_engine_config(scenario: Scenario, home: Home, gpu_index: int) -> FakeEngineConfig:
-    gpu = home.gpus[gpu_index]
+    gpu, engines = home.gpus[gpu_index], scenario.engines
+    name = f"{scenario.seed}/{home.node_id}/{gpu_index}"
+    model = {key: getattr(engines, key) for key in EngineModel.__struct_fields__}
+    model["speed_factor"] *= 1 + engines.rate_spread * random.Random(name).uniform(-1, 1)
     return FakeEngineConfig(
+        **model,
         slots=gpu.slots,
         prefill_tokens_per_s=gpu.prefill_tokens_per_s,
         decode_tokens_per_s=gpu.decode_tokens_per_s,
         decode_slowdown_per_stream=gpu.decode_slowdown_per_stream,
-        context_tokens=scenario.engines.context_tokens,
-        speed_factor=scenario.engines.speed_factor,
-        speed_variation=scenario.engines.speed_variation,
-        seed=zlib.crc32(f"{scenario.seed}/{home.node_id}/{gpu_index}".encode()),
+        seed=zlib.crc32(name.encode()),
         ignore_cancels=home.ignores_cancels,
     )

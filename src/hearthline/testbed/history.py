@@ -1,7 +1,7 @@
 """What clients, panels, engines and the harness observed in a run.
 
-Only a `RouterEvent` comes from a router, and no record from an agent. Every `_at` is a wall time
-in seconds, so the records of several processes or machines merge by concatenation.
+No record comes from a router or an agent. Every `_at` is a wall time in seconds, so the
+records of several processes or machines merge by concatenation.
 """
 
 from collections.abc import Iterable
@@ -17,7 +17,6 @@ TargetRole: TypeAlias = Literal["node", "agent", "router", "journal"]
 ProcessAction: TypeAlias = Literal["kill", "restart", "pause", "resume", "drain"]
 PanelAction: TypeAlias = Literal["set_budget", "silence_panel", "restore_panel"]
 LinkAction: TypeAlias = Literal["partition", "degrade_link", "heal_link"]
-RouterEventKind: TypeAlias = Literal["link_gray", "link_healed", "adoption"]
 CallKind: TypeAlias = Literal["submit", "resume", "fetch", "check"]
 CallResult: TypeAlias = Literal["completed", "error", "broken", "unreachable"]
 
@@ -65,6 +64,7 @@ class Call(Record):
     last_token_at: float | None = None
     text: list[TextSpan] = []
     events: list[EventSpan] = []
+    retry_after_ms: int | None = None
 
 
 class RequestRecord(Record):
@@ -72,7 +72,7 @@ class RequestRecord(Record):
 
     label: str
     """Unique in the run. It is the body's `fake_label`, which the engine logs. The Nth
-    resubmission of an unacknowledged request has `LABEL/N` there."""
+    resubmission of a request without an idempotency key has `LABEL/N` there."""
     metro: str
     tenant: str
     prompt_tokens: int
@@ -85,6 +85,15 @@ class RequestRecord(Record):
     deadline_ms: int | None = None
     calls: list[Call] = []
     """In order. A `check` is a fetch after the client had an outcome, or had given up."""
+    previous_prompt_tokens: int = 0
+    """Of the conversation's previous turn, whose prompt is a prefix of this one."""
+    has_idempotency_key: bool = False
+    is_flex: bool = False
+    requested_deadline_ms: int | None = None
+
+    @property
+    def is_interactive_stream(self) -> bool:
+        return self.is_streaming and not self.is_flex
 
 
 class EngineRun(Record):
@@ -102,6 +111,12 @@ class EngineRun(Record):
     """Every slot was taken at `started_at`."""
     token_count: int = 0
     cached_tokens: int = 0
+    is_cancelled: bool = False
+    prefilled_tokens: int = 0
+    """`cached_tokens` plus the prompt tokens that the run computed."""
+    prefill_s: float = 0.0
+    decode_s: float = 0.0
+    """The run's part of the GPU's decode steps."""
 
     @property
     def request_label(self) -> str:
@@ -128,16 +143,6 @@ class FaultRecord(Record):
     disk: RestartDisk = "intact"
 
 
-class RouterEvent(Record):
-    """A line of a router's log. The report times it, and the checker ignores it."""
-
-    kind: RouterEventKind
-    router_id: str
-    target_id: str
-    """The home of the link, or the router that owned the adopted request."""
-    logged_at: float
-
-
 class History(msgspec.Struct):
     started_at: float
     """The scenario's second 0."""
@@ -147,13 +152,16 @@ class History(msgspec.Struct):
     faults: list[FaultRecord] = []
     router_cpu_s: float | None = None
     """CPU time of all router processes from the end of the warm-up to the end of the load."""
-    router_events: list[RouterEvent] = []
 
 
 def format_submission_label(record: RequestRecord, call_index: int) -> str:
     """Return the `fake_label` of the submission at `call_index` of `record.calls`."""
     earlier_count = sum(call.result != "unreachable" for call in record.calls[:call_index])
-    return f"{record.label}/{earlier_count}" if earlier_count else record.label
+    return (
+        f"{record.label}/{earlier_count}"
+        if earlier_count and not record.has_idempotency_key
+        else record.label
+    )
 
 
 def write_history(path: Path, history: History) -> None:
@@ -181,5 +189,4 @@ def merge_histories(histories: Iterable[History]) -> History:
         budget_changes=[change for part in parts for change in part.budget_changes],
         faults=[fault for part in parts for fault in part.faults],
         router_cpu_s=sum(cpu_times_s) if cpu_times_s else None,
-        router_events=[event for part in parts for event in part.router_events],
     )

@@ -8,6 +8,7 @@ from hearthline.testbed.history import Call, RequestRecord
 RequestStatus: TypeAlias = Literal["completed", "failed", "busy"]
 
 TTFT_TARGET_MS = 800
+FLEX_DEADLINE_MS = 600_000
 ABANDONED_CODE = "attempt_abandoned"
 PENDING_CODE = "request_pending"
 
@@ -24,6 +25,12 @@ _CALL_ERROR_CODES = frozenset(
 def compute_deadline_ms(prompt_tokens: int) -> float:
     """Return the first-token deadline by which the report judges a request."""
     return max(TTFT_TARGET_MS, 200 + prompt_tokens / 3.5)
+
+
+def get_deadline_ms(record: RequestRecord) -> float:
+    """Return the deadline that the client asked for, or else the router announced."""
+    default_ms = FLEX_DEADLINE_MS if record.is_flex else compute_deadline_ms(record.prompt_tokens)
+    return record.requested_deadline_ms or record.deadline_ms or default_ms
 
 
 def reports_loss(call: Call) -> bool:
@@ -56,6 +63,20 @@ def get_status(record: RequestRecord) -> RequestStatus:
         return "completed"
     is_busy = call.kind == "submit" and call.http_status == HTTPStatus.TOO_MANY_REQUESTS
     return "busy" if is_busy else "failed"
+
+
+def find_first_response(record: RequestRecord) -> Call | None:
+    """Return the first submission that got a 200. A stock SDK reads only that response."""
+    submits = (call for call in record.calls if call.kind == "submit")
+    return next((call for call in submits if call.http_status == HTTPStatus.OK), None)
+
+
+def is_clean_800(record: RequestRecord) -> bool:
+    """Return whether one response gave a first token within the target and then completed."""
+    response, ttft_ms = find_first_response(record), get_ttft_ms(record)
+    if response is None or ttft_ms is None:
+        return False
+    return response.result == "completed" and ttft_ms <= TTFT_TARGET_MS
 
 
 def get_ttft_ms(record: RequestRecord) -> float | None:

@@ -4,6 +4,7 @@ Each metro and each event draws from a random stream of its own, so adding an ev
 neither the homes nor the targets of earlier events.
 """
 
+import math
 import random
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -33,7 +34,7 @@ class Home:
     @property
     def full_draw_watts(self) -> float:
         """The draw with every slot active, which is also the initial budget."""
-        return sum(gpu.idle_watts + gpu.slots * gpu.watts_per_slot for gpu in self.gpus)
+        return sum(gpu.compute_draw_watts(gpu.slots) for gpu in self.gpus)
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,7 +44,7 @@ class MetroPlan:
     router_ids: tuple[str, ...]
     replica_ids: tuple[str, ...]
     neighbours: tuple[str, ...]
-    """The adjacent metros on a ring in file order: two, or fewer in a smaller fleet."""
+    """The adjacent ones, at most two, on a ring of the metros with homes in file order."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,14 +80,18 @@ def build_plan(scenario: Scenario) -> Plan:
     faults: list[Fault] = []
     for index, event in enumerate(scenario.events):
         for metro in scenario.select_metros(event.metro):
+            rng = random.Random(f"{scenario.seed}/event/{index}/{metro.name}")
             if event.same_targets:
                 previous = scenario.events[index - 1]
                 own_faults = (fault for fault in faults if fault.metro == metro.name)
-                candidates = [fault.target_id for fault in own_faults if fault.event is previous]
+                target_ids = (fault.target_id for fault in own_faults if fault.event is previous)
+                candidates = list(dict.fromkeys(target_ids))
             else:
-                rng = random.Random(f"{scenario.seed}/event/{index}/{metro.name}")
                 candidates = _order_candidates(event, metros[metro.name], faults, rng)
-            faults += _plan_event(event, metro.name, candidates)
+            for at_s in _list_start_times(event, scenario.duration_s):
+                faults += _plan_event(event, at_s, metro.name, candidates)
+                if event.redraw_targets:
+                    rng.shuffle(candidates)
     return Plan(
         scenario=scenario,
         metros=metros,
@@ -117,7 +122,8 @@ def _plan_metro(scenario: Scenario, metro_index: int) -> MetroPlan:
         )
         for index in indices
     )
-    adjacent = (scenario.metros[(metro_index + step) % len(scenario.metros)] for step in (1, -1))
+    ring = [other for other in scenario.metros if other.nodes]
+    adjacent = (ring[(ring.index(metro) + step) % len(ring)] for step in (1, -1) if metro.nodes)
     return MetroPlan(
         name=metro.name,
         homes=homes,
@@ -172,11 +178,20 @@ def _order_candidates(
     return sorted(candidates, key=lambda target_id: target_id in affected_ids)
 
 
-def _plan_event(event: Event, metro: str, candidates: Sequence[str | None]) -> list[Fault]:
+def _list_start_times(event: Event, duration_s: float) -> list[float]:
+    if event.every_s is None:
+        return [event.at_s]
+    repetition_count = max(1, math.ceil((duration_s - event.at_s) / event.every_s))
+    return [event.at_s + index * event.every_s for index in range(repetition_count)]
+
+
+def _plan_event(
+    event: Event, at_s: float, metro: str, candidates: Sequence[str | None]
+) -> list[Fault]:
     target_count = _count_targets(event, len(candidates))
     faults = []
     for index, target_id in enumerate(candidates[:target_count]):
-        start_s = event.at_s + event.over_s * index / target_count
+        start_s = at_s + event.over_s * index / target_count
         end_s = None if event.for_s is None else start_s + event.for_s
         faults.append(Fault(event, metro, target_id, start_s, end_s))
     return faults

@@ -9,13 +9,17 @@ import msgspec
 
 from hearthline.config import Config, PositiveInt, load_config
 from hearthline.journal.config import DEFAULT_QUOTA_BYTES, DEFAULT_RETENTION_S
+from hearthline.testbed.fake_engine.config import EngineModel, Fraction
+from hearthline.testbed.workload.trace import MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS
 
 # The upper bounds reject TOML's `inf`.
 NonNegative = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 Positive = Annotated[float, msgspec.Meta(gt=0, le=1e9)]
 Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
 Count = Annotated[int, msgspec.Meta(ge=0)]
-MetroName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$")]
+PromptTokens = Annotated[int, msgspec.Meta(ge=1, le=MAX_PROMPT_TOKENS)]
+OutputTokens = Annotated[int, msgspec.Meta(ge=1, le=MAX_OUTPUT_TOKENS)]
+ShortName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$")]
 
 EventAction: TypeAlias = Literal[
     "reclaim", "silence_panel", "degrade_link", "kill", "pause", "drain", "partition"
@@ -45,14 +49,25 @@ class GpuClass(Config, frozen=True):
     decode_slowdown_per_stream: NonNegative
     idle_watts: NonNegative
     watts_per_slot: Positive
+    active_watts: NonNegative = 0.0
+    """The least that a working GPU draws above `idle_watts`."""
+
+    def compute_draw_watts(self, active_slots: int) -> float:
+        working_watts = max(self.active_watts, active_slots * self.watts_per_slot)
+        return self.idle_watts + (working_watts if active_slots else 0.0)
 
 
 class Metro(Config, frozen=True):
-    name: MetroName
-    nodes: PositiveInt
+    name: ShortName
+    nodes: Count
+    """0 is an entry, which forwards every request."""
     dual_gpu_share: Share = 0.0
     routers: PositiveInt = 1
     journal_replicas: Annotated[int, msgspec.Meta(ge=1, le=7)] = 3
+    traffic_share: Share = 0.0
+    """Of the generated requests, those that enter here. If all are 0, `nodes` decides."""
+    backbone_rtt_ms: NonNegative | None = None
+    """The RTT between two metros is the sum of theirs. None is half of `inter_metro_rtt_ms`."""
 
 
 class Links(Config, frozen=True):
@@ -67,19 +82,14 @@ class Links(Config, frozen=True):
     inter_metro_rtt_ms: NonNegative = 0.0
 
     def __post_init__(self) -> None:
-        for key, value in (("rtt_ms", self.rtt_ms), ("uplink_mbit", self.uplink_mbit)):
-            if isinstance(value, tuple) and value[0] > value[1]:
-                raise ValueError(f"`{key}` is {list(value)}, expected [minimum, maximum]")
+        _check_ranges(rtt_ms=self.rtt_ms, uplink_mbit=self.uplink_mbit)
 
 
-class Engines(Config, frozen=True):
+class Engines(EngineModel, frozen=True):
     """How the engines differ from the rates that their agents are configured with."""
 
-    speed_factor: Positive = 1.0
-    """Real rate / configured rate, for prefill and decoding."""
-    speed_variation: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.0
-    """Relative random variation of each request's speed."""
-    context_tokens: PositiveInt = 32_768
+    rate_spread: Fraction = 0.0
+    """Each GPU's rates differ from its class's by a uniform factor within 1 +/- this."""
     ignore_cancels_share: Share = 0.0
     """Share of homes whose engines finish a run even after its cancellation."""
 
@@ -107,8 +117,14 @@ class Event(Config, frozen=True):
     rtt_ms: NonNegative | None = None
     loss: Share | None = None
     restart_disk: RestartDisk | None = None
+    every_s: Annotated[float, msgspec.Meta(ge=1, le=1e9)] | None = None
+    """Repeats the event with this period until `duration_s`."""
+    redraw_targets: bool = False
+    """Each repetition has new random targets."""
 
     def __post_init__(self) -> None:
+        if self.redraw_targets and not self.every_s:
+            raise ValueError("`redraw_targets` needs `every_s`")
         if self.share is not None and self.count is not None:
             raise ValueError("`share` and `count` are both set, expected at most one")
         if (role := _ROLE_OF_ACTION.get(self.action, self.role)) != self.role:
@@ -134,7 +150,7 @@ class Workload(Config, frozen=True):
     """Parameters of a generated trace."""
 
     requests_per_s: NonNegative
-    """Over all metros, which share it in proportion to their nodes."""
+    """Over all metros, which share it by `traffic_share`."""
     metro_load_factors: dict[str, NonNegative] = msgspec.field(default_factory=dict)
     """Multiplies the rate of the named metros."""
     tenants: Annotated[int, msgspec.Meta(ge=1, le=10_000)] = 20
@@ -147,6 +163,42 @@ class Workload(Config, frozen=True):
     lengths: Path | None = None
     """An Azure-format CSV to sample lengths from, instead of the built-in distribution."""
     bursts: tuple[Burst, ...] = ()
+    profile: Literal["azure", "mooncake"] = "azure"
+    """The public trace whose quantiles apply. "mooncake" also sets turns and think times."""
+
+    def __post_init__(self) -> None:
+        if self.profile == "mooncake" and (self.lengths or self.follow_up_share):
+            raise ValueError("`lengths` and `follow_up_share` do not apply to `profile` 'mooncake'")
+
+
+class Tenant(Config, frozen=True):
+    """The settings of one tenant, and any load that it adds to the trace or workload."""
+
+    name: ShortName
+    weight: Positive = 1.0
+    deadline_ms: PositiveInt | None = None
+    service_tier: Literal["default", "flex"] = "default"
+    background: bool = False
+    """Submits background responses and fetches their outcomes. They never stream."""
+    requests_per_s: NonNegative = 0.0
+    """Poisson arrivals between `start_s` and `end_s`."""
+    start_s: NonNegative = 0.0
+    end_s: NonNegative = 1e9
+    prompt_tokens: PromptTokens | Annotated[tuple[PromptTokens, ...], _PAIR] | None = None
+    """A pair is a uniform range. None is the distribution of the workload."""
+    output_tokens: OutputTokens | Annotated[tuple[OutputTokens, ...], _PAIR] | None = None
+    stream_share: Share = 1.0
+
+    def __post_init__(self) -> None:
+        _check_ranges(prompt_tokens=self.prompt_tokens, output_tokens=self.output_tokens)
+        if self.start_s > self.end_s:
+            raise ValueError(f"`start_s` is {self.start_s:g}, after `end_s` ({self.end_s:g})")
+
+
+class Clients(Config, frozen=True):
+    idempotency_key_share: Share = 0.0
+    max_retries: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0
+    """Retries of a refusal, with the delays of OpenAI's SDKs, whose own default is 2."""
 
 
 class Scenario(Config, frozen=True, kw_only=True):
@@ -165,6 +217,10 @@ class Scenario(Config, frozen=True, kw_only=True):
     journal: Journal = msgspec.field(default_factory=Journal)
     prefix_affinity: bool = True
     coalesce_ms: NonNegative = 50.0
+    tenants: tuple[Tenant, ...] = ()
+    clients: Clients = msgspec.field(default_factory=Clients)
+    forwarding: bool = False
+    """Routers get a table that weighs each metro by its capacity."""
 
     def __post_init__(self) -> None:
         if self.warmup_s >= self.duration_s:
@@ -179,6 +235,8 @@ class Scenario(Config, frozen=True, kw_only=True):
             raise ValueError(f"the `share` values of `gpu_classes` sum to {share_sum:g}, not 1")
         _check_unique_names("gpu_classes", (gpu_class.name for gpu_class in self.gpu_classes))
         _check_unique_names("metros", (metro.name for metro in self.metros))
+        _check_unique_names("tenants", (tenant.name for tenant in self.tenants))
+        self._check_traffic_shares()
         for index, event in enumerate(self.events):
             self._check_event(f"events[{index}]", event)
             if event.same_targets and not (index and _can_share(event, self.events[index - 1])):
@@ -196,11 +254,44 @@ class Scenario(Config, frozen=True, kw_only=True):
     def needs_link_emulation(self) -> bool:
         """Whether a run on plain loopback would ignore part of the scenario."""
         actions = {event.action for event in self.events}
-        return self.links != Links() or not actions.isdisjoint(LINK_EVENT_ACTIONS)
+        has_delay = self.links != Links() or any(self.get_backbone_rtts_ms().values())
+        return has_delay or not actions.isdisjoint(LINK_EVENT_ACTIONS)
+
+    def get_backbone_rtts_ms(self) -> dict[str, float]:
+        """Return each metro's part of the RTT to any other metro."""
+        default_ms = self.links.inter_metro_rtt_ms / 2
+        return {
+            metro.name: default_ms if metro.backbone_rtt_ms is None else metro.backbone_rtt_ms
+            for metro in self.metros
+        }
+
+    def get_traffic_weights(self) -> dict[str, float]:
+        """Return the relative rate at which generated requests enter each metro."""
+        has_shares = any(metro.traffic_share for metro in self.metros)
+        return {m.name: m.traffic_share if has_shares else m.nodes for m in self.metros}
+
+    def has_traffic(self, metro_name: str) -> bool:
+        """Return whether requests may enter at the metro."""
+        bursts = self.workload.bursts if self.workload else ()
+        has_burst = any(burst.metro == metro_name for burst in bursts)
+        return bool(self.trace or has_burst or self.get_traffic_weights()[metro_name])
 
     def select_metros(self, name: str | None) -> list[Metro]:
         """Return the metro called `name`, or every metro for None."""
         return [metro for metro in self.metros if name in (None, metro.name)]
+
+    def _check_traffic_shares(self) -> None:
+        if not any(metro.nodes for metro in self.metros):
+            raise ValueError("`metros[0].nodes` is 0, expected at least one metro with homes")
+        share_sum = sum(metro.traffic_share for metro in self.metros)
+        if share_sum and not math.isclose(share_sum, 1, abs_tol=_SHARE_SUM_TOLERANCE):
+            raise ValueError(f"the `traffic_share` values of `metros` sum to {share_sum:g}, not 1")
+        for metro in self.metros:
+            if metro.traffic_share and not (metro.nodes or self.forwarding):
+                raise ValueError(
+                    f"the metro {metro.name!r} has a `traffic_share` and no homes, "
+                    "which needs `forwarding = true`"
+                )
 
     def _check_metro(self, key: str, name: str | None) -> None:
         if not self.select_metros(name):
@@ -215,7 +306,7 @@ class Scenario(Config, frozen=True, kw_only=True):
             )
         for metro in self.select_metros(event.metro):
             candidate_count = count_candidates(metro, event.role)
-            if event.count is not None and event.count > candidate_count:
+            if (event.count or 0) > candidate_count and (candidate_count or event.metro):
                 raise ValueError(
                     f"`{key}.count` is {event.count}, but the metro {metro.name!r} has "
                     f"{candidate_count} of the role {event.role!r}"
@@ -237,6 +328,12 @@ def _can_share(event: Event, previous: Event) -> bool:
     roles = {event.role, previous.role}
     is_same_kind = roles <= {"node", "agent"} or roles in ({"router"}, {"journal"})
     return is_same_kind and event.metro == previous.metro
+
+
+def _check_ranges(**values: object) -> None:
+    for key, value in values.items():
+        if isinstance(value, tuple) and value[0] > value[1]:
+            raise ValueError(f"`{key}` is {list(value)}, expected [minimum, maximum]")
 
 
 def _check_unique_names(key: str, names: Iterable[str]) -> None:

@@ -14,7 +14,6 @@ from hearthline.testbed.cluster.launcher import Cluster
 from hearthline.testbed.cluster.records import (
     read_budget_changes,
     read_engine_runs,
-    read_router_events,
 )
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.faults import FaultRunner
@@ -81,7 +80,6 @@ async def replay_scenario(
         budget_changes=read_budget_changes(cluster.state),
         faults=faults.records,
         router_cpu_s=routers.cpu_s if routers else None,
-        router_events=read_router_events(cluster.state),
     )
     return Observations(history, resources, home_core_count, link_statistics, unexpected_exits)
 

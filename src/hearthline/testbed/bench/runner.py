@@ -25,7 +25,7 @@ from hearthline.testbed.plan import Plan, build_plan
 from hearthline.testbed.report.figures import Report, build_report
 from hearthline.testbed.scenario import Scenario
 from hearthline.testbed.workload.bodies import Request
-from hearthline.testbed.workload.schedule import build_requests, list_tenants
+from hearthline.testbed.workload.schedule import build_requests, get_tenant_weights, list_tenants
 
 HISTORY_FILE = "history.msgpack"
 
@@ -47,6 +47,7 @@ def run_benchmark(benchmark: Benchmark, state_directory: Path) -> Report | None:
         journal="etcd",
         policy=benchmark.policy,
         tenant_count=len(list_tenants(requests)),
+        tenant_weights=get_tenant_weights(benchmark.scenario, list_tenants(requests)),
         homes_per_process=benchmark.homes_per_process,
     )
     if settings.uses_proxies:

@@ -1,12 +1,13 @@
 """P4: a request is refused at once or started in time, and is never queued past its deadline."""
 
+import math
 from collections.abc import Iterator, Sequence
 from http import HTTPStatus
 
 from hearthline.testbed.checker.outages import Outages
 from hearthline.testbed.checker.violation import Violation, create_violation
 from hearthline.testbed.history import Call, EngineRun, RequestRecord, format_submission_label
-from hearthline.testbed.outcomes import compute_deadline_ms
+from hearthline.testbed.outcomes import get_deadline_ms
 from hearthline.testbed.plan import Plan
 
 _MAX_REFUSAL_S = 0.8
@@ -24,14 +25,14 @@ _MIN_UNANSWERED_S = 3.0
 def check_admission(
     record: RequestRecord, runs: Sequence[EngineRun], plan: Plan, outages: Outages
 ) -> Iterator[Violation]:
-    deadline_s = (record.deadline_ms or compute_deadline_ms(record.prompt_tokens)) / 1000
+    deadline_s = get_deadline_ms(record) / 1000
     for index, call in enumerate(record.calls):
         if call.kind != "submit":
             return
         duration_s = call.ended_at - call.started_at
         start, end = call.started_at - _RECOVERY_S, call.ended_at
         is_excused = outages.is_disturbed(call.router_id, start, end)
-        if call.http_status == HTTPStatus.TOO_MANY_REQUESTS or call.error_code == _STALL_CODE:
+        if _is_refusal(call):
             if _was_accepted(record, index, runs):
                 finding = "was refused, but got an ID or reached an engine"
                 yield create_violation("P4", "busy_but_accepted", record, call, finding)
@@ -60,17 +61,33 @@ def check_admission(
                 yield create_violation("P4", "late_start", record, call, finding)
 
 
+def _is_refusal(call: Call) -> bool:
+    return call.http_status == HTTPStatus.TOO_MANY_REQUESTS or call.error_code == _STALL_CODE
+
+
 def _was_accepted(record: RequestRecord, call_index: int, runs: Sequence[EngineRun]) -> bool:
     """Judge one submission. Another submission of the same request may have been accepted."""
-    is_last = all(call.kind != "submit" for call in record.calls[call_index + 1 :])
-    label = format_submission_label(record, call_index)
-    return (is_last and record.request_id is not None) or any(run.label == label for run in runs)
+    later_calls = (call for call in record.calls[call_index + 1 :] if call.kind == "submit")
+    next_submitted_at = next((call.started_at for call in later_calls), math.inf)
+    if next_submitted_at == math.inf and record.request_id is not None:
+        return True
+    if not record.has_idempotency_key:
+        return any(run.label == format_submission_label(record, call_index) for run in runs)
+    # Submissions with one key have one label, so only the time attributes a run to one of them.
+    were_all_refused = all(
+        _is_refusal(call) or call.result == "unreachable" for call in record.calls[:call_index]
+    )
+    return were_all_refused and any(run.started_at < next_submitted_at for run in runs)
 
 
 def _find_first_attempt(
     record: RequestRecord, call: Call, runs: Sequence[EngineRun]
 ) -> EngineRun | None:
     """Return the run that `call` shows as attempt 1. Moved work has another deadline."""
+    if record.is_flex:
+        # Preemption restarts flex work, so its deadline applies to its earliest run.
+        is_last = call is [each for each in record.calls if each.kind == "submit"][-1]
+        return min(runs, key=lambda run: run.started_at) if runs and is_last else None
     if not call.text:
         return None
     is_first = call.events[0].attempt == 1 if call.events else record.request_id is None

@@ -112,7 +112,7 @@ def list_excess_draws(
     for (since, change, gpu_index), (until, _, _) in itertools.pairwise(steps):
         active_counts[gpu_index] += change
         draw_watts = sum(
-            gpu.idle_watts + count * gpu.watts_per_slot
+            gpu.compute_draw_watts(count)
             for gpu, count in zip(home.gpus, active_counts, strict=True)
         )
         if any(active_counts) and draw_watts > limit_watts + _WATTS_TOLERANCE:

@@ -50,6 +50,7 @@ class ConfigBuilder:
             )
         else:
             journal = JournalConfig(self.state.path / f"{metro.plan.name}.sqlite", **limits)
+        weights = self.settings.tenant_weights
         config = RouterConfig(
             router_id=router.router_id,
             metro=metro.plan.name,
@@ -61,7 +62,7 @@ class ConfigBuilder:
             admin_token_hashes=(hash_secret(self.state.saved.admin_token),),
             enrolment=EnrolmentConfig(router.enrolment_address, self.state.path),
             tenants=tuple(
-                TenantConfig(f"tenant-{number}", (hash_secret(key),))
+                TenantConfig(f"tenant-{number}", (hash_secret(key),), weights.get(number, 1.0))
                 for number, key in enumerate(self.api_keys, start=1)
             ),
             metros=tuple(
@@ -158,7 +159,7 @@ class ConfigBuilder:
 
 def build_peer_home(layout: HomeLayout) -> PeerHome:
     engines = [
-        PeerEngine(f"http://{address}", gpu.slots, gpu.idle_watts, gpu.watts_per_slot)
+        PeerEngine(f"http://{address}", gpu)
         for gpu, address in zip(layout.home.gpus, layout.engine_addresses, strict=True)
     ]
     return PeerHome(get_home_panel_url(layout), engines)

@@ -16,10 +16,11 @@ def open_plan_links(plan: Plan, backend: Backend | None) -> AbstractContextManag
             homes={home.node_id: convert_link(home.link) for home in metro.homes},
             servers=[*metro.router_ids, *metro.replica_ids],
             shaped_servers=_list_degraded_servers(plan, metro),
+            backbone_rtt_ms=plan.scenario.get_backbone_rtts_ms()[metro.name],
         )
         for metro in plan.metros.values()
     ]
-    return open_links(backend, metros, plan.scenario.links.inter_metro_rtt_ms)
+    return open_links(backend, metros)
 
 
 def check_link_events(plan: Plan, backend: Backend | None) -> None:

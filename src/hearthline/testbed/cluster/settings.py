@@ -1,7 +1,7 @@
 """The choices about a cluster that its scenario leaves open."""
 
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 from typing import Any, Literal, TypeAlias
 
 from hearthline.testbed.peers.proxies import PROXY_POLICIES
@@ -20,6 +20,8 @@ class ClusterSettings:
     signalled for one home, so those homes have no watchdog. See journal/testbed-launcher.md."""
     adjust_config: Callable[[str, Any], Any] = lambda member_id, config: config
     """Receives a member's ID and each of its configurations, and returns the one to use."""
+    tenant_weights: Mapping[int, float] = field(default_factory=dict)
+    """By the tenant's number, which counts from 1. The default weight is 1."""
 
     @property
     def uses_proxies(self) -> bool:

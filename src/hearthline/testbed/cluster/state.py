@@ -100,10 +100,6 @@ class StateDirectory:
     def list_panel_logs(self) -> list[Path]:
         return sorted(self.path.glob(f"*/{_PANEL_LOG_FILE}"))
 
-    def list_router_logs(self) -> dict[str, Path]:
-        """Return the log of each router, by its ID."""
-        return {path.parent.name: path for path in sorted(self.path.glob(f"*/{ROUTER_LOG_FILE}"))}
-
 
 @contextlib.contextmanager
 def open_state_directory(path: Path) -> Iterator[StateDirectory]:

@@ -9,25 +9,39 @@ from hearthline.config import Address, Config, PositiveFloat, PositiveInt
 
 MODEL = "hearthline-8b"
 
+Fraction = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 
-class FakeEngineConfig(Config, frozen=True):
+
+class EngineModel(Config, frozen=True):
+    """The keys that an engine's file shares with a scenario. docs/testbed.md has the formulas."""
+
+    speed_factor: Annotated[float, msgspec.Meta(gt=0, le=1e9)] = 1.0
+    """Multiplies both rates: 0.7 is an engine 30% slower than its agent expects."""
+    speed_variation: Fraction = 0.0
+    """Each prefill draws a further factor within 1 +/- this, which lasts until the next."""
+    context_tokens: PositiveInt = 32_768
+    """Limit on prompt plus output of one run."""
+    prefill_slowdown_per_1k_tokens: Fraction = 0.0
+    prefill_chunk_tokens: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """A cancel acts at a chunk's end. With 0 a prompt is one chunk, and a cancel acts at once."""
+    decode_slowdown_per_1k_context_tokens: Fraction = 0.0
+    cache_tokens: Annotated[int, msgspec.Meta(ge=0)] = 65_536
+    """Capacity of the prefix cache. The default is 8 GiB of an 8B model's FP16 KV cache."""
+    cache_restore_s_per_1k_tokens: Annotated[float, msgspec.Meta(ge=0, le=60)] = 0.0
+    cache_save_s_per_1k_tokens: Annotated[float, msgspec.Meta(ge=0, le=60)] = 0.0
+    """Above 0, slots keep their last prompts and both copies pause the GPU, as in llama-server."""
+
+
+class FakeEngineConfig(EngineModel, frozen=True):
     listen: Address = "127.0.0.1:9000"
     model: str = MODEL
     slots: PositiveInt = 8
     prefill_tokens_per_s: PositiveFloat = 3800.0
     decode_tokens_per_s: PositiveFloat = 110.0
     decode_slowdown_per_stream: Annotated[float, msgspec.Meta(ge=0)] = 0.08
-    context_tokens: PositiveInt = 32_768
-    """Limit on prompt plus output of one run."""
-    cache_tokens: Annotated[int, msgspec.Meta(ge=0)] = 65_536
-    """Capacity of the prefix cache. The default is 8 GiB of an 8B model's FP16 KV cache."""
     log_path: Path | None = None
     pid_path: Path | None = None
     """Receives the process ID. Leave it unset where engines share a process."""
-    speed_factor: PositiveFloat = 1.0
-    """Multiplies both rates: 0.7 is an engine 30% slower than its agent expects."""
-    speed_variation: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.0
-    """Each prefill draws a further factor within 1 +/- this, which lasts until the next."""
     seed: int = 0
     """Seeds `speed_variation`."""
     ignore_cancels: bool = False

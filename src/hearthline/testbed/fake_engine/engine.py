@@ -82,29 +82,39 @@ class Engine:
             self._gpu.set_slot_limit(self.slot_limit)
             if slot_limit == 0:
                 for run in [run for run in self._outputs if not run.has_slot]:
-                    self._interrupt_run(run, "aborted")
+                    self._abort_run(run)
 
     def abort_excess_runs(self, slot_count: int) -> None:
         """Abort the newest runs that hold a slot, until at most `slot_count` are left."""
         with self._synchronize():
             for run in [run for run in self._outputs if run.has_slot][slot_count:]:
-                self._interrupt_run(run, "aborted")
+                self._abort_run(run)
 
     def _cancel_run(self, run: Run) -> None:
+        if self._config.ignore_cancels:
+            return
         with self._synchronize():
-            if run in self._outputs and not self._config.ignore_cancels:
-                self._interrupt_run(run, "cancelled")
+            if run in self._outputs and self._gpu.cancel_run(run):
+                self._remove_run(run, "cancelled").response.connection.close()
 
-    def _interrupt_run(self, run: Run, reason: run_log.StopReason) -> None:
-        self._gpu.cancel_run(run)
-        self._remove_run(run, reason).response.connection.close()
+    def _abort_run(self, run: Run) -> None:
+        self._gpu.abort_run(run)
+        self._remove_run(run, "aborted").response.connection.close()
 
     def _remove_run(self, run: Run, reason: run_log.StopReason) -> _Output:
         output = self._outputs.pop(run)
         self.stats.active -= 1
-        tag = output.response.tag
         self._write_record(
-            run_log.Stop(self._wall_time_s, tag, reason, run.token_count, run.cached_tokens)
+            run_log.Stop(
+                self._wall_time_s,
+                output.response.tag,
+                reason,
+                run.token_count,
+                run.cached_tokens,
+                run.prefilled_tokens,
+                round(run.prefill_s, 6),
+                round(run.decode_s, 6),
+            )
         )
         return output
 
@@ -134,8 +144,11 @@ class Engine:
         for run in self._gpu.advance_to(now_s):
             output = self._outputs[run]
             self._publish_progress(run, output)
-            self._remove_run(run, output.finish_reason)
-            output.response.send_finish(run, output.finish_reason)
+            if run.is_cancelled:
+                self._remove_run(run, "cancelled").response.connection.close()
+            else:
+                self._remove_run(run, output.finish_reason)
+                output.response.send_finish(run, output.finish_reason)
         for run, output in self._outputs.items():
             self._publish_progress(run, output)
         return now_s

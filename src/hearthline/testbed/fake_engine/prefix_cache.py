@@ -16,6 +16,9 @@ class Prompt(NamedTuple):
     block_hashes: Sequence[int] = ()
     """One for each whole block. Equal hashes at an index imply equal text up to that block."""
 
+    def truncate(self, token_count: int) -> "Prompt":
+        return Prompt(token_count, self.block_hashes[: token_count // BLOCK_TOKENS])
+
 
 def build_prompt(content: bytes, cache_salt: bytes = b"") -> Prompt:
     """Describe UTF-8 `content`. Prompts share a prefix only if `cache_salt` is equal too."""
@@ -63,6 +66,32 @@ class PrefixCache:
             if entry[0] == first_hash
         )
         return max(matches, default=(0, 0))
+
+
+class IdleSlots:
+    """The last prompt of each idle slot. A request that extends one needs no cache copy."""
+
+    def __init__(self) -> None:
+        self._entries: list[tuple[Prompt, int]] = []  # With output tokens, in order of release.
+
+    def release_slot(self, prompt: Prompt, output_tokens: int) -> None:
+        self._entries.append((prompt, output_tokens))
+
+    def acquire_slot(self, prompt: Prompt, free_slot_count: int) -> tuple[int, int]:
+        """Return the tokens of `prompt` that its slot holds, and the tokens that it displaces."""
+        matches = [
+            (len(hashes), index)
+            for index, ((_, hashes), _) in enumerate(self._entries)
+            if hashes and _count_shared_blocks(hashes, prompt.block_hashes) == len(hashes)
+        ]
+        if matches:
+            block_count, index = max(matches)
+            del self._entries[index]
+            return min(block_count * BLOCK_TOKENS, prompt.token_count - 1), 0
+        if len(self._entries) < free_slot_count:
+            return 0, 0
+        displaced, output_tokens = self._entries.pop(0)
+        return 0, displaced.token_count + output_tokens
 
 
 def _count_shared_blocks(left: Sequence[int], right: Sequence[int]) -> int:

@@ -56,6 +56,9 @@ class Stop(_Record, frozen=True):
     reason: StopReason
     token_count: int
     cached_tokens: int
+    prefilled_tokens: int = 0
+    prefill_s: float = 0.0
+    decode_s: float = 0.0
 
 
 LogRecord: TypeAlias = Boot | Tick | Start | Dequeue | Stop

@@ -86,7 +86,11 @@ def _check_machines(plan: Plan, machines: Sequence[Machine]) -> None:
     for name, metro in plan.metros.items():
         for role in get_args(MachineRole):
             # Replicas that share a machine would lose their power together.
-            required_count = len(metro.replica_ids) if role == "journal" else 1
+            required_count = {
+                "journal": len(metro.replica_ids),
+                "homes": int(bool(metro.homes)),
+                "load": int(plan.scenario.has_traffic(name)),
+            }.get(role, 1)
             machine_count = len(_select_machines(machines, name, role))
             if machine_count < required_count:
                 raise ConfigError(

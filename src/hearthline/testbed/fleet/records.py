@@ -10,7 +10,6 @@ from hearthline.testbed.bench.resources import ResourceUsage
 from hearthline.testbed.cluster.records import (
     read_budget_changes,
     read_engine_runs,
-    read_router_events,
 )
 from hearthline.testbed.cluster.state import open_state_directory
 from hearthline.testbed.fleet.bundle import Bundle
@@ -95,7 +94,6 @@ def collect_records(bundle: Bundle, state_directory: Path) -> MachineRecords:
                 engine_runs=read_engine_runs(state, homes),
                 budget_changes=read_budget_changes(state),
                 faults=[entry.record for entry in entries if isinstance(entry, AppliedFault)],
-                router_events=read_router_events(state),
             )
     except (OSError, msgspec.DecodeError) as error:
         raise ConfigError(f"cannot read the records in {state_directory}: {error}") from error

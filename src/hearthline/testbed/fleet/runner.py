@@ -37,6 +37,7 @@ from hearthline.testbed.links import Backend, Links
 from hearthline.testbed.load.generator import LoadGenerator
 from hearthline.testbed.record_file import open_record_writer
 from hearthline.testbed.report.terminal import print_progress
+from hearthline.testbed.workload.schedule import get_tenant_weights
 
 USAGE_INTERVAL_S = 5.0
 
@@ -101,6 +102,9 @@ class _Machine:
         settings = ClusterSettings(
             journal="etcd",
             tenant_count=len(self._run.bundle.manifest.tenants),
+            tenant_weights=get_tenant_weights(
+                self._run.bundle.plan.scenario, self._run.bundle.manifest.tenants
+            ),
             homes_per_process=self._run.homes_per_process,
         )
         async with (

@@ -23,9 +23,7 @@ from hearthline.testbed.links.tun import open_tun_shaper
 
 
 @contextmanager
-def open_links(
-    backend: Backend | None, metros: Sequence[MetroTopology], inter_metro_rtt_ms: float = 0.0
-) -> Iterator[Links]:
+def open_links(backend: Backend | None, metros: Sequence[MetroTopology]) -> Iterator[Links]:
     """Build the network and move the calling thread into its control namespace until exit.
 
     Threads and processes started from there inherit that namespace, and reach every endpoint
@@ -38,7 +36,7 @@ def open_links(
     backend, open_shaper = _select_backend(backend)
     with ExitStack() as stack:
         topology = Topology(stack, open_shaper)
-        topology.build_metros(metros, inter_metro_rtt_ms)
+        topology.build_metros(metros)
         with topology.control.enter_temporarily():
             yield _ShapedLinks(backend, topology)
 

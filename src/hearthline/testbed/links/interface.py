@@ -46,6 +46,8 @@ class MetroTopology:
     """Routers and journal replicas."""
     shaped_servers: Collection[str] = ()
     """The servers whose profile may be set. On TUN, that ability adds about 1 ms to their RTT."""
+    backbone_rtt_ms: float = 0.0
+    """A path between metros crosses the backbone links of both."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -54,11 +54,9 @@ class Topology:
         """The shaper and the link index, by the name of a home or shaped server."""
         self.shapers: dict[DevicePair, Shaper] = {}
 
-    def build_metros(self, metros: Sequence[MetroTopology], inter_metro_rtt_ms: float) -> None:
+    def build_metros(self, metros: Sequence[MetroTopology]) -> None:
         _check_limits(metros)
         backbone = self._add_forwarding_namespace() if len(metros) > 1 else None
-        # A path between metros crosses the backbone links of both.
-        backbone_profile = LinkProfile(rtt_ms=inter_metro_rtt_ms / 2)
         for number, metro in enumerate(metros, start=1):
             prefix = f"{self.first_octet}.{number}.0.0/16"
             gateway = self._add_forwarding_namespace()
@@ -67,7 +65,7 @@ class Topology:
             self._add_homes(number, gateway, metro)
             if backbone:
                 pair = DevicePair(f"backbone{number}", gateway, backbone)
-                self._add_shaper(pair, [backbone_profile])
+                self._add_shaper(pair, [LinkProfile(rtt_ms=metro.backbone_rtt_ms)])
                 self._add_routes(pair, prefix, self.reachable_prefix)
         self._run_ip_commands()
 

@@ -1,6 +1,6 @@
 """A retrying client: it fails over between routers and follows each request to its outcome.
 
-It sends no idempotency key, like a stock SDK. It runs on any `Transport`, in real or virtual time.
+It runs on any `Transport`, in real or virtual time.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ from hearthline.testbed.load.transport import CallRecorder, Transport, Unreachab
 from hearthline.testbed.outcomes import (
     ABANDONED_CODE,
     PENDING_CODE,
-    compute_deadline_ms,
+    get_deadline_ms,
     reports_loss,
     reports_outcome,
 )
@@ -29,6 +29,11 @@ _MAX_SUBMISSIONS = 3
 _SLOWEST_TOKENS_PER_S = 10
 _RETRY_DELAY_S = 0.1
 _MAX_RETRY_DELAY_S = 1.0
+_SDK_RETRY_STATUSES = (0, 408, 409, 429)
+_SDK_INITIAL_BACKOFF_S = 0.5
+_SDK_MAX_BACKOFF_S = 8.0
+_SDK_JITTER = 0.25
+_FLEX_POLL_WAIT_S = 30.0
 _PROBE_INTERVAL_S = 2.0
 _IMMEDIATE_CHECK_SHARE = 0.02
 _CHECK_CONCURRENCY = 16
@@ -94,20 +99,10 @@ class RetryingClient:
 
         async with asyncio.TaskGroup() as group:
             for request in requests:
-                row = request.row
-                scheduled_at = started_at + row.arrival_ms / 1000
+                scheduled_at = started_at + request.row.arrival_ms / 1000
                 if (delay_s := scheduled_at - self._runtime.get_wall_time()) > 0:
                     await asyncio.sleep(delay_s)
-                record = RequestRecord(
-                    label=request.label,
-                    metro=row.metro,
-                    tenant=row.tenant,
-                    prompt_tokens=row.prompt_tokens,
-                    output_tokens=row.output_tokens,
-                    is_streaming=row.is_streaming,
-                    scheduled_at=scheduled_at,
-                    sent_at=scheduled_at,
-                )
+                record = _create_record(request, scheduled_at)
                 records.append(record)
                 group.create_task(run_request(request, record))
         return records
@@ -146,12 +141,25 @@ class RetryingClient:
             await self._fetch(record, "check")
 
     async def _submit(self, request: Request, record: RequestRecord) -> None:
-        """Submit until a router accepts or refuses the request. A busy reply is not retried."""
+        """Submit until a router accepts the request, or refuses it `max_retries` + 1 times."""
+        await self._submit_with_failover(request, record)
+        for retry_index in range(request.max_retries):
+            call = record.calls[-1]
+            if record.request_id or not _is_retryable(call):
+                return
+            backoff_s = min(_SDK_MAX_BACKOFF_S, _SDK_INITIAL_BACKOFF_S * 2**retry_index)
+            backoff_s *= 1 - _SDK_JITTER * self._runtime.rng.random()
+            await asyncio.sleep(call.retry_after_ms / 1000 if call.retry_after_ms else backoff_s)
+            await self._submit_with_failover(request, record)
+
+    async def _submit_with_failover(self, request: Request, record: RequestRecord) -> None:
+        """Try other routers at once, as a load balancer does. An SDK's retries own the 503s."""
+        failover_statuses = (0,) if request.max_retries else (0, HTTPStatus.SERVICE_UNAVAILABLE)
         submission_count = 0
         for _ in range(self._choosers[record.metro].router_count + _MAX_SUBMISSIONS):
             call = await self._submit_once(request, record)
             submission_count += call.result != "unreachable"
-            may_retry = call.http_status in (0, HTTPStatus.SERVICE_UNAVAILABLE) or (
+            may_retry = call.http_status in failover_statuses or (
                 call.result == "broken" and not call.text
             )
             if record.request_id or not may_retry or submission_count == _MAX_SUBMISSIONS:
@@ -179,9 +187,10 @@ class RetryingClient:
                 progress_at, delay_s = call.ended_at, 0.0
             if call.error_code == ABANDONED_CODE and call.next_attempt != attempt:
                 attempt, next_sequence, delay_s = call.next_attempt, 0, 0.0
-            if call.ended_at - progress_at > self._get_outcome_timeout_s(record):
+            if call.ended_at - progress_at > _get_outcome_timeout_s(record):
                 return
-            await asyncio.sleep(self._runtime.add_jitter(delay_s))
+            retry_after_s = (call.retry_after_ms or 0) / 1000 if record.is_flex else 0.0
+            await asyncio.sleep(retry_after_s or self._runtime.add_jitter(delay_s))
             delay_s = min(_MAX_RETRY_DELAY_S, 2 * delay_s + _RETRY_DELAY_S)
             if record.is_streaming:
                 call = await self._resume(record, attempt, next_sequence)
@@ -251,14 +260,47 @@ class RetryingClient:
         return call
 
     def _get_silence_timeout_s(self, record: RequestRecord, call: Call) -> float:
+        if call.kind == "fetch":
+            return 2 * _get_poll_wait_s(record)
         if call.kind == "submit" and not (record.is_streaming and self._has_request_ids):
-            return self._get_outcome_timeout_s(record)
+            return _get_outcome_timeout_s(record)
         if call.kind in ("submit", "resume") and call.first_token_at is None:
-            deadline_ms = record.deadline_ms or compute_deadline_ms(record.prompt_tokens)
-            return SILENCE_TIMEOUT_S + deadline_ms / 1000
+            if record.is_flex:
+                return _get_outcome_timeout_s(record)
+            return SILENCE_TIMEOUT_S + get_deadline_ms(record) / 1000
         return SILENCE_TIMEOUT_S
 
-    def _get_outcome_timeout_s(self, record: RequestRecord) -> float:
-        if record.is_streaming:
-            return OUTCOME_TIMEOUT_S
-        return OUTCOME_TIMEOUT_S + record.output_tokens / _SLOWEST_TOKENS_PER_S
+
+def _get_outcome_timeout_s(record: RequestRecord) -> float:
+    if record.is_interactive_stream:
+        return OUTCOME_TIMEOUT_S
+    queue_s = get_deadline_ms(record) / 1000 if record.is_flex else 0.0
+    return queue_s + OUTCOME_TIMEOUT_S + record.output_tokens / _SLOWEST_TOKENS_PER_S
+
+
+def _get_poll_wait_s(record: RequestRecord) -> float:
+    return _FLEX_POLL_WAIT_S if record.is_flex else SILENCE_TIMEOUT_S / 2
+
+
+def _is_retryable(call: Call) -> bool:
+    status = call.http_status
+    is_transient = status in _SDK_RETRY_STATUSES or status >= HTTPStatus.INTERNAL_SERVER_ERROR
+    return is_transient and not call.is_retry_forbidden
+
+
+def _create_record(request: Request, scheduled_at: float) -> RequestRecord:
+    row = request.row
+    return RequestRecord(
+        label=request.label,
+        metro=row.metro,
+        tenant=row.tenant,
+        prompt_tokens=row.prompt_tokens,
+        output_tokens=row.output_tokens,
+        is_streaming=row.is_streaming,
+        scheduled_at=scheduled_at,
+        sent_at=scheduled_at,
+        previous_prompt_tokens=request.earlier_turns[-1][0] if request.earlier_turns else 0,
+        has_idempotency_key=request.idempotency_key is not None,
+        is_flex=request.is_flex,
+        requested_deadline_ms=request.deadline_ms,
+    )

@@ -13,7 +13,7 @@ import httptools
 import msgspec
 
 from hearthline.testbed.load.transport import CallRecorder, UnreachableError
-from hearthline.testbed.workload.bodies import Request, build_body
+from hearthline.testbed.workload.bodies import Request, build_background_body, build_body
 
 _PATH = "/v1/chat/completions"
 _CONNECT_TIMEOUT_S = 1.5
@@ -107,6 +107,8 @@ class _Response:
         self.is_complete = True
         self.is_keep_alive = self.parser.should_keep_alive()
         if self._status != HTTPStatus.OK:
+            if retry_after_ms := self._headers.get(b"retry-after-ms"):
+                self._recorder.record_retry_after(int(retry_after_ms))
             try:
                 error = _decode_payload(self._buffer).error
             except msgspec.DecodeError:
@@ -210,8 +212,16 @@ class HttpTransport:
     async def submit(
         self, router_id: str, request: Request, label: str, recorder: CallRecorder
     ) -> None:
-        body = build_body(request, self._target.model, label)
-        await self._send(router_id, request.row.tenant, f"POST {_PATH}", body, recorder)
+        if request.is_background and self._target.has_request_ids:
+            path, body = "/v1/responses", build_background_body(request, self._target.model, label)
+        else:
+            path, body = _PATH, build_body(request, self._target.model, label)
+        options = {
+            "Idempotency-Key": request.idempotency_key,
+            "Hearthline-Deadline-Ms": request.deadline_ms,
+        }
+        headers = "".join(f"{name}: {value}\r\n" for name, value in options.items() if value)
+        await self._send(router_id, request.row.tenant, f"POST {path}", body, recorder, headers)
 
     async def resume(
         self,
@@ -242,13 +252,19 @@ class HttpTransport:
         self._idle.clear()
 
     async def _send(
-        self, router_id: str, tenant: str, request_line: str, body: bytes, recorder: CallRecorder
+        self,
+        router_id: str,
+        tenant: str,
+        request_line: str,
+        body: bytes,
+        recorder: CallRecorder,
+        headers: str = "",
     ) -> None:
         head = (
             f"{request_line} HTTP/1.1\r\n"
             f"Host: {self._urls[router_id].netloc}\r\n"
             f"Authorization: Bearer {self._target.api_keys[tenant]}\r\n"
-            "Content-Type: application/json\r\n"
+            f"{headers}Content-Type: application/json\r\n"
             f"Content-Length: {len(body)}\r\n\r\n"
         )
         connection = await self._acquire_connection(router_id)

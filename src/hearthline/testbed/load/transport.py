@@ -24,7 +24,7 @@ class Transport(Protocol):
     async def submit(
         self, router_id: str, request: Request, label: str, recorder: "CallRecorder"
     ) -> None:
-        """POST the body `build_body(request, model, label)`."""
+        """POST the body `build_body(request, model, label)`, with the options of `request`."""
 
     async def resume(
         self,
@@ -109,6 +109,9 @@ class CallRecorder:
             is_valid = run.isalnum() and index.isdecimal() and index == str(int(index))
             span = TextSpan(run, int(index), 1) if is_valid else TextSpan(_MALFORMED, 0, 1)
             call.text.append(span)
+
+    def record_retry_after(self, retry_after_ms: int | None) -> None:
+        self._call.retry_after_ms = retry_after_ms
 
     def record_completion(self) -> None:
         """Note a clean end: a finish reason or `[DONE]`, and then the end of the body."""

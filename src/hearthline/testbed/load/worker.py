@@ -17,7 +17,7 @@ from hearthline.runtime import Runtime
 from hearthline.testbed.history import RequestRecord
 from hearthline.testbed.load.client import RetryingClient
 from hearthline.testbed.load.http import HttpTransport, Target
-from hearthline.testbed.outcomes import TTFT_TARGET_MS, get_status, get_ttft_ms
+from hearthline.testbed.outcomes import get_status, is_clean_800
 from hearthline.testbed.record_file import open_record_writer
 from hearthline.testbed.workload.bodies import Request, build_body
 
@@ -44,9 +44,9 @@ class Counts(msgspec.Struct):
     def add_request(self, record: RequestRecord) -> None:
         status = get_status(record)
         setattr(self, status, getattr(self, status) + 1)
-        self.streams += record.is_streaming
-        if status == "completed" and (ttft_ms := get_ttft_ms(record)) is not None:
-            self.streams_within_target += ttft_ms <= TTFT_TARGET_MS
+        if record.is_interactive_stream:
+            self.streams += 1
+            self.streams_within_target += is_clean_800(record)
 
 
 class Update(msgspec.Struct):

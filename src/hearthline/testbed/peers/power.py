@@ -12,6 +12,8 @@ from dataclasses import dataclass
 
 import aiohttp
 
+from hearthline.testbed.scenario import GpuClass
+
 _POLL_INTERVAL_S = 0.25
 GRACE_S = 2.5
 _CALL_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
@@ -20,9 +22,7 @@ _CALL_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 @dataclass(frozen=True, slots=True)
 class PeerEngine:
     url: str
-    slots: int
-    idle_watts: float
-    watts_per_slot: float
+    gpu: GpuClass
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,12 +33,14 @@ class PeerHome:
 
 def compute_slot_limits(engines: Sequence[PeerEngine], budget_watts: float) -> list[int]:
     """Divide `budget_watts` among the engines, the earlier ones first."""
-    spare_watts = max(0.0, budget_watts - sum(engine.idle_watts for engine in engines))
+    # The tolerance keeps the last slot when the budget is exactly the full draw.
+    spare_watts = max(0.0, budget_watts - sum(engine.gpu.idle_watts for engine in engines)) + 1e-9
     limits = []
-    for engine in engines:
-        # The tolerance keeps the last slot when the budget is exactly the full draw.
-        limits.append(min(engine.slots, int(spare_watts / engine.watts_per_slot + 1e-9)))
-        spare_watts -= limits[-1] * engine.watts_per_slot
+    for gpu in (engine.gpu for engine in engines):
+        available_watts = gpu.idle_watts + spare_watts
+        slot_counts = range(1, gpu.slots + 1)
+        limits.append(sum(gpu.compute_draw_watts(n) <= available_watts for n in slot_counts))
+        spare_watts = available_watts - gpu.compute_draw_watts(limits[-1])
     return limits
 
 
@@ -55,7 +57,7 @@ async def enforce_budgets(homes: Sequence[PeerHome]) -> None:
 
 
 async def _enforce_budget(session: aiohttp.ClientSession, home: PeerHome) -> None:
-    full_limits = applied_limits = [engine.slots for engine in home.engines]
+    full_limits = applied_limits = [engine.gpu.slots for engine in home.engines]
     while True:
         # A killed or paused home fails these calls, and gets its limits when it returns.
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):

@@ -1,10 +1,10 @@
 """How the system responded to each lasting burst of a scenario."""
 
+import bisect
 from collections import Counter
 from collections.abc import Sequence
 from typing import Any
 
-from hearthline.router.admission.fair_shares import compute_fair_level
 from hearthline.testbed.report.events import WINDOW_S
 from hearthline.testbed.report.samples import Sample, divide, summarize_samples
 from hearthline.testbed.scenario import Burst
@@ -29,7 +29,10 @@ def _measure_burst(burst: Burst, samples: Sequence[Sample]) -> dict[str, Any]:
     sustained = [s for s in samples if sustained_at_s <= s.arrival_s < end_s]
     counts = Counter(sample.tenant for sample in (*onset, *sustained))
     capacity = sum(sample.is_on_time for sample in sustained) * burst.over_s / sustained_s
-    level = compute_fair_level([(count, 1.0) for count in counts.values()], capacity)
+    # A tenant is within its share if `capacity` suffices to give every tenant up to as much.
+    levels = sorted(set(counts.values()))
+    index = bisect.bisect(levels, capacity, key=lambda n: sum(min(n, c) for c in counts.values()))
+    level = levels[index - 1] if index else 0
 
     def summarize_phase(phase: Sequence[Sample], duration_s: float) -> dict[str, Any]:
         are_on_time = [sample.is_on_time for sample in phase if counts[sample.tenant] <= level]

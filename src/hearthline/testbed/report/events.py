@@ -1,7 +1,6 @@
 """How the system responded to each event of a scenario, as clients and engines saw it.
 
-Times count from the moment at which the harness began to apply a fault, or to undo it. Those of
-detection, healing and adoption end with a line of a router's log.
+Times count from the moment at which the harness began to apply a fault, or to undo it.
 """
 
 import math
@@ -12,8 +11,10 @@ from typing import Any
 
 from hearthline.testbed.checker.power import list_excess_draws
 from hearthline.testbed.grouping import group_by
-from hearthline.testbed.history import History, RequestRecord, RouterEventKind
+from hearthline.testbed.history import History, RequestRecord
+from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.plan import Fault, Plan
+from hearthline.testbed.report.engine_work import group_attempts, is_moved
 from hearthline.testbed.report.samples import Sample, get_quantile, summarize_samples
 from hearthline.testbed.scenario import Event
 
@@ -55,18 +56,20 @@ class _Observer:
         self._history = history
         self._runs_by_node = group_by(history.engine_runs, lambda run: run.node_id)
         self._runs_by_label = group_by(history.engine_runs, lambda run: run.request_label)
-        self._events_by_target = group_by(history.router_events, lambda event: event.target_id)
+        self._faults_by_target = group_by(history.faults, lambda record: record.target_id)
 
     def locate_fault(self, fault: Fault) -> _AppliedFault:
         def find_time(planned_s: float | None) -> float:
             if planned_s is None:
                 return math.inf
             planned_at = self._history.started_at + planned_s
+            target_id = fault.target_id
             times = (
                 record.started_at
-                for record in self._history.faults
-                if fault.target_id in (None, record.target_id)
-                and record.started_at >= planned_at - _CLOCK_TOLERANCE_S
+                for record in (
+                    self._faults_by_target[target_id] if target_id else self._history.faults
+                )
+                if record.started_at >= planned_at - _CLOCK_TOLERANCE_S
             )
             return min(times, default=math.inf)
 
@@ -75,68 +78,14 @@ class _Observer:
 
     def measure_response(self, event: Event, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
         if event.role == "router":
-            return self._measure_takeover(faults) | self._measure_adoptions(faults)
+            return self._measure_takeover(faults)
         if event.role in ("journal", "journal_leader"):
             return self._measure_refusals(faults)
         figures = self._measure_use(event, faults)
         if event.action in ("reclaim", "silence_panel"):
             times_s = [self._measure_stop_s(fault, event.budget_fraction or 0) for fault in faults]
             figures["stop_max_s"] = _get_maximum(times_s)
-        elif event.action == "degrade_link":
-            figures |= self._measure_verdicts(faults)
         return figures
-
-    def _list_log_times(
-        self, kind: RouterEventKind, fault: _AppliedFault, router_id: str | None = None
-    ) -> list[float]:
-        """Return when `router_id`, or any router, logged `kind` for the fault's target."""
-        return [
-            event.logged_at
-            for event in self._events_by_target.get(fault.target_id or "", ())
-            if event.kind == kind
-            and router_id in (None, event.router_id)
-            and event.logged_at >= self._history.started_at
-        ]
-
-    def _measure_verdicts(self, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
-        """Measure each link from a target to a router of its metro, unless it was gray already.
-
-        A link's last verdict during the fault counts, so one that was withdrawn is no detection.
-        """
-        detections_s, healings_s = [], []
-        for fault in faults:
-            if self._plan.homes[fault.target_id or ""].is_gray:
-                continue
-            for router_id in self._plan.metros[fault.metro].router_ids:
-                gray_times = self._list_log_times("link_gray", fault, router_id)
-                gray_at = max((t for t in gray_times if t < fault.ended_at), default=math.inf)
-                healed_times = self._list_log_times("link_healed", fault, router_id)
-                healed_at = min((t for t in healed_times if t > gray_at), default=math.inf)
-                if gray_at == math.inf or healed_at < fault.ended_at:
-                    detections_s.append(math.inf)
-                elif gray_at >= fault.started_at:
-                    detections_s.append(gray_at - fault.started_at)
-                    if fault.ended_at < math.inf:
-                        healings_s.append(healed_at - fault.ended_at)
-        return {
-            "link_count": len(detections_s),
-            **_summarize_times("detection", detections_s),
-            **_summarize_times("healing", healings_s),
-        }
-
-    def _measure_adoptions(self, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
-        """Measure the adoptions of each target's requests, until its next fault."""
-        times_s: list[float] = []
-        for fault in faults:
-            start_times = (
-                self.locate_fault(planned).started_at
-                for planned in self._plan.faults
-                if planned.target_id == fault.target_id
-            )
-            until = min((t for t in start_times if t > fault.started_at), default=math.inf)
-            times = self._list_log_times("adoption", fault)
-            times_s += [t - fault.started_at for t in times if fault.started_at <= t < until]
-        return {"adoption_count": len(times_s), **_summarize_times("adoption", times_s)}
 
     def _measure_stop_s(self, fault: _AppliedFault, budget_fraction: float) -> float:
         home = self._plan.homes[fault.target_id or ""]
@@ -170,7 +119,7 @@ class _Observer:
 
     def _measure_takeover(self, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
         """Measure the streams that a router had acknowledged and did not finish."""
-        resume_times_s, regenerated_count = [], 0
+        resume_times_s, adoption_times_s, regenerated_count = [], [], 0
         for record in self._history.requests:
             submit = next(
                 (call for call in record.calls if call.http_status == HTTPStatus.OK), None
@@ -184,12 +133,16 @@ class _Observer:
                 if is_open and submit.router_id == fault.target_id:
                     silent_at = max(fault.started_at, submit.last_token_at or 0)
                     resume_times_s.append(_find_resume_time(record) - silent_at)
-                    labels = [run.label for run in self._runs_by_label.get(record.label, ())]
-                    regenerated_count += len(set(labels)) < len(labels)
+                    if is_moved(group_attempts(self._runs_by_label[record.label])):
+                        regenerated_count += 1
+                    elif get_status(record) == "completed":
+                        adoption_times_s.append(resume_times_s[-1])
         return {
             "interrupted_streams": len(resume_times_s),
             "regenerated_streams": regenerated_count,
             **_summarize_times("resume", resume_times_s),
+            "adoption_count": len(adoption_times_s),
+            **_summarize_times("adoption", adoption_times_s),
         }
 
     def _measure_refusals(self, faults: Sequence[_AppliedFault]) -> dict[str, Any]:

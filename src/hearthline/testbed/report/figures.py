@@ -1,8 +1,9 @@
 """The JSON report of a run. docs/testbed.md defines its keys."""
 
 import bisect
+import itertools
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias
@@ -10,21 +11,21 @@ from typing import Any, TypeAlias
 import msgspec
 
 from hearthline.testbed.checker import Violation, check_history
-from hearthline.testbed.checker.duplicates import find_duplicates
-from hearthline.testbed.checker.outages import Outages
+from hearthline.testbed.checker.power import NOTICE_S
 from hearthline.testbed.grouping import group_by
 from hearthline.testbed.history import History
 from hearthline.testbed.plan import Plan
 from hearthline.testbed.report.bursts import measure_bursts
+from hearthline.testbed.report.engine_work import EngineWork, collect_engine_work
 from hearthline.testbed.report.events import measure_events
 from hearthline.testbed.report.samples import (
-    EngineWork,
     Sample,
     create_sample,
     divide,
     summarize_samples,
 )
 from hearthline.testbed.report.stages import summarize_slowest
+from hearthline.testbed.report.usage import FleetUsage
 
 Report: TypeAlias = dict[str, Any]
 
@@ -57,7 +58,9 @@ def build_report(
     """Check `history` and compute its figures. `run_details` become top-level keys."""
     scenario = plan.scenario
     scored_s = scenario.duration_s - scenario.warmup_s
-    samples = [s for s in _create_samples(plan, history) if s.arrival_s >= scenario.warmup_s]
+    work_by_label = collect_engine_work(plan, history)
+    samples = _create_samples(plan, history, work_by_label)
+    usage = FleetUsage(plan, history, work_by_label)
     figures = summarize_samples(samples, scored_s)
     invalid_reasons = list(invalid_reasons)
     if not samples:
@@ -77,6 +80,8 @@ def build_report(
         "valid": not invalid_reasons,
         "invalid_reasons": invalid_reasons,
         **figures,
+        **usage.summarize_all(),
+        **_summarize_reclaim(plan, samples, figures["clean_800_share"]),
         "router_cpu_ms_per_request": None if cpu_s is None else divide(cpu_s * 1000, len(samples)),
         "failure_codes": dict(Counter(s.failure_code for s in samples if s.failure_code)),
         **_list_violations(check_history(plan, history), history.started_at),
@@ -88,8 +93,8 @@ def build_report(
             }
             for event in scenario.events
         ],
-        "per_tenant": _summarize_groups(samples, lambda sample: sample.tenant, scored_s),
-        "per_metro": _summarize_groups(samples, lambda sample: sample.metro, scored_s),
+        "configured_tenants": [tenant.name for tenant in scenario.tenants],
+        **_summarize_subsets(samples, usage, scored_s),
         "per_event": measure_events(plan, history, samples),
         "per_burst": measure_bursts(scenario.workload.bursts if scenario.workload else (), samples),
         "per_window": [_summarize_window(samples, window) for window in windows],
@@ -102,26 +107,47 @@ def build_report(
     }
 
 
-def _create_samples(plan: Plan, history: History) -> list[Sample]:
-    work_by_label: defaultdict[str, EngineWork] = defaultdict(EngineWork)
-    seen_labels: set[str] = set()
-    for run in sorted(history.engine_runs, key=lambda run: run.started_at):
-        work = work_by_label[run.request_label]
-        work.start_count += 1
-        work.is_moved |= run.label in seen_labels
-        work.cached_tokens = run.cached_tokens
-        seen_labels.add(run.label)
-    for duplicate in find_duplicates(plan, history.engine_runs, Outages(plan, history.faults)):
-        work = work_by_label[duplicate.request_label]
-        work.duplicate_count += 1
-        work.reachable_duplicate_count += duplicate.was_reachable
+def _create_samples(
+    plan: Plan, history: History, work_by_label: Mapping[str, EngineWork]
+) -> list[Sample]:
+    """Return the samples of the requests that arrived after the warm-up."""
     best_rate = plan.scenario.engines.speed_factor * max(
         gpu.prefill_tokens_per_s for home in plan.homes.values() for gpu in home.gpus
     )
-    return [
-        create_sample(record, history.started_at, best_rate, work_by_label[record.label])
+    engines = plan.scenario.engines
+    samples = (
+        create_sample(record, history.started_at, best_rate, engines, work_by_label[record.label])
         for record in history.requests
-    ]
+    )
+    return [sample for sample in samples if sample.arrival_s >= plan.scenario.warmup_s]
+
+
+def _summarize_reclaim(plan: Plan, samples: Sequence[Sample], clean_share: float | None) -> Report:
+    """Score the arrivals from the first notice until the last one's end, and the later ones."""
+    scenario = plan.scenario
+    times_s = [fault.start_s for fault in plan.faults if fault.event.action == "reclaim"]
+    phases: dict[str, Any] = {"during_reclaim": None, "after_reclaim": None}
+    if times_s:
+        bounds_s = (min(times_s), max(times_s) + NOTICE_S, scenario.duration_s)
+        clamped_s = (min(max(t, scenario.warmup_s), scenario.duration_s) for t in bounds_s)
+        for name, (start_s, end_s) in zip(phases, itertools.pairwise(clamped_s), strict=True):
+            phases[name] = _summarize_window(samples, Window(start_s, end_s))
+    shares = [clean_share, *(phase["clean_800_share"] for phase in phases.values() if phase)]
+    lowest_share = min((share for share in shares if share is not None), default=None)
+    return {"lowest_clean_800_share": lowest_share, **phases}
+
+
+def _summarize_subsets(samples: Sequence[Sample], usage: FleetUsage, scored_s: float) -> Report:
+    per_tenant = _summarize_groups(samples, lambda sample: sample.tenant, scored_s)
+    for name, figures in per_tenant.items():
+        figures.update(usage.summarize_tenant(name))
+    flex_samples = [sample for sample in samples if sample.is_flex]
+    flex_usage = usage.summarize_flex()
+    return {
+        "flex": flex_usage and summarize_samples(flex_samples, scored_s) | flex_usage,
+        "per_tenant": per_tenant,
+        "per_metro": _summarize_groups(samples, lambda sample: sample.metro, scored_s),
+    }
 
 
 def _summarize_window(samples: Iterable[Sample], window: Window) -> dict[str, Any]:
@@ -165,7 +191,7 @@ def _list_violations(violations: Sequence[Violation], started_at: float) -> dict
 
 def _compute_distribution(samples: Sequence[Sample]) -> list[tuple[int, float | None]]:
     """Return, for each bound, the share of streams that began within it and completed."""
-    streams = [sample for sample in samples if sample.is_streaming]
+    streams = [sample for sample in samples if sample.is_interactive_stream]
     ttfts_ms = sorted(sample.ttft_ms for sample in streams if sample.status == "completed")
     return [
         (bound_ms, divide(bisect.bisect(ttfts_ms, bound_ms), len(streams)))

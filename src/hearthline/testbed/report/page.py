@@ -14,10 +14,22 @@ from hearthline.testbed.report.labels import (
     list_figures,
 )
 
-_GROUP_KEYS = ("offered", "busy", "failed", "ttft_800_share", "ttft_p50_ms", "ttft_p99_ms")
+_GROUP_KEYS = (
+    "offered",
+    "busy",
+    "failed",
+    "clean_800_share",
+    "cut_stream_share",
+    "served_ttft_p50_ms",
+    "served_ttft_p99_ms",
+    "tpot_p99_ms",
+)
 _TIMELINES = {
-    "First token within 800 ms (%)": {"ttft_800_share": "of offered streams"},
-    "First token (ms)": {"ttft_p50_ms": "p50", "served_ttft_p99_ms": "p99 of served streams"},
+    "Clean within 800 ms (%)": {"clean_800_share": "of offered streams"},
+    "First token of served streams (ms)": {
+        "served_ttft_p50_ms": "p50",
+        "served_ttft_p99_ms": "p99",
+    },
     "Requests per second": {
         "offered": "offered",
         "busy": "busy",
@@ -64,6 +76,7 @@ def render_page(report: Report) -> str:
             f"<title>{title}</title><style>{_STYLE}</style><h1>{title}</h1>",
             *_render_verdict(report),
             f"<dl>{figures}</dl>",
+            *_render_failures(report),
             _render_distribution(report),
             "<h2>Timeline</h2>",
             *_render_timelines(report),
@@ -87,6 +100,12 @@ def _render_verdict(report: Report) -> Iterable[str]:
     )
     table = _render_table(("Promise", "Time", "Evidence"), rows)
     yield f"<details><summary>Evidence</summary>{table}</details>"
+
+
+def _render_failures(report: Report) -> Iterable[str]:
+    if codes := report["failure_codes"]:
+        rows = ((code, f"{count:,}") for code, count in sorted(codes.items()))
+        yield f"<h2>Failures</h2>{_render_table(('Code', 'Requests'), rows)}"
 
 
 def _render_distribution(report: Report) -> str:
@@ -125,10 +144,18 @@ def _render_timelines(report: Report) -> Iterable[str]:
         yield render_chart(title, "second of arrival", series, markers)
     if events:
         rows = (
-            (marker.label, ", ".join(f"{key} = {value}" for key, value in event.items()))
-            for marker, event in zip(markers, events, strict=True)
+            (marker.label, _format_fields(event), _format_fields(figures))
+            for marker, event, figures in zip(markers, events, report["per_event"], strict=True)
         )
-        yield _render_table(("Event", "Definition"), rows)
+        yield f"<h2>Events</h2>{_render_table(('Event', 'Definition', 'Response'), rows)}"
+        windows = (figures["window"] for figures in report["per_event"])
+        labels = (marker.label for marker in markers)
+        yield _render_groups("Event window", dict(zip(labels, windows, strict=True)))
+
+
+def _format_fields(fields: Mapping[str, Any]) -> str:
+    scalars = (item for item in fields.items() if isinstance(item[1], str | int | float))
+    return ", ".join(f"{key} = {value}" for key, value in scalars if value is not False)
 
 
 def _scale_figure(key: str, value: float | None) -> float | None:

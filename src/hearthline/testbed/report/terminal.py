@@ -6,11 +6,17 @@ import click
 
 from hearthline.testbed.load.generator import Progress
 from hearthline.testbed.report.figures import Report
-from hearthline.testbed.report.labels import describe_run, format_figure, list_figures
+from hearthline.testbed.report.labels import (
+    FIGURE_LABELS,
+    describe_run,
+    format_figure,
+    list_figures,
+)
 from hearthline.testbed.report.samples import divide
 
 _PLAIN_PROGRESS_INTERVAL_S = 5
 _MAX_PRINTED_VIOLATIONS = 10
+_TENANT_KEYS = ("offered", "busy", "clean_800_share", "tpot_p99_ms", "slot_share")
 _CLEAR_LINE = "\r\x1b[K"
 
 
@@ -34,9 +40,15 @@ def print_summary(report: Report) -> None:
         click.echo(_CLEAR_LINE, err=True, nl=False)
     click.secho(_escape_controls(describe_run(report)), bold=True)
     for label, value in list_figures(report):
-        click.echo(f"  {label:<36}{value:>12}")
+        click.echo(f"  {label:<38}{value:>12}")
     for code, count in report["failure_codes"].items():
-        click.echo(f"  {'Failed with ' + _escape_controls(code):<36}{count:>12,}")
+        click.echo(f"  {'Failed with ' + _escape_controls(code):<38}{count:>12,}")
+    for name in report["configured_tenants"]:
+        if figures := report["per_tenant"].get(name):
+            values = (
+                f"{FIGURE_LABELS[k].lower()} {format_figure(k, figures[k])}" for k in _TENANT_KEYS
+            )
+            click.echo(f"  Tenant {name}: {', '.join(values)}")
     for reason in report["invalid_reasons"]:
         click.secho(f"Invalid run: {_escape_controls(reason)}", fg="yellow")
     if not report["violations"]:

@@ -44,13 +44,15 @@ class _Handler:
         self._runtime = runtime
         self._exchange = exchange
 
-    async def submit(self, tenant: str, body: bytes, mode: Mode, key: str | None) -> None:
+    async def submit(self, request: Request, body: bytes, mode: Mode, key: str | None) -> None:
+        tenant = request.row.tenant
         submission = Submission(
             tenant,
             MODEL,
             build_prompt(tenant, msgspec.json.decode(body), body),
             mode,
             self._runtime.get_time(),
+            deadline_ms=request.deadline_ms,
             idempotency_key=key,
             body_hash=hashlib.sha256(body).digest() if key else b"",
         )
@@ -86,6 +88,7 @@ class _Handler:
     def write_error(self, failure: Failure, *, may_retry: bool = True) -> None:
         headers = create_error_response(failure, may_retry=may_retry).headers
         self._exchange.write(CallRecorder.record_headers, failure.status, failure.request_id)
+        self._exchange.write(CallRecorder.record_retry_after, failure.retry_after_ms)
         self._exchange.write(_record_failure, failure, headers["x-should-retry"] == "false")
 
     async def _wait_for_outcome(self, info: RequestInfo) -> None:
@@ -157,8 +160,9 @@ class RouterTransport:
         is_background: bool = False,
     ) -> None:
         mode = Mode.STREAMING if request.row.is_streaming else Mode.BLOCKING
-        mode = Mode.BACKGROUND if is_background else mode
-        arguments = request.row.tenant, build_body(request, MODEL, label), mode, idempotency_key
+        mode = Mode.BACKGROUND if is_background or request.is_background else mode
+        key = idempotency_key or request.idempotency_key
+        arguments = request, build_body(request, MODEL, label), mode, key
         await self._call_router(router_id, recorder, _Handler.submit, *arguments)
 
     async def resume(

@@ -20,12 +20,6 @@ from hearthline.testbed.simulator.configs import (
 from hearthline.testbed.simulator.home import SimulatedAgent, SimulatedHome
 from hearthline.testbed.simulator.journal import Replica, SimulatedJournal
 from hearthline.testbed.simulator.network import Fabric, Host
-from hearthline.testbed.simulator.proxies import (
-    PROXY_MODELS,
-    ProxyTransport,
-    SimulatedProxy,
-    enforce_budget,
-)
 from hearthline.testbed.simulator.router import SimulatedRouter
 from hearthline.testbed.simulator.scheduler import ProcessState, Program, Scheduler
 from hearthline.testbed.simulator.watchdog import EngineProbe, SimulatedWatchdog
@@ -33,19 +27,19 @@ from hearthline.testbed.simulator.watchdog import EngineProbe, SimulatedWatchdog
 STARTUP_S = 6.0
 """Enough for every home, a gray one too, to dial its routers and be measured by them."""
 
-POLICIES = (*PLACERS, *PROXY_MODELS)
+POLICIES = tuple(PLACERS)
 _logger = logging.getLogger(__name__)
 
 
 class SimulatedCluster:
-    """It implements `faults.FaultInjector`. With a proxy's policy it has no agent and no router."""
+    """It implements `faults.FaultInjector`."""
 
     def __init__(self, plan: Plan, settings: SimulationSettings) -> None:
         self.plan = plan
         self.scheduler = Scheduler(plan.scenario.seed)
         self.runtime = self.scheduler.main_process.runtime
-        inter_metro_rtt_s = plan.scenario.links.inter_metro_rtt_ms / 1000
-        self.fabric = Fabric(self.scheduler, inter_metro_rtt_s, uses_codec=settings.is_exhaustive)
+        backbone_rtts_ms = plan.scenario.get_backbone_rtts_ms()
+        self.fabric = Fabric(self.scheduler, backbone_rtts_ms, uses_codec=settings.is_exhaustive)
         self.hosts: dict[str, Host] = {}
         self.homes: dict[str, SimulatedHome] = {}
         self.agents: dict[str, SimulatedAgent] = {}
@@ -53,7 +47,6 @@ class SimulatedCluster:
         self.journals: dict[str, SimulatedJournal] = {}
         self.transport = RouterTransport(self.fabric, self.routers)
         self._settings = settings
-        self._proxies: dict[str, SimulatedProxy] = {}
         self._replicas: dict[str, Replica] = {}
         self._programs: dict[tuple[TargetRole, str], list[Program]] = {}
         for metro in plan.metros.values():
@@ -63,9 +56,6 @@ class SimulatedCluster:
 
     def create_client(self) -> RetryingClient:
         router_ids = {name: metro.router_ids for name, metro in self.plan.metros.items()}
-        if self._proxies:
-            transport = ProxyTransport(self.fabric, self._proxies)
-            return RetryingClient(transport, router_ids, self.runtime, has_request_ids=False)
         return RetryingClient(self.transport, router_ids, self.runtime)
 
     async def wait_until_ready(self) -> float:
@@ -91,8 +81,6 @@ class SimulatedCluster:
     async def set_budget(self, node_id: str, budget_watts: float) -> None:
         _logger.info("budget of %s is %g W", node_id, budget_watts)
         self.homes[node_id].panel.set_budget(budget_watts)
-        if self._proxies:
-            enforce_budget(self.homes[node_id], self.scheduler.main_process)
 
     async def set_panel_silent(self, node_id: str, is_silent: bool) -> None:
         _logger.info("panel of %s is silent: %s", node_id, is_silent)
@@ -151,9 +139,8 @@ class SimulatedCluster:
             self.homes[node_id], self.hosts[node_id] = home, home.host
             _configure_host(home.host, planned.link)
             self._programs["node", node_id] = [*home.engines]
-            if self._settings.policy not in PROXY_MODELS:
-                config = build_node_config(self.plan, planned, self._settings)
-                self._add_agent(config, home, has_watchdog=node_id in watched_ids)
+            config = build_node_config(self.plan, planned, self._settings)
+            self._add_agent(config, home, has_watchdog=node_id in watched_ids)
 
     def _add_agent(self, config: NodeConfig, home: SimulatedHome, *, has_watchdog: bool) -> None:
         node_id = config.node_id
@@ -176,20 +163,14 @@ class SimulatedCluster:
         settings = self._settings
         for router_id in metro.router_ids:
             host = self.hosts[router_id] = Host(router_id, metro.name)
-            program: Program
-            if settings.policy in PROXY_MODELS:
-                homes = [self.homes[home.node_id] for home in metro.homes]
-                program = SimulatedProxy(self.fabric, host, homes, settings.policy)
-                self._proxies[router_id] = program
-            else:
-                program = self.routers[router_id] = SimulatedRouter(
-                    build_router_config(self.plan, metro, router_id, settings),
-                    self.fabric,
-                    host,
-                    self.journals[metro.name],
-                    PLACERS[settings.policy],
-                    settings.max_clock_skew_s * self.runtime.rng.uniform(-1, 1),
-                )
+            program = self.routers[router_id] = SimulatedRouter(
+                build_router_config(self.plan, metro, router_id, settings),
+                self.fabric,
+                host,
+                self.journals[metro.name],
+                PLACERS[settings.policy],
+                settings.max_clock_skew_s * self.runtime.rng.uniform(-1, 1),
+            )
             self._programs["router", router_id] = [program]
 
 

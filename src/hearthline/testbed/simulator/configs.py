@@ -7,7 +7,7 @@ import msgspec
 
 from hearthline.journal.config import JournalConfig
 from hearthline.node.config import NodeConfig
-from hearthline.router.config import MetroConfig, RouterConfig
+from hearthline.router.config import MetroConfig, RouterConfig, TenantConfig
 from hearthline.testbed.engine_configs import build_agent_engine_config
 from hearthline.testbed.plan import Home, MetroPlan, Plan
 
@@ -42,6 +42,7 @@ def build_router_config(
             for name, other in plan.metros.items()
             if other is not metro
         ),
+        tenants=tuple(TenantConfig(each.name, (), each.weight) for each in plan.scenario.tenants),
         drain_timeout_s=settings.drain_timeout_s,
         prefix_affinity=plan.scenario.prefix_affinity,
     )

@@ -107,7 +107,6 @@ class SimulatedEngine(Program):
         token_interval_s: float,
     ) -> None:
         self.config = config
-        self.slot_limit = config.slots
         self.records: list[EngineRun] = []
         self.outputs: dict[Run, _Output] = {}
         self.state_observers: dict[Callable[[], None], None] = {}
@@ -124,7 +123,6 @@ class SimulatedEngine(Program):
         self.process = Process(self._scheduler, f"{self._node_id}-engine-{self._gpu_index}")
         self._suspended_s, self._timer_due_at = 0.0, math.inf
         self._gpu = Gpu(self.config, self._scheduler.now)
-        self._gpu.set_slot_limit(self.slot_limit)
         self._notify_observers()
 
     def kill(self) -> None:
@@ -161,9 +159,6 @@ class SimulatedEngine(Program):
         if free_tokens <= 0:
             connection.refuse(StopReason.CONTEXT_OVERFLOW, "the prompt exceeds the context")
             return
-        if not self.slot_limit:
-            connection.refuse(StopReason.ENGINE_FAILED, "the slot limit is 0")
-            return
         output_tokens, finish_reason = request.plan_output(free_tokens)
         run = Run(prompt, output_tokens)
         self._gpu.submit_run(run)
@@ -183,27 +178,16 @@ class SimulatedEngine(Program):
     def cancel_run(self, connection: EngineConnection) -> None:
         if not self.config.ignore_cancels:
             self._advance()
-            self._abort_runs([r for r, out in self.outputs.items() if out.connection is connection])
-
-    def set_slot_limit(self, slot_limit: int) -> None:
-        """Give slots to at most `slot_limit` runs from now on. A limit of 0 empties the queue."""
-        self._advance()
-        self.slot_limit = slot_limit
-        self._gpu.set_slot_limit(slot_limit)
-        self._abort_runs([run for run in self.outputs if not (run.has_slot or slot_limit)])
-
-    def abort_excess_runs(self, slot_count: int) -> None:
-        self._advance()
-        self._abort_runs([run for run in self.outputs if run.has_slot][slot_count:])
-
-    def _abort_runs(self, runs: list[Run]) -> None:
-        for run in runs:
-            self._gpu.cancel_run(run)
-            self._remove_run(run).connection.close()
-        self._publish_progress()
+            for run, output in list(self.outputs.items()):
+                if output.connection is connection and self._gpu.cancel_run(run):
+                    self._remove_run(run).connection.close()
+            self._publish_progress()
 
     def _advance(self) -> None:
         for run in self._gpu.advance_to(self._scheduler.now - self._suspended_s):
+            if run.is_cancelled:
+                self._remove_run(run).connection.close()
+                continue
             self._send_tokens(run, self.outputs[run])
             output = self._remove_run(run)
             choice = {"index": 0, "delta": {}, "finish_reason": output.finish_reason}
@@ -247,7 +231,10 @@ class SimulatedEngine(Program):
 
     def _remove_run(self, run: Run) -> _Output:
         output = self.outputs.pop(run)
-        output.record.cached_tokens = run.cached_tokens
+        record = output.record
+        record.is_cancelled = run.is_cancelled
+        record.cached_tokens, record.prefilled_tokens = run.cached_tokens, run.prefilled_tokens
+        record.prefill_s, record.decode_s = run.prefill_s, run.decode_s
         self._close_interval(output)
         return output
 

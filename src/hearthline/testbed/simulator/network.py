@@ -212,7 +212,9 @@ class _Listener:
 class Fabric:
     """The network between all hosts."""
 
-    def __init__(self, scheduler: Scheduler, inter_metro_rtt_s: float, *, uses_codec: bool) -> None:
+    def __init__(
+        self, scheduler: Scheduler, backbone_rtts_ms: dict[str, float], *, uses_codec: bool
+    ) -> None:
         self.scheduler = scheduler
         self.rng = scheduler.create_rng("network")
         self.uses_codec = uses_codec
@@ -220,11 +222,14 @@ class Fabric:
         self.listeners: dict[str, _Listener] = {}
         self.observers: list[MessageObserver] = []
         """Called with the receiving end after it has handled each message."""
-        self._inter_metro_rtt_s = inter_metro_rtt_s
+        self._backbone_rtts_ms = backbone_rtts_ms
 
     def get_base_rtt_s(self, source: Host, destination: Host) -> float:
         """Return the RTT between two hosts without their access links."""
-        return 0.0 if source.metro == destination.metro else self._inter_metro_rtt_s
+        if source.metro == destination.metro:
+            return 0.0
+        rtts_ms = self._backbone_rtts_ms
+        return (rtts_ms[source.metro] + rtts_ms[destination.metro]) / 1000
 
 
 class SimulatedNetwork:

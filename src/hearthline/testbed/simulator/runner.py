@@ -8,11 +8,9 @@ from hearthline.testbed.faults import FaultRunner
 from hearthline.testbed.history import History
 from hearthline.testbed.plan import build_plan
 from hearthline.testbed.report.figures import Report, build_report
-from hearthline.testbed.router_logs import capture_router_events
 from hearthline.testbed.scenario import Scenario
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.configs import SimulationSettings
-from hearthline.testbed.simulator.proxies import PROXY_MODELS
 from hearthline.testbed.workload.bodies import Request
 from hearthline.testbed.workload.schedule import build_requests
 
@@ -32,14 +30,9 @@ def simulate_scenario(
     plan = build_plan(scenario)
     requests = build_requests(scenario, load_factor)
     cluster = SimulatedCluster(plan, settings)
-    with capture_router_events(
-        lambda: cluster.scheduler.current_process.name, cluster.runtime.get_wall_time
-    ) as router_events:
-        history = cluster.scheduler.run(replay_scenario(cluster, requests, handle_progress))
-    history.router_events = router_events
+    history = cluster.scheduler.run(replay_scenario(cluster, requests, handle_progress))
     details = {
         "policy": settings.policy,
-        "is_policy_model": settings.policy in PROXY_MODELS,
         "load_factor": load_factor,
         "links": "simulated",
         "token_interval_ms": 1000 * settings.token_interval_s,

@@ -9,11 +9,14 @@ from collections.abc import Iterable
 import msgspec
 
 from hearthline.testbed.fake_engine.prefix_cache import BYTES_PER_TOKEN
+from hearthline.testbed.scenario import Clients, Tenant
 from hearthline.testbed.workload.trace import MAX_OUTPUT_TOKENS, TraceRow
 
 _POOL_BYTES = 1 << 20
 _VOCABULARY_SIZE = 5000
 _TAG_LENGTH = 12
+_DEFAULT_TENANT = Tenant("default")
+_DEFAULT_CLIENTS = Clients()
 
 
 class Request(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -25,25 +28,82 @@ class Request(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Determines the prompt's text. Only the turns of one conversation share it."""
     earlier_turns: tuple[tuple[int, int], ...] = ()
     """Prompt and output tokens of each earlier turn that this prompt contains."""
+    idempotency_key: str | None = None
+    deadline_ms: int | None = None
+    is_flex: bool = False
+    is_background: bool = False
+    max_retries: int = 0
 
 
-def plan_requests(rows: Iterable[TraceRow], seed: int) -> list[Request]:
+def plan_requests(
+    rows: Iterable[TraceRow],
+    seed: int,
+    tenants: Iterable[Tenant] = (),
+    clients: Clients = _DEFAULT_CLIENTS,
+) -> list[Request]:
     """Label `rows`, which are in order of arrival, and link each turn to the ones before it."""
     turns_by_key: dict[str, tuple[tuple[int, int], ...]] = {}
+    tenants_by_name = {tenant.name: tenant for tenant in tenants}
+    rng = random.Random(f"{seed}/clients")
     requests = []
     for index, row in enumerate(rows):
-        if not row.conversation:
-            requests.append(Request(f"r{index}", row, f"{seed}/row/{index}"))
-            continue
-        key = f"{seed}/conversation/{row.conversation}"
-        earlier = tuple(turn for turn in turns_by_key.get(key, ()) if turn[0] < row.prompt_tokens)
-        turns_by_key[key] = (*earlier, (row.prompt_tokens, row.output_tokens))
-        requests.append(Request(f"r{index}", row, key, earlier))
+        key = f"{seed}/row/{index}"
+        earlier: tuple[tuple[int, int], ...] = ()
+        if row.conversation:
+            key = f"{seed}/conversation/{row.conversation}"
+            earlier = tuple(t for t in turns_by_key.get(key, ()) if t[0] < row.prompt_tokens)
+            turns_by_key[key] = (*earlier, (row.prompt_tokens, row.output_tokens))
+        tenant = tenants_by_name.get(row.tenant, _DEFAULT_TENANT)
+        has_key = rng.random() < clients.idempotency_key_share
+        request = Request(
+            f"r{index}",
+            msgspec.structs.replace(row, is_streaming=False) if tenant.background else row,
+            key,
+            earlier,
+            idempotency_key=f"{seed}-{index}" if has_key else None,
+            deadline_ms=tenant.deadline_ms,
+            is_flex=tenant.service_tier == "flex",
+            is_background=tenant.background,
+            max_retries=clients.max_retries,
+        )
+        requests.append(request)
     return requests
 
 
 def build_body(request: Request, model: str, label: str) -> bytes:
     """Return the Chat Completions body, with `label` as its `fake_label`."""
+    return msgspec.json.encode(
+        {
+            "model": model,
+            "messages": _build_messages(request),
+            "stream": request.row.is_streaming,
+            "max_tokens": MAX_OUTPUT_TOKENS,
+            **_build_common_fields(request, label),
+            # sglang-router drops the `fake_` fields, but forwards `metadata`.
+            "metadata": {"user": label, "fake_output_tokens": str(request.row.output_tokens)},
+        }
+    )
+
+
+def build_background_body(request: Request, model: str, label: str) -> bytes:
+    """Return the body for the Responses API, which alone has a background mode."""
+    return msgspec.json.encode(
+        {
+            "model": model,
+            "input": _build_messages(request),
+            "background": True,
+            "max_output_tokens": MAX_OUTPUT_TOKENS,
+            **_build_common_fields(request, label),
+        }
+    )
+
+
+def _build_common_fields(request: Request, label: str) -> dict[str, object]:
+    fields = {"fake_output_tokens": request.row.output_tokens, "fake_label": label}
+    return {**fields, "service_tier": "flex"} if request.is_flex else fields
+
+
+def _build_messages(request: Request) -> list[dict[str, str]]:
     row = request.row
     text = build_text(request.text_key, row.prompt_tokens * BYTES_PER_TOKEN)
     # A later turn repeats the earlier messages, then adds an answer and a question.
@@ -54,23 +114,11 @@ def build_body(request: Request, model: str, label: str) -> bytes:
         ends += [("user", prompt_tokens), ("assistant", answer_end)]
     ends.append(("user", row.prompt_tokens))
     starts = [0, *(end for _, end in ends)]
-    messages = [
+    return [
         {"role": role, "content": text[start * BYTES_PER_TOKEN : end * BYTES_PER_TOKEN]}
         for start, (role, end) in zip(starts, ends, strict=False)
         if end > start
     ]
-    return msgspec.json.encode(
-        {
-            "model": model,
-            "messages": messages,
-            "stream": row.is_streaming,
-            "max_tokens": MAX_OUTPUT_TOKENS,
-            "fake_output_tokens": row.output_tokens,
-            "fake_label": label,
-            # sglang-router drops the two fields above, but forwards `metadata`.
-            "metadata": {"user": label, "fake_output_tokens": str(row.output_tokens)},
-        }
-    )
 
 
 def build_text(key: str, length: int) -> str:

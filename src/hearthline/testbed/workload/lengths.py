@@ -84,8 +84,8 @@ _CUMULATIVE_SHARES = tuple(itertools.accumulate(band.share for band in _BANDS))
 def sample_default_lengths(rng: random.Random) -> tuple[int, int]:
     (band,) = rng.choices(_BANDS, cum_weights=_CUMULATIVE_SHARES)
     return (
-        _interpolate_quantile(band.prompt_quantiles, rng.random()),
-        _interpolate_quantile(band.output_quantiles, rng.random()),
+        interpolate_quantile(band.prompt_quantiles, rng.random()),
+        interpolate_quantile(band.output_quantiles, rng.random()),
     )
 
 
@@ -102,9 +102,12 @@ def load_length_sampler(path: Path) -> LengthSampler:
     return lambda rng: rng.choice(lengths)
 
 
-def _interpolate_quantile(quantiles: Sequence[int], level: float) -> int:
-    index = bisect.bisect_right(_LEVELS, level) - 1
-    fraction = (level - _LEVELS[index]) / (_LEVELS[index + 1] - _LEVELS[index])
-    if index == len(_LEVELS) - 2:
+def interpolate_quantile(
+    quantiles: Sequence[int], level: float, levels: Sequence[float] = _LEVELS
+) -> int:
+    """Return the value at `level` of a distribution that has `quantiles` at `levels`."""
+    index = bisect.bisect_right(levels, level) - 1
+    fraction = (level - levels[index]) / (levels[index + 1] - levels[index])
+    if index == len(levels) - 2:
         fraction **= 3  # The maximum is an outlier, which linear interpolation would overweight.
     return round(quantiles[index] + fraction * (quantiles[index + 1] - quantiles[index]))
