@@ -7,6 +7,7 @@ order differs between processes.
 
 import asyncio
 import functools
+import importlib.metadata
 import logging
 import operator
 import random
@@ -21,6 +22,12 @@ read_lease_clock = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
 
 _T = TypeVar("_T")
 _logger = logging.getLogger(__name__)
+
+
+@functools.cache
+def get_release() -> str:
+    """Return the installed version of Hearthline."""
+    return importlib.metadata.version("hearthline")
 
 
 @dataclass(slots=True)

@@ -1,5 +1,6 @@
 """Dialling, redialling and closing of a node's links."""
 
+import asyncio
 from asyncio import sleep
 from unittest import mock
 
@@ -37,17 +38,23 @@ async def test_router_that_accepts_and_closes_is_not_flooded(home):
     assert count_hellos(home.router) <= 16
 
 
+@pytest.mark.parametrize(
+    ("version", "has_attempt", "timeout_s"), [(1, False, 5), (2, True, 5), (2, False, 9)]
+)
 @with_home()
-async def test_silent_link_is_closed_and_redialled(home):
+async def test_silent_link_is_closed_and_redialled(home, version, has_attempt, timeout_s):
+    home.router.deliver(Welcome(version))
+    if has_attempt:
+        home.router.start_attempt()
     home.router.is_silent = True
-    await sleep(4.9)
+    await sleep(timeout_s - 0.1)
     assert count_hellos(home.router) == 1
     await sleep(2)
     assert (count_hellos(home.router), count_hellos(home.other_router)) == (2, 1)
 
 
 @with_home()
-async def test_directory_adds_one_link_for_each_group(home):
+async def test_protocol_1_directory_adds_one_link_for_each_address(home):
     added = {
         "c:1": ScriptedRouter("c"),
         "n2:1": ScriptedRouter("n2", "boulder"),
@@ -56,8 +63,46 @@ async def test_directory_adds_one_link_for_each_group(home):
     home.network.routers |= added
     home.router.deliver(Directory([["a:1"], ["c:1"], ["n1:1", "n2:1", "n3:1"], []]))
     await sleep(5)
-    assert [count_hellos(router) for router in added.values()] == [1, 1, 0]
+    assert [count_hellos(router) for router in added.values()] == [1, 1, 1]
     assert count_hellos(home.router) == 1
+
+
+@with_home()
+async def test_home_links_to_every_router_of_a_neighbour_until_that_is_removed(home):
+    neighbours = {f"n{i}:1": ScriptedRouter(f"n{i}", "boulder") for i in range(3)}
+    home.network.routers |= neighbours
+    first = neighbours["n0:1"]
+    home.router.deliver(Directory([], {"boulder": ["n0:1"]}))
+    await sleep(0.01)
+    first.deliver(Directory([[address] for address in neighbours]))
+    await sleep(0.01)
+    assert [count_hellos(router) for router in neighbours.values()] == [1, 1, 1]
+    first.start_attempt()
+    home.router.deliver(Directory([], {}))
+    await sleep(3)
+    assert [bool(router.handler) for router in neighbours.values()] == [True, False, False]
+    home.engine.calls[0].emit_text()
+    home.engine.calls[0].finish()
+    await sleep(3)
+    assert not first.handler
+    assert [count_hellos(router) for router in neighbours.values()] == [1, 1, 1]
+
+
+@with_home()
+async def test_refused_home_backs_off_until_its_certificate_is_renewed(home):
+    class RefusingRouter(ScriptedRouter):
+        def send(self, message):
+            asyncio.get_running_loop().call_soon(self.close, "this home was revoked")
+
+    home.network.routers["c:1"] = RefusingRouter("c")
+    home.router.deliver(Directory([["c:1"]]))
+    await sleep(300)
+    assert 8 <= home.network.dialled_addresses.count("c:1") <= 12
+    assert "this home was revoked" in home.agent.links.errors["c:1"]
+    accepting = home.network.routers["c:1"] = ScriptedRouter("c")
+    home.agent.links.reset_backoff()
+    await sleep(0.01)
+    assert count_hellos(accepting) == 1
 
 
 @with_home()

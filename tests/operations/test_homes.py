@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from hearthline.config import load_config
 from hearthline.node.config import NodeConfig
-from hearthline.node.enrolment import renew_credentials
+from hearthline.node.enrolment import EnrolmentError, Renewal
 from hearthline.protocol.authority import Authority, read_certificate
 from hearthline.protocol.enrolment import Token
 from hearthline.protocol.link import Identity, Role
@@ -38,7 +38,7 @@ from tests.support.sdk import (
     join_text,
     read_until_error,
 )
-from tests.support.waiting import wait_for_result, wait_until
+from tests.support.waiting import wait_until
 
 NEXT_VERSION = (sys.executable, Path(__file__).parents[1] / "support" / "next_version.py")
 LIFETIME_S = 9
@@ -97,14 +97,13 @@ def drain_homes(cluster):
         wait_until(lambda node_id=node.id: "drained" not in list_home_states(cluster, node_id))
 
 
-async def attempt_renewal(config_path, caplog):
+async def attempt_renewal(config_path):
     """Run the agent's renewal with a clock at which it is due, and return why it failed."""
     runtime = Runtime(get_wall_time=lambda: 1e12)
     config = load_config(config_path, NodeConfig)
-    renewal = runtime.spawn_task(renew_credentials(config, runtime, lambda: pytest.fail("renewed")))
-    await wait_for_result(lambda: caplog.records or renewal.done())
-    await runtime.cancel_tasks()
-    return caplog.records[0].error
+    with pytest.raises(EnrolmentError) as refusal:
+        await Renewal(config, runtime).renew_if_due()
+    return str(refusal.value)
 
 
 def test_drained_home_finishes_its_stream_and_gets_no_new_work(cluster):
@@ -117,7 +116,7 @@ def test_drained_home_finishes_its_stream_and_gets_no_new_work(cluster):
         assert client.chat.completions.create(**build_chat_request()).choices
 
 
-def test_home_of_the_next_version_enrols_renews_serves_and_is_revoked(cluster, tmp_path, caplog):
+def test_home_of_the_next_version_enrols_renews_serves_and_is_revoked(cluster, tmp_path):
     config_path = write_home_config(cluster, tmp_path, "garage")
     credentials, log_path = config_path.with_name("credentials"), tmp_path / "node.log"
     token = create_token(cluster, "garage")
@@ -145,7 +144,7 @@ def test_home_of_the_next_version_enrols_renews_serves_and_is_revoked(cluster, t
             request_id = next(stream).id
             administer_cluster(cluster, "home", "revoke", "garage")
             assert read_until_error(stream)[1].code == "attempt_abandoned"
-        assert "garage was revoked" in asyncio.run(attempt_renewal(config_path, caplog))
+        assert "garage was revoked" in asyncio.run(attempt_renewal(config_path))
         assert_single_run(fetch_text(client, request_id), 250)
         assert list_home_states(cluster, "garage") == {None}
         status = invoke_command("node", "status", "--config", config_path).stdout
@@ -173,11 +172,11 @@ def test_bad_token_enrols_nobody_and_is_not_spent(cluster, tmp_path):
 
 
 @pytest.mark.parametrize(("role", "metro"), [(Role.ROUTER, "east"), (Role.NODE, "west")])
-async def test_only_a_home_of_the_metro_can_renew(cluster, tmp_path, caplog, role, metro):
+async def test_only_a_home_of_the_metro_can_renew(cluster, tmp_path, role, metro):
     config_path = write_home_config(cluster, tmp_path, "other")
     authority = Authority.load(cluster.state_directory)
     authority.issue_credentials(config_path.with_name("credentials"), Identity(role, "x", metro))
-    assert "needs the certificate of a home in east" in await attempt_renewal(config_path, caplog)
+    assert "needs the certificate of a home in east" in await attempt_renewal(config_path)
 
 
 def test_added_router_of_the_next_version_serves_through_running_homes(cluster, tmp_path):

@@ -68,7 +68,8 @@ def test_state_outside_its_range_is_refused():
 
 
 def test_trailing_fields_of_a_newer_peer_are_ignored():
-    assert decode_all(frame_payload([5, 7, [], "added later"])) == [Ping(7)]
+    fields = msgspec.to_builtins(Ping(7))
+    assert decode_all(frame_payload([*fields, "added later"])) == [Ping(7)]
 
 
 def test_ping_of_an_older_router_has_no_tenant_counts():

@@ -44,7 +44,7 @@ from hearthline.protocol.messages import (
     Stopped,
     StopReason,
 )
-from hearthline.runtime import Runtime
+from hearthline.runtime import Runtime, get_release
 
 _BACKGROUND_COALESCE_S = 1.0
 _PING_INTERVAL_S = 1.0
@@ -74,6 +74,7 @@ class Agent:
         self.links = LinkManager(config, runtime, network, self)
         self._attempts = AttemptTable(config.engines)
         self._runtime = runtime
+        self._instance_id = runtime.generate_secret(16)
         self._panel = panel
         self._engines = engines
         self._stream_coalescer = Coalescer(config.coalesce_ms / 1000)
@@ -122,7 +123,15 @@ class Agent:
         gpus = [GpuInfo(e.model, e.context_tokens, e.slots) for e in self.config.engines]
         states = self.ledger.get_states(self._runtime.get_time())
         link.send(
-            Hello(MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, gpus, states, accepts_compression=True)
+            Hello(
+                MIN_PROTOCOL_VERSION,
+                PROTOCOL_VERSION,
+                gpus,
+                states,
+                accepts_compression=True,
+                release=get_release(),
+                instance_id=self._instance_id,
+            )
         )
 
     def handle_link_message(self, link: Link, message: Message) -> None:
@@ -150,6 +159,9 @@ class Agent:
         self.ledger.release_link(link)
         self._attempts.release_link(link, last_heard_at)
         self._pull_queued(self._runtime.get_time())
+
+    def has_running_attempt(self, link: Link) -> bool:
+        return self._attempts.has_running_attempt(link)
 
     def _get_ping_states(self, now: float) -> list[GpuState]:
         """Return the GPUs' states, which are cached until they change. A backlog always changes."""

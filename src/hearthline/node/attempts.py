@@ -44,6 +44,9 @@ class AttemptTable:
     def is_known(self, key: AttemptKey) -> bool:
         return key in self._charged or key in self._retained or key in self._tombstones
 
+    def has_running_attempt(self, link: Link) -> bool:
+        return any(attempt.is_held_by(link) for attempt in self._charged.values())
+
     def has_buffer_space(self) -> bool:
         return self._retained_bytes < MAX_RETAINED_BYTES
 

@@ -1,49 +1,89 @@
 """Obtains and renews a home's certificate. Each private key is created here and stays here."""
 
 import asyncio
+import datetime
 import logging
 import ssl
 from collections.abc import Callable
+from dataclasses import dataclass
 
 import aiohttp
 import msgspec
 from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from hearthline.config import ConfigError
 from hearthline.node.config import NodeConfig
+from hearthline.node.links import LinkManager
 from hearthline.protocol.authority import (
     CLOCK_SKEW,
+    encode_key,
     generate_key,
     read_certificate,
+    read_key,
+    verify_certificate,
     write_credentials,
 )
-from hearthline.protocol.credentials import AUTHORITY_FILE, ROUTER_HOSTNAME, create_client_context
-from hearthline.protocol.enrolment import ENROL_PATH, RENEW_PATH, CertificateRequest, Token
+from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE, ROUTER_HOSTNAME
+from hearthline.protocol.enrolment import (
+    ENROL_PATH,
+    RENEW_PATH,
+    CertificateRequest,
+    Token,
+    sign_renewal,
+)
 from hearthline.protocol.files import write_private_file
+from hearthline.protocol.link import Identity, Role
 from hearthline.runtime import Runtime
 
-_CALL_TIMEOUT = aiohttp.ClientTimeout(total=10)
+_PENDING_KEY_FILE = "pending-key.pem"
+"""The key of an enrolment that has not finished. Only that key may redeem its token again."""
+
+_CALL_TIMEOUT = aiohttp.ClientTimeout(total=40, sock_connect=5, sock_read=10)
+"""The total allows for nameservers that time out."""
 _ROUND_COUNT = 3
 _ROUND_DELAY_S = 1.0
 _RENEWAL_LIFETIME_SHARE = 1 / 3
 """Renewing this early lets a home be switched off for two thirds of a lifetime."""
 _MAX_CHECK_INTERVAL_S = 3600.0
+_MIN_RETRY_DELAY_S = 5.0
 
 _logger = logging.getLogger(__name__)
 
 
 class EnrolmentError(ConfigError):
-    """No router issued a certificate."""
+    """No router issued a usable certificate."""
+
+
+@dataclass(frozen=True, slots=True)
+class _Credential:
+    key: ec.EllipticCurvePrivateKey
+    certificate: x509.Certificate
+
+    def get_validity_gap_s(self, wall_time: float) -> float:
+        """Return how far `wall_time` is outside the certificate's validity, or 0."""
+        starts_at = self.certificate.not_valid_before_utc.timestamp()
+        ends_at = self.certificate.not_valid_after_utc.timestamp()
+        return max(0.0, starts_at - wall_time, wall_time - ends_at)
+
+    def install(self, config: NodeConfig, authority_pem: bytes, wall_time: float) -> None:
+        if self.get_validity_gap_s(wall_time):
+            now = datetime.datetime.fromtimestamp(wall_time, datetime.UTC)
+            raise EnrolmentError(
+                f"the new certificate is valid from {self.certificate.not_valid_before_utc} to "
+                f"{self.certificate.not_valid_after_utc}, but this home's clock says {now:%F %T%z}"
+            )
+        certificate_pem = self.certificate.public_bytes(Encoding.PEM)
+        write_credentials(config.credentials_directory, self.key, certificate_pem, authority_pem)
 
 
 async def enrol_home(config: NodeConfig, token_text: str, runtime: Runtime) -> None:
     """Redeem a token, and write the result to `credentials_directory`."""
     try:
         token = Token.decode_text(token_text)
-        authority_pem = ssl.DER_cert_to_PEM_cert(token.authority)
-        context = ssl.create_default_context(cadata=authority_pem)
-    except (ValueError, ssl.SSLError) as error:
+        authority_pem = x509.load_der_x509_certificate(token.authority).public_bytes(Encoding.PEM)
+    except ValueError as error:
         raise ConfigError(f"the enrolment token is damaged or incomplete: {error}") from error
     if (token.node_id, token.metro) != (config.node_id, config.metro):
         raise ConfigError(
@@ -52,70 +92,120 @@ async def enrol_home(config: NodeConfig, token_text: str, runtime: Runtime) -> N
         )
     if not config.enrolment_addresses:
         raise ConfigError("`enrolment_addresses` is empty, expected at least one HOST:PORT")
+    key_path = config.credentials_directory / _PENDING_KEY_FILE
     try:
-        # This finds an unwritable directory before the token is spent.
-        probe_path = config.credentials_directory / ".write-check"
-        write_private_file(probe_path, b"")
-        probe_path.unlink()
-        await _obtain_credential(config, runtime, context, authority_pem.encode(), token.secret)
-    except OSError as error:
+        if not key_path.exists():
+            write_private_file(key_path, encode_key(generate_key()))
+        key = read_key(key_path)
+        request = CertificateRequest(_encode_public_key(key), token.secret)
+        credential = await _obtain_credential(config, runtime, authority_pem, key, request)
+        credential.install(config, authority_pem, runtime.get_wall_time())
+        key_path.unlink()
+    except (OSError, ValueError) as error:
         raise ConfigError(f"credentials_directory is unusable: {error}") from error
 
 
 async def renew_credentials(
-    config: NodeConfig, runtime: Runtime, handle_renewal: Callable[[], None]
+    config: NodeConfig, runtime: Runtime, links: LinkManager, reload_credentials: Callable[[], None]
 ) -> None:
     """Replace the key and the certificate whenever they are due, until cancelled."""
-    directory = config.credentials_directory
-    interval_s = _MAX_CHECK_INTERVAL_S
+    renewal, retry_delay_s = Renewal(config, runtime), _MIN_RETRY_DELAY_S
     while True:
         try:
-            certificate = read_certificate(directory)
-            issued_at = (certificate.not_valid_before_utc + CLOCK_SKEW).timestamp()
-            lifetime_s = certificate.not_valid_after_utc.timestamp() - issued_at
-            interval_s = min(lifetime_s / 20, _MAX_CHECK_INTERVAL_S)
-            if runtime.get_wall_time() >= issued_at + _RENEWAL_LIFETIME_SHARE * lifetime_s:
-                authority_pem = (directory / AUTHORITY_FILE).read_bytes()
-                context = create_client_context(directory)
-                await _obtain_credential(config, runtime, context, authority_pem)
-                handle_renewal()
+            if await renewal.renew_if_due():
+                reload_credentials()
+                links.reset_backoff()
                 _logger.info("credential renewed", extra={"node": config.node_id})
+            links.errors.pop("certificate", None)
+            delay_s, retry_delay_s = renewal.check_interval_s, _MIN_RETRY_DELAY_S
         except (EnrolmentError, OSError, ValueError) as error:
-            fields = {"node": config.node_id, "error": str(error)}
-            _logger.warning("credential not renewed", extra=fields)
-        await asyncio.sleep(runtime.add_jitter(interval_s))
+            message = f"valid until {renewal.expires_at}, and not renewed: {error}"
+            links.errors["certificate"] = message
+            _logger.warning(
+                "credential not renewed", extra={"node": config.node_id, "error": message}
+            )
+            delay_s = min(retry_delay_s, renewal.check_interval_s)
+            retry_delay_s = 2 * delay_s
+        await asyncio.sleep(runtime.add_jitter(delay_s))
+
+
+class Renewal:
+    """Replaces a certificate only with one that is valid by this home's clock.
+
+    One that is not valid yet is kept in memory, so a home still renews if its clock stays behind
+    the issuer's.
+    """
+
+    def __init__(self, config: NodeConfig, runtime: Runtime) -> None:
+        self.check_interval_s = _MAX_CHECK_INTERVAL_S
+        self.expires_at: datetime.datetime | None = None
+        self._config = config
+        self._runtime = runtime
+        self._postponed: list[_Credential] = []
+
+    async def renew_if_due(self) -> bool:
+        config, runtime = self._config, self._runtime
+        directory = config.credentials_directory
+        certificate = read_certificate(directory)
+        self.expires_at = certificate.not_valid_after_utc
+        issued_at = (certificate.not_valid_before_utc + CLOCK_SKEW).timestamp()
+        lifetime_s = self.expires_at.timestamp() - issued_at
+        self.check_interval_s = min(lifetime_s / 20, _MAX_CHECK_INTERVAL_S)
+        if runtime.get_wall_time() < issued_at + _RENEWAL_LIFETIME_SHARE * lifetime_s:
+            return False
+        authority_pem, key = (directory / AUTHORITY_FILE).read_bytes(), generate_key()
+        current_key = read_key(directory / CREDENTIAL_FILE)
+        request = sign_renewal(_encode_public_key(key), certificate, current_key)
+        issued = await _obtain_credential(config, runtime, authority_pem, key, request)
+        credential = _select_credential([issued, *self._postponed], runtime.get_wall_time())
+        self._postponed = [credential]
+        credential.install(config, authority_pem, runtime.get_wall_time())
+        self._postponed = []
+        return True
+
+
+def _encode_public_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
+
+
+def _select_credential(credentials: list[_Credential], wall_time: float) -> _Credential:
+    return min(credentials, key=lambda credential: credential.get_validity_gap_s(wall_time))
 
 
 async def _obtain_credential(
     config: NodeConfig,
     runtime: Runtime,
-    context: ssl.SSLContext,
     authority_pem: bytes,
-    token_secret: str = "",
-) -> None:
-    """Every try sends the same key, so a token survives a lost answer."""
-    key = generate_key()
-    public_key = key.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
-    request = CertificateRequest(public_key, token_secret)
+    key: ec.EllipticCurvePrivateKey,
+    request: CertificateRequest,
+) -> _Credential:
+    """Return the first certificate for `key` that is valid now, or else the nearest to that."""
+    context = ssl.create_default_context(cadata=authority_pem.decode())
+    expected = (Identity(Role.NODE, config.node_id, config.metro), key.public_key())
     errors: dict[str, str] = {}
+    issued: list[_Credential] = []
     for round_index in range(_ROUND_COUNT):
         await asyncio.sleep(runtime.add_jitter(round_index * _ROUND_DELAY_S))
         for address in config.enrolment_addresses:
             try:
-                certificate_pem = await _request_certificate(address, context, request)
-                if x509.load_pem_x509_certificate(certificate_pem).public_key() != key.public_key():
-                    raise ValueError("the certificate is for another key")
+                certificate = await _request_certificate(address, context, request)
+                identity = verify_certificate(certificate, authority_pem)
+                if (identity, certificate.public_key()) != expected:
+                    raise ValueError("the certificate is for another home or key")
             except (aiohttp.ClientError, TimeoutError, ValueError) as error:
                 errors[address] = f"{address}: {str(error) or 'timeout'}"
-            else:
-                write_credentials(config.credentials_directory, key, certificate_pem, authority_pem)
-                return
+                continue
+            issued.append(_Credential(key, certificate))
+            if not issued[-1].get_validity_gap_s(runtime.get_wall_time()):
+                break
+        if issued:
+            return _select_credential(issued, runtime.get_wall_time())
     raise EnrolmentError(f"no router issued a certificate: {'; '.join(errors.values())}")
 
 
 async def _request_certificate(
     address: str, context: ssl.SSLContext, request: CertificateRequest
-) -> bytes:
+) -> x509.Certificate:
     async with (
         aiohttp.ClientSession(timeout=_CALL_TIMEOUT) as session,
         session.post(
@@ -130,4 +220,4 @@ async def _request_certificate(
             raise EnrolmentError(f"{address} refused: {await response.text()}")
         if response.status != 200:
             raise ValueError(f"status {response.status}: {await response.text()}")
-        return await response.read()
+        return x509.load_pem_x509_certificate(await response.read())

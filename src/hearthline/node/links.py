@@ -1,14 +1,17 @@
-"""The links of a node: one to each router of its metro, and one to each neighbouring metro."""
+"""The links of a node: one to each router of its metro and of the neighbouring metros."""
 
 import asyncio
+import contextlib
 import logging
+import ssl
 from collections.abc import Sequence
-from typing import Protocol, TypeAlias
+from typing import Protocol
 
 from hearthline.node.config import NodeConfig
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.link import Link, Message, Network, Role
 from hearthline.protocol.messages import (
+    IDLE_LINK_TIMEOUT_S,
     LINK_TIMEOUT_S,
     MIN_PROTOCOL_VERSION,
     PROTOCOL_VERSION,
@@ -19,14 +22,15 @@ from hearthline.runtime import Runtime
 
 _MIN_REDIAL_DELAY_S = 0.2
 _MAX_REDIAL_DELAY_S = 1.0
+"""While a router is unreachable. Such a dial costs a few packets."""
+_MAX_REFUSED_DELAY_S = 300.0
+"""While a router refuses this home. Such a dial costs both ends a TLS handshake."""
 _MAX_CONCURRENT_DIALS = 8
-"""Unbounded handshakes with a large metro's routers all time out together, and never succeed."""
+"""For the own metro, and again for all neighbours. Unbounded handshakes all time out together."""
 _STABLE_LINK_S = 3.0
-"""A link that closes sooner counts as a failed dial, as with a router that is draining."""
+"""A link that closes sooner counts as a failed dial, as with a router that is stopping."""
 
 _logger = logging.getLogger(__name__)
-
-_GroupKey: TypeAlias = tuple[str, ...]
 
 
 class LinkListener(Protocol):
@@ -36,6 +40,8 @@ class LinkListener(Protocol):
 
     def handle_link_close(self, link: Link, last_heard_at: float) -> None: ...
 
+    def has_running_attempt(self, link: Link) -> bool: ...
+
 
 class Connection:
     """The `LinkHandler` of one link."""
@@ -43,13 +49,15 @@ class Connection:
     def __init__(self, link: Link, manager: "LinkManager", runtime: Runtime) -> None:
         self.link = link
         self.last_heard_at = runtime.get_time()
+        self.is_accepted = False
+        """Whether the router has sent anything but `Goodbye`."""
         self.closed = asyncio.Event()
         self.close_reason = ""
         self._manager = manager
         self._get_time = runtime.get_time
 
     def handle_message(self, message: Message) -> None:
-        self.last_heard_at = self._get_time()
+        self.last_heard_at, self.is_accepted = self._get_time(), True
         self._manager.dispatch_message(self.link, message)
 
     def handle_close(self, reason: str) -> None:
@@ -59,35 +67,44 @@ class Connection:
 
 
 class LinkManager:
-    """Dials the configured routers and the groups of the newest `Directory`.
+    """Dials the configured routers, and those in the newest `Directory` of each metro.
 
-    A link is kept even when a directory omits it, because that directory may be stale and the
-    link may carry attempts. It is only not dialled again.
+    A link is kept even when a directory omits its address, because that directory may be stale.
+    It is only not dialled again. A link to a former neighbour is closed once it has no attempt.
     """
 
     def __init__(
         self, config: NodeConfig, runtime: Runtime, network: Network, listener: LinkListener
     ) -> None:
         self.connections: dict[tuple[str, str], Connection] = {}
+        """By the router's metro and name."""
         self.errors: dict[str, str] = {}
-        """Why each address that should have a link has none."""
+        """Why each address that should have a link has none, and any fault of the certificate."""
         self._config = config
         self._runtime = runtime
         self._network = network
         self._listener = listener
-        self._dial_slots = asyncio.Semaphore(_MAX_CONCURRENT_DIALS)
-        self._groups: dict[_GroupKey, Sequence[str]] = {}
-        self._dial_tasks: dict[_GroupKey, asyncio.Task[None]] = {}
+        self._local_dials = asyncio.Semaphore(_MAX_CONCURRENT_DIALS)
+        self._neighbour_dials = asyncio.Semaphore(_MAX_CONCURRENT_DIALS)
+        self._directories: dict[str, Directory] = {}
+        self._addresses: dict[str, asyncio.Semaphore] = {}
+        self._dial_tasks: dict[str, asyncio.Task[None]] = {}
+        self._backoff_reset = asyncio.Event()
 
     def start(self) -> None:
-        self._set_directory([])
+        self._apply_directory(self._config.metro, Directory([]))
 
     def stop(self) -> None:
-        self._groups = {}
+        self._addresses = {}
         for task in self._dial_tasks.values():
             task.cancel()
         for connection in self.connections.values():
             connection.link.close("the node is stopping")
+
+    def reset_backoff(self) -> None:
+        """Dial at once every address that has no link, as after a renewal of the certificate."""
+        self._backoff_reset.set()
+        self._backoff_reset = asyncio.Event()
 
     def broadcast_message(self, message: Message) -> None:
         for connection in self.connections.values():
@@ -99,14 +116,21 @@ class LinkManager:
                 connection.link.defer(message)
 
     def close_silent_links(self, now: float) -> None:
+        """Close the links that have timed out, and the idle ones of former neighbours."""
+        has_running_attempt = self._listener.has_running_attempt
         for connection in self.connections.values():
-            if now - connection.last_heard_at > LINK_TIMEOUT_S:
-                connection.link.close(f"nothing received for {LINK_TIMEOUT_S} s")
+            link, silence_s = connection.link, now - connection.last_heard_at
+            if silence_s > IDLE_LINK_TIMEOUT_S or (
+                silence_s > LINK_TIMEOUT_S and (link.version < 2 or has_running_attempt(link))
+            ):
+                link.close(f"nothing received for {silence_s:.0f} s")
+            elif not self._is_served(link.peer.metro) and not has_running_attempt(link):
+                link.close(f"{link.peer.metro} is not a neighbour of {self._config.metro}")
 
     def dispatch_message(self, link: Link, message: Message) -> None:
         if type(message) is Directory:
-            if link.peer.metro == self._config.metro and self._groups:
-                self._set_directory(message.groups)
+            if self._addresses:
+                self._apply_directory(link.peer.metro, message)
         elif type(message) is Welcome:
             if not MIN_PROTOCOL_VERSION <= message.version <= PROTOCOL_VERSION:
                 raise ProtocolError(f"protocol version {message.version} is not supported")
@@ -115,34 +139,50 @@ class LinkManager:
             self._listener.handle_link_message(link, message)
 
     def remove_connection(self, connection: Connection) -> None:
-        key = self._get_peer_key(connection.link)
-        if self.connections.get(key) is connection:
-            del self.connections[key]
+        peer = connection.link.peer
+        if self.connections.get((peer.metro, peer.name)) is connection:
+            del self.connections[peer.metro, peer.name]
             self._listener.handle_link_close(connection.link, connection.last_heard_at)
 
-    def _set_directory(self, groups: Sequence[Sequence[str]]) -> None:
-        seeds = [[address] for address in self._config.routers]
-        self._groups = {tuple(sorted(group)): group for group in (*seeds, *groups) if group}
-        # In a random order, so that homes that start together do not all dial the same routers.
-        for key in self._runtime.rng.sample(list(self._groups), len(self._groups)):
-            if key not in self._dial_tasks:
-                self._dial_tasks[key] = self._runtime.spawn_task(self._maintain_link(key))
+    def _is_served(self, metro: str) -> bool:
+        neighbours = self._directories[self._config.metro].neighbours
+        return metro == self._config.metro or neighbours is None or metro in neighbours
 
-    async def _maintain_link(self, key: _GroupKey) -> None:
-        runtime = self._runtime
-        failure_count, delay_s = 0, _MIN_REDIAL_DELAY_S
-        while addresses := self._groups.get(key):
-            if await self._run_link(addresses[failure_count % len(addresses)]) < _STABLE_LINK_S:
-                failure_count, delay_s = failure_count + 1, min(2 * delay_s, _MAX_REDIAL_DELAY_S)
-            else:
-                failure_count, delay_s = 0, _MIN_REDIAL_DELAY_S
-            await asyncio.sleep(runtime.add_jitter(delay_s))
-        del self._dial_tasks[key]
-        for address in key:
-            self.errors.pop(address, None)
+    def _apply_directory(self, metro: str, directory: Directory) -> None:
+        self._directories[metro] = directory
+        own = self._directories[self._config.metro]
+        neighbours = own.neighbours or {}
+        self._directories = {
+            name: known
+            for name, known in self._directories.items()
+            if known is own or name in neighbours
+        }
+        groups: list[Sequence[str]] = [*neighbours.values()]
+        groups += [group for known in self._directories.values() for group in known.groups]
+        self._addresses = {address: self._neighbour_dials for group in groups for address in group}
+        for group in (self._config.routers, *own.groups):
+            self._addresses |= dict.fromkeys(group, self._local_dials)
+        # In a random order, so that homes that start together do not all dial the same routers.
+        for address in self._runtime.rng.sample(list(self._addresses), len(self._addresses)):
+            if address not in self._dial_tasks:
+                self._dial_tasks[address] = self._runtime.spawn_task(self._maintain_link(address))
+
+    async def _maintain_link(self, address: str) -> None:
+        delay_s = _MIN_REDIAL_DELAY_S
+        while address in self._addresses:
+            backoff_reset = self._backoff_reset
+            delay_s = min(2 * delay_s, await self._run_link(address))
+            if delay_s <= _MAX_REDIAL_DELAY_S:
+                await asyncio.sleep(self._runtime.add_jitter(delay_s))
+                continue
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._runtime.add_jitter(delay_s)):
+                    await backoff_reset.wait()
+        del self._dial_tasks[address]
+        self.errors.pop(address, None)
 
     async def _run_link(self, address: str) -> float:
-        """Dial `address`, wait until its router's link has closed, and return its duration."""
+        """Dial `address`, wait until its link has closed, and return the redial delay's limit."""
         opened: list[Connection] = []
 
         def create_handler(link: Link) -> Connection:
@@ -151,16 +191,22 @@ class LinkManager:
             return connection
 
         try:
-            async with self._dial_slots:
+            async with self._addresses[address]:
                 await self._network.dial(address, create_handler)
         except (OSError, ValueError) as error:
-            self._record_error(address, f"dial failed: {error!r}")
-            return 0.0
+            self._record_error(address, f"dial failed: {str(error) or type(error).__name__}")
+            is_refused = isinstance(error, ssl.SSLCertVerificationError)
+            return _MAX_REFUSED_DELAY_S if is_refused else _MAX_REDIAL_DELAY_S
         self.errors.pop(address, None)
-        opened_at = self._runtime.get_time()
-        await opened[0].closed.wait()
-        self._record_error(address, opened[0].close_reason)
-        return self._runtime.get_time() - opened_at
+        (connection,), opened_at = opened, self._runtime.get_time()
+        await connection.closed.wait()
+        is_stable = self._runtime.get_time() - opened_at >= _STABLE_LINK_S
+        if not is_stable and not connection.is_accepted:
+            reason = f"the router refused this home or its certificate ({connection.close_reason})"
+            self._record_error(address, reason)
+            return _MAX_REFUSED_DELAY_S
+        self._record_error(address, connection.close_reason)
+        return _MIN_REDIAL_DELAY_S if is_stable else _MAX_REDIAL_DELAY_S
 
     def _register_connection(self, connection: Connection) -> Connection:
         """Return the connection that serves this peer, which may be an earlier one."""
@@ -168,16 +214,12 @@ class LinkManager:
         if link.peer.role is not Role.ROUTER:
             link.close(f"expected a router, got the role {link.peer.role}")
             return connection
-        registered = self.connections.setdefault(self._get_peer_key(link), connection)
+        registered = self.connections.setdefault((link.peer.metro, link.peer.name), connection)
         if registered is connection:
             self._listener.handle_link_open(link)
         else:
             link.close("the node already has this link under another address")
         return registered
-
-    def _get_peer_key(self, link: Link) -> tuple[str, str]:
-        peer = link.peer
-        return (peer.metro, peer.name if peer.metro == self._config.metro else "")
 
     def _record_error(self, address: str, error: str) -> None:
         if self.errors.get(address) != error:

@@ -48,7 +48,9 @@ async def serve_node(config: NodeConfig) -> None:
             # Imported here, so that the watchdog does not hold these libraries in memory too.
             from hearthline.node.enrolment import renew_credentials
 
-            runtime.spawn_task(renew_credentials(config, runtime, network.reload_credentials))
+            runtime.spawn_task(
+                renew_credentials(config, runtime, agent.links, network.reload_credentials)
+            )
         try:
             await (launcher.supervise() if launcher else asyncio.Event().wait())
         finally:

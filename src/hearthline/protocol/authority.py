@@ -2,18 +2,20 @@
 
 import datetime
 import ipaddress
+import secrets
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Self
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE, ROUTER_HOSTNAME
 from hearthline.protocol.files import write_private_file
-from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.link import SERIAL_RANDOM_BITS, Identity, Role
 
 AUTHORITY_KEY_FILE = "authority-key.pem"
 """The authority's private key and certificate in one file, so that they are created at once."""
@@ -36,22 +38,20 @@ class Authority:
         name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "Hearthline authority")])
         certificate = (
             _start_certificate(name, key.public_key(), _AUTHORITY_LIFETIME, is_authority=True)
+            .serial_number(x509.random_serial_number())
             .issuer_name(name)
             .sign(key, hashes.SHA256())
         )
         authority = cls(key, certificate)
-        content = _encode_key(key) + authority.certificate_pem
+        content = encode_key(key) + authority.certificate_pem
         write_private_file(directory / AUTHORITY_KEY_FILE, content)
         return authority
 
     @classmethod
     def load(cls, directory: Path) -> Self:
         """Read the authority in `directory`, or raise `OSError` or `ValueError`."""
-        content = (directory / AUTHORITY_KEY_FILE).read_bytes()
-        key = serialization.load_pem_private_key(content, password=None)
-        if not isinstance(key, ec.EllipticCurvePrivateKey):
-            raise ValueError(f"{directory / AUTHORITY_KEY_FILE} does not hold an EC key")
-        return cls(key, x509.load_pem_x509_certificate(content))
+        path = directory / AUTHORITY_KEY_FILE
+        return cls(read_key(path), x509.load_pem_x509_certificate(path.read_bytes()))
 
     @classmethod
     def load_or_create(cls, directory: Path) -> Self:
@@ -68,6 +68,7 @@ class Authority:
         identity: Identity,
         hosts: Iterable[str] = (),
         lifetime: datetime.timedelta = CREDENTIAL_LIFETIME,
+        generation: int = 0,
     ) -> bytes:
         """Return a PEM certificate for `public_key`. The caller alone chooses its content.
 
@@ -81,6 +82,7 @@ class Authority:
         issuer_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
         builder = (
             _start_certificate(subject, public_key, lifetime, is_authority=False)
+            .serial_number(generation << SERIAL_RANDOM_BITS | secrets.randbits(SERIAL_RANDOM_BITS))
             .issuer_name(self._certificate.subject)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(issuer_id, critical=False)
@@ -100,6 +102,24 @@ class Authority:
 
 def generate_key() -> ec.EllipticCurvePrivateKey:
     return ec.generate_private_key(ec.SECP256R1())
+
+
+def read_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
+        raise ValueError(f"{path} does not hold an EC key")
+    return key
+
+
+def verify_certificate(certificate: x509.Certificate, authority_pem: bytes) -> Identity:
+    """Return the subject, or raise `ValueError` unless the authority signed it. Ignores dates."""
+    try:
+        certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(authority_pem))
+    except (InvalidSignature, TypeError, ValueError) as error:
+        raise ValueError("the certificate is from another authority") from error
+    metro, role, name = (str(attribute.value) for attribute in certificate.subject)
+    expires_at = certificate.not_valid_after_utc.timestamp()
+    return Identity(Role(role), name, metro, certificate.serial_number, expires_at)
 
 
 def read_certificate(credentials_directory: Path) -> x509.Certificate:
@@ -123,7 +143,7 @@ def write_credentials(
     authority_pem: bytes,
 ) -> None:
     write_private_file(credentials_directory / AUTHORITY_FILE, authority_pem)
-    write_private_file(credentials_directory / CREDENTIAL_FILE, certificate_pem + _encode_key(key))
+    write_private_file(credentials_directory / CREDENTIAL_FILE, certificate_pem + encode_key(key))
 
 
 def _build_subject(identity: Identity) -> x509.Name:
@@ -136,7 +156,7 @@ def _build_subject(identity: Identity) -> x509.Name:
     )
 
 
-def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+def encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
     return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
@@ -177,7 +197,6 @@ def _start_certificate(
         x509.CertificateBuilder()
         .subject_name(subject)
         .public_key(public_key)
-        .serial_number(x509.random_serial_number())
         .not_valid_before(now - CLOCK_SKEW)
         .not_valid_after(now + lifetime)
         .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), True)

@@ -33,7 +33,9 @@ def parse_identity(certificate: dict[str, Any]) -> Identity:
     """Read the identity from the result of `SSLObject.getpeercert`."""
     subject = dict(attribute for name in certificate["subject"] for attribute in name)
     role = Role(subject["organizationalUnitName"])
-    return Identity(role, subject["commonName"], subject["localityName"])
+    serial_number = int(certificate["serialNumber"], 16)
+    expires_at = ssl.cert_time_to_seconds(certificate["notAfter"])
+    return Identity(role, subject["commonName"], subject["localityName"], serial_number, expires_at)
 
 
 def generate_api_key() -> str:

@@ -1,14 +1,19 @@
 """The interface to the network, which TLS sockets and the simulator both implement."""
 
 import enum
+import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol, TypeAlias
 
 from hearthline.protocol.messages import NodeMessage
 from hearthline.protocol.peer_messages import PeerMessage
 
 Message: TypeAlias = NodeMessage | PeerMessage
+
+SERIAL_RANDOM_BITS = 64
+"""A certificate's serial number is its generation, followed by this many random bits."""
+_MAX_GENERATION = 1 << 32
 
 
 class Role(enum.StrEnum):
@@ -24,6 +29,15 @@ class Identity:
     role: Role
     name: str
     metro: str
+    serial_number: int = field(default=0, compare=False)
+    expires_at: float = field(default=math.inf, compare=False)
+    """Wall time."""
+
+    @property
+    def generation(self) -> int:
+        """Orders a home's certificates without a clock. The random numbers of 0.6.0 give 0."""
+        generation = self.serial_number >> SERIAL_RANDOM_BITS
+        return generation if generation < _MAX_GENERATION else 0
 
 
 class Link(Protocol):

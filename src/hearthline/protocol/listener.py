@@ -21,6 +21,7 @@ from hearthline.protocol.sliced_reader import SlicedReader
 
 _BACKLOG = 4096
 _ERROR_PAUSE_S = 0.1
+_LOG_INTERVAL_S = 1.0
 _HANDSHAKE_TIMEOUT_S = 10.0
 TLS_BUFFER_BYTES = 17 << 10
 """One TLS record. The default of 257 KiB in each direction is far more than a link needs."""
@@ -45,13 +46,19 @@ class Listener:
         self.transports = weakref.WeakSet[asyncio.Transport]()
         """Of the accepted connections, which outlive `close`."""
         self._accept_limit = accept_limit
+        self._next_log_at = 0.0
         self._create_protocol = create_protocol
         self._ssl_context = ssl_context
         self._loop = asyncio.get_running_loop()
         self._reader = reader or self._loop
         self._tasks: set[asyncio.Task[None]] = set()
         family, *_, socket_address = socket.getaddrinfo(*split_address(address))[0]
-        self._socket = socket.create_server(socket_address, family=family, backlog=_BACKLOG)
+        self._socket = socket.create_server(
+            socket_address,
+            family=family,
+            backlog=_BACKLOG,
+            dualstack_ipv6=family == socket.AF_INET6,
+        )
         # Accepted sockets inherit this. Transports set it only if `proto` is `IPPROTO_TCP`, and
         # here it is 0. Without it, a small frame waits up to a round trip for the previous one.
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
@@ -73,7 +80,7 @@ class Listener:
         accepted_count = 0
         for _ in range(_BACKLOG):
             try:
-                connection, _ = self._socket.accept()
+                connection, (host, *_) = self._socket.accept()
             except (BlockingIOError, ConnectionAbortedError):
                 return
             except OSError as error:
@@ -85,14 +92,14 @@ class Listener:
             if self._ssl_context and _has_peer_closed(connection):
                 connection.close()  # It gave up in the backlog, so its handshake would be wasted.
                 continue
-            task = self._loop.create_task(self._open_transport(connection))
+            task = self._loop.create_task(self._open_transport(connection, host))
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
             accepted_count += 1
             if accepted_count == self._accept_limit:
                 return
 
-    async def _open_transport(self, connection: socket.socket) -> None:
+    async def _open_transport(self, connection: socket.socket, host: str) -> None:
         buffer_bytes = TLS_BUFFER_BYTES if self._ssl_context else None
         try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
@@ -109,6 +116,10 @@ class Listener:
             # The client left, or failed the TLS handshake. The traceback holds the transport,
             # which holds the error: a cycle with the TLS buffers.
             error.__traceback__ = None
+            now = self._loop.time()
+            if isinstance(error, ssl.SSLCertVerificationError) and now >= self._next_log_at:
+                self._next_log_at = now + _LOG_INTERVAL_S
+                _logger.warning("certificate refused", extra={"host": host, "error": str(error)})
 
 
 async def abort_transports(transports: Iterable[asyncio.Transport]) -> None:

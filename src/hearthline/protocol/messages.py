@@ -157,16 +157,15 @@ class Goodbye(Fields, frozen=True, tag=3):
 
 
 class Directory(Fields, frozen=True, tag=4):
-    """Router to a node of its metro: keep one link to each group, trying addresses in order.
+    """Router to node: the link addresses of the sender's metro, each in a group of its own.
 
-    Each router of the node's metro is a group of its own. A neighbouring metro is one group.
-    A node that supports protocol 2 dials every address, and a neighbour's routers send it their
-    metro's addresses too.
+    A protocol 1 node gets it only from its own metro, with one more group for each neighbouring
+    metro, and keeps one link to each group.
     """
 
     groups: list[list[str]]
-    neighbours: list[str] | None = None
-    """The metros, besides its own, for which the node may work. None from a protocol 1 router."""
+    neighbours: dict[str, list[str]] | None = None
+    """Protocol 2, to a node of the sender's metro: addresses of each metro that it also serves."""
 
 
 class TenantCounts(Fields, frozen=True):

@@ -1,14 +1,16 @@
 """Links over TCP with mutual TLS."""
 
 import asyncio
-import contextlib
 import functools
 import logging
 import socket
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import cast
 
 import aiofastnet
+import aiohappyeyeballs
 
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.credentials import (
@@ -25,6 +27,7 @@ from hearthline.protocol.messages import Goodbye
 from hearthline.protocol.sliced_reader import SlicedReader
 
 CONNECT_TIMEOUT_S = 5.0
+"""For the TCP connection, and again for the TLS handshake."""
 MAX_WRITE_BUFFER_BYTES = 4 * MAX_FRAME_BYTES
 """A link whose peer leaves more than this unread is closed."""
 
@@ -32,6 +35,9 @@ _HANDSHAKES_PER_PASS = 8
 """Each takes a few ms, and all of a metro's homes dial a restarted router within a second."""
 _SHUTDOWN_TIMEOUT_S = 1.0
 _MAX_REASON_LENGTH = 500
+_NEXT_ADDRESS_DELAY_S = 0.25
+_resolver_threads = ThreadPoolExecutor(16, "resolver")
+"""Not the event loop's threads, in which slow lookups would delay those of the panel's host."""
 _logger = logging.getLogger(__name__)
 
 
@@ -129,7 +135,7 @@ class TlsNetwork:
 
     def __init__(self, credentials_directory: Path, source_host: str | None = None) -> None:
         self._credentials_directory = credentials_directory
-        self._source_address = (source_host, 0) if source_host else None
+        self._source_host = source_host
         self._transports: set[asyncio.Transport] = set()
         self.reload_credentials()
 
@@ -138,11 +144,12 @@ class TlsNetwork:
         self._client_context = create_client_context(self._credentials_directory)
 
     async def dial(self, address: str, create_handler: HandlerFactory) -> None:
+        connection = await self._connect_socket(address)
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             await aiofastnet.create_connection(
                 asyncio.get_running_loop(),
                 lambda: _TlsLink(create_handler, self._transports),
-                sock=await self._connect_socket(address),
+                sock=connection,
                 ssl=self._client_context,
                 server_hostname=ROUTER_HOSTNAME,
                 ssl_incoming_bio_size=TLS_BUFFER_BYTES,
@@ -160,15 +167,16 @@ class TlsNetwork:
         await abort_transports(self._transports)
 
     async def _connect_socket(self, address: str) -> socket.socket:
-        """Return a TCP connection to `address`.
+        """Return a TCP connection to the first of the host's addresses that answers."""
+        remote = await _resolve_host(*split_address(address))
+        local = await _resolve_host(self._source_host, 0) if self._source_host else None
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            return await aiohappyeyeballs.start_connection(
+                remote, local_addr_infos=local, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_S
+            )
 
-        If aiofastnet (1.2.0) opens the socket itself, a failed or cancelled handshake closes the
-        descriptor while the transport still uses it.
-        """
-        transport, _ = await asyncio.get_running_loop().create_connection(
-            asyncio.Protocol, *split_address(address), local_addr=self._source_address
-        )
-        with contextlib.closing(transport):
-            if transport.is_closing():
-                raise ConnectionResetError(f"{address} closed the connection before the handshake")
-            return cast(socket.socket, transport.get_extra_info("socket").dup())
+
+async def _resolve_host(host: str, port: int) -> Sequence[aiohappyeyeballs.AddrInfoType]:
+    """The system's resolver bounds this call. A dead nameserver costs it 5 s by default."""
+    resolve = functools.partial(socket.getaddrinfo, host, port, type=socket.SOCK_STREAM)
+    return await asyncio.get_running_loop().run_in_executor(_resolver_threads, resolve)

@@ -26,12 +26,14 @@ from hearthline.protocol.credentials import (
     hash_secret,
     parse_identity,
 )
-from hearthline.protocol.enrolment import ENROL_PATH, RENEW_PATH, CertificateRequest
+from hearthline.protocol.enrolment import ENROL_PATH, RENEW_PATH, CertificateRequest, verify_renewal
 from hearthline.protocol.link import Identity, Role
 from hearthline.router.config import EnrolmentConfig
 from hearthline.router.core import Router
 
 _MAX_BODY_BYTES = 4096
+_RENEWAL_GRACE_DAYS = 30
+"""How long after its expiry a certificate can still be renewed. It opens no link."""
 
 _logger = logging.getLogger(__name__)
 
@@ -74,15 +76,30 @@ class _Issuer:
         return self._issue_certificate(registry.tokens[token_hash].node_id, public_key, "enrolled")
 
     async def renew_certificate(self, request: web.Request) -> web.Response:
-        router, certificate = self._router, request.get_extra_info("peercert")
-        peer = parse_identity(certificate) if certificate else None
-        if not peer or peer.role is not Role.NODE or peer.metro != router.config.metro:
-            raise web.HTTPForbidden(
-                text=f"renewal needs the certificate of a home in {router.config.metro}"
-            )
-        _, public_key = await _read_request(request)
+        body, public_key = await _read_request(request)
+        peer = self._authenticate_home(request, body)
         (await self._read_registry()).check_home(peer.name)
         return self._issue_certificate(peer.name, public_key, "renewed")
+
+    def _authenticate_home(self, request: web.Request, body: CertificateRequest) -> Identity:
+        """A protocol 1 home presents its certificate in the TLS handshake, not in `body`."""
+        metro = self._router.config.metro
+        refusal = f"renewal needs the certificate of a home in {metro}"
+        try:
+            if certificate := request.get_extra_info("peercert"):
+                peer = parse_identity(certificate)
+            else:
+                peer = verify_renewal(body, self._authority.certificate_pem)
+        except ValueError as error:
+            raise web.HTTPForbidden(text=f"{refusal}: {error}") from error
+        if peer.role is not Role.NODE or peer.metro != metro:
+            raise web.HTTPForbidden(text=refusal)
+        if self._router.runtime.get_wall_time() > peer.expires_at + _RENEWAL_GRACE_DAYS * 86_400:
+            raise web.HTTPForbidden(
+                text=f"the certificate of {peer.name} expired over {_RENEWAL_GRACE_DAYS} days ago; "
+                "enrol the home with a new token"
+            )
+        return peer
 
     async def _read_registry(self) -> Registry:
         """Anyone can reach this port, so together its callers get one cheap read at a time."""
