@@ -1,42 +1,85 @@
 """The configuration file of `hearthline node`."""
 
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, TypeAlias
 
 import msgspec
+from msgspec.structs import force_setattr, replace
 
-from hearthline.config import Address, Config, Name, PositiveFloat
+from hearthline.config import Address, Config, Name
 from hearthline.protocol.addresses import check_addresses
 from hearthline.protocol.messages import MAX_COUNT, MAX_GPU_COUNT
 
 _Rate = Annotated[float, msgspec.Meta(ge=1, le=1_000_000)]
+EngineKind: TypeAlias = Literal["llama-server", "vllm", "ollama"]
+
+DEFAULT_SLOTS = 4
+DEFAULT_CONTEXT_TOKENS = 16_384
+"""With `DEFAULT_SLOTS`, an 8B model and an 8-bit KV cache, this fits a GPU of 12 GB."""
+
+_FIRST_ENGINE_PORT = 18_600
 
 
-class EngineConfig(Config, frozen=True, omit_defaults=True):
-    """One GPU and the OpenAI-compatible server that runs on it."""
+class EngineConfig(Config, frozen=True, omit_defaults=True, kw_only=True):
+    """One GPU and the inference server that runs on it."""
 
-    url: Annotated[str, msgspec.Meta(pattern=r"^http://[!-~]+$")]
-    """The server's root, without `/v1`."""
+    kind: EngineKind | None = None
+    """None is any OpenAI-compatible server. The agent then recognizes the known kinds itself."""
     model: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
-    slots: Annotated[int, msgspec.Meta(ge=1, le=256)]
-    context_tokens: Annotated[int, msgspec.Meta(ge=1, le=MAX_COUNT)]
+    url: Annotated[str, msgspec.Meta(pattern=r"^http://[!-~]+$")] = ""
+    """The server's root, without `/v1`. A managed engine has a default on loopback."""
+    slots: Annotated[int, msgspec.Meta(ge=1, le=256)] = 0
+    """An upper limit: the engine may report fewer. 0, until it is resolved, is the engine's own."""
+    context_tokens: Annotated[int, msgspec.Meta(ge=1, le=MAX_COUNT)] = 0
+    """Of each slot. An upper limit, like `slots`."""
     idle_watts: Annotated[float, msgspec.Meta(ge=0)]
-    watts_per_slot: PositiveFloat
-    prefill_tokens_per_s: _Rate
-    """A first estimate. The agent learns the real rate."""
-    decode_tokens_per_s: _Rate
-    """A first estimate. The agent learns the real rate."""
     active_watts: Annotated[float, msgspec.Meta(ge=0)] | None = None
     """The least that a working GPU draws above `idle_watts`. None is the draw of all slots."""
+    watts_per_slot: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    prefill_tokens_per_s: _Rate = 2000.0
+    """A first estimate. The agent learns the real rate."""
+    decode_tokens_per_s: _Rate = 60.0
+    """A first estimate. The agent learns the real rate."""
+    model_path: Path | None = None
+    """The model's weights. With it the engine is managed: the watchdog runs it."""
+    program: str | None = None
+    """A managed engine's executable, if it is not the usual name on `PATH`."""
+    arguments: tuple[str, ...] = ()
+    """Appended to a managed engine's command."""
+    environment: dict[str, str] = msgspec.field(default_factory=dict)
+    """Added to a managed engine's environment."""
     pid_path: Path | None = None
-    """A file with the engine's process ID, which the watchdog signals."""
+    """A file with the process ID of an engine that is not managed, which the watchdog signals."""
     health_path: Annotated[str, msgspec.Meta(pattern=r"^/[!-~]*$")] = "/health"
     active_requests_metric: str | None = None
     """A gauge in the engine's `/metrics`. It reveals work that outlives its connection."""
     stall_timeout_s: Annotated[float, msgspec.Meta(ge=2)] = 10.0
     """Longest silence of a generation, beyond what the GPU's prefills explain."""
     extra_request_fields: dict[str, Any] = msgspec.field(default_factory=dict)
-    """Added to each request, such as llama-server's `return_progress`."""
+    """Added to each request."""
+
+    @property
+    def is_managed(self) -> bool:
+        return self.model_path is not None
+
+    def __post_init__(self) -> None:
+        if self.is_managed:
+            self._require_keys("with `model_path`", "kind")
+            if self.pid_path:
+                raise ValueError("`pid_path` and `model_path` exclude each other")
+        else:
+            self._require_keys("without `model_path`", "url")
+            if self.program or self.arguments or self.environment:
+                raise ValueError("`program`, `arguments` and `environment` need `model_path`")
+        if self.kind is None:
+            self._require_keys("without `kind`", "slots", "context_tokens")
+        if not self.active_watts:
+            self._require_keys("without `active_watts`", "watts_per_slot", "slots")
+
+    def _require_keys(self, condition: str, *keys: str) -> None:
+        for key in keys:
+            if not getattr(self, key):
+                raise ValueError(f"`{key}` is required {condition}")
 
 
 class NodeConfig(Config, frozen=True, omit_defaults=True):
@@ -63,6 +106,13 @@ class NodeConfig(Config, frozen=True, omit_defaults=True):
     "off" saves a process, but then a hung agent or engine can overrun a reclaim. It is for fake
     engines that share a process and so cannot be signalled (journal/power-lease.md).
     """
+    engine_user: str = "nobody"
+    """The user that runs managed engines. It should have no access to `credentials_directory`."""
 
     def __post_init__(self) -> None:
         check_addresses(*self.routers, *self.enrolment_addresses)
+        engines = tuple(
+            replace(engine, url=engine.url or f"http://127.0.0.1:{_FIRST_ENGINE_PORT + index}")
+            for index, engine in enumerate(self.engines)
+        )
+        force_setattr(self, "engines", engines)
