@@ -46,6 +46,7 @@ class _StreamPosition:
     request_id: str = ""
     attempt: int = 1
     last_sequence: int = -1
+    has_chunk: bool = False
     has_finish_reason: bool = False
 
 
@@ -141,7 +142,7 @@ class Client:
                     self._prepare_retry(error, retries)
                     is_reconnecting = bool(position.request_id)
                     continue
-                had_output = position.last_sequence >= 0
+                had_output = position.has_chunk
                 position = _StreamPosition(position.request_id, _get_fields(error)["next_attempt"])
                 if had_output:
                     yield Restart(position.request_id, position.attempt)
@@ -184,6 +185,9 @@ def _read_chunks(
 ) -> Iterator[ChatCompletionChunk]:
     for chunk in stream:
         numbers = (chunk.model_extra or {})["hearthline"]
+        if numbers["sequence"] < 0 and position.has_chunk:
+            continue  # A resumption before chunk 0 repeats the chunk that has only the role.
+        position.has_chunk = True
         position.attempt, position.last_sequence = numbers["attempt"], numbers["sequence"]
         position.has_finish_reason |= any(choice.finish_reason for choice in chunk.choices)
         yield chunk

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from hearthline.journal.records import Mode
 from hearthline.protocol.errors import RequestError
+from hearthline.protocol.events import ChunkSanitizer
 from hearthline.router import failures
-from tests.support.api import MESSAGES, MODEL, REQUEST_ID, USAGE, parse_sse
+from tests.support.api import MESSAGES, MODEL, REQUEST_ID, USAGE, build_chunk, parse_sse
 
 CHAT = "/v1/chat/completions"
 REQUEST = {"model": MODEL, "messages": MESSAGES}
@@ -33,10 +34,32 @@ async def test_acknowledgement_carries_the_id_and_the_deadline(http, service):
     assert service.submissions[0].mode is Mode.STREAMING
 
 
-async def test_body_reaches_the_service_byte_for_byte_before_the_cache_salt(http, service):
-    body = json.dumps(REQUEST | {"top_k": 20}, indent=3).encode()
+async def test_engine_gets_the_last_value_of_a_repeated_key_only(http, service):
+    body = b'{"n":4,"top_k":1,%b' % json.dumps(REQUEST | {"n": 1, "top_k": 20}).encode()[1:]
     await http.post(CHAT, data=body)
-    assert service.submissions[0].prompt.body.startswith(body[:-1] + b',"cache_salt":')
+    pairs = json.loads(service.submissions[0].prompt.body, object_pairs_hook=list)
+    assert [key for key, _ in pairs] == ["model", "messages", "top_k", "cache_salt"]
+    assert dict(pairs)["top_k"] == 20
+
+
+async def test_first_chunk_has_no_logprobs_in_any_replay(http, service):
+    logprobs = {"content": [{"token": "a", "logprob": -1.0}]}
+    chunk = build_chunk({"content": "a"}, logprobs=logprobs)
+    service.events[0] = ChunkSanitizer().sanitize_chunk(chunk, is_last=False)
+    role, first, *rest = await read_stream(http)
+    assert role["choices"] == [{"index": 0, "delta": {"role": "assistant"}, "finish_reason": None}]
+    assert first["choices"][0]["delta"] == {"content": "a"}
+    assert await read_stream(http, "attempt=1") == [role, first, *rest]
+    assert await read_stream(http, "attempt=1&starting_after=0") == rest
+
+
+async def test_logprobs_get_a_token_limit_that_fits_the_output_limit(http, service):
+    request = REQUEST | {"logprobs": True, "max_tokens": 4000}
+    assert (await http.post(CHAT, json=request)).status == 200
+    response = await http.post(CHAT, json=request | {"top_logprobs": 20})
+    assert (response.status, (await response.json())["error"]["param"]) == (400, "max_tokens")
+    await http.post(CHAT, json=request | {"top_logprobs": 20, "max_tokens": None})
+    assert 1000 < json.loads(service.submissions[-1].prompt.body)["max_tokens"] < 2000
 
 
 async def test_chunks_are_numbered_and_usage_comes_last(http, service):

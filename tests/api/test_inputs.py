@@ -29,8 +29,8 @@ def build_body(byte_count):
 
 @pytest.mark.parametrize(
     "body",
-    [b"", b"{", b"[]", b"null", b'{"a":"\xff"}', b'{"a":"\\ud800"}', b'{"a":' + b"[" * 100_000],
-    ids=["empty", "cut", "array", "null", "not-utf8", "surrogate", "deep"],
+    [b"", b"{", b"[]", b"null", b'{"a":"\xff"}', b'{"a":"\0\\ud800"}', b'{"a":' + b"[" * 100_000],
+    ids=["empty", "cut", "array", "null", "not-utf8", "nul", "deep"],
 )
 async def test_malformed_json_is_a_400(http, body):
     error = await read_error(await http.post(CHAT, data=body), 400)
@@ -55,6 +55,8 @@ async def test_malformed_json_is_a_400(http, body):
         ({"stream_options": {"include_usage": 1}}, "stream_options.include_usage"),
         ({"max_tokens": 0}, "max_tokens"),
         ({"n": 2}, "n"),
+        ({"top_kk": 2}, "top_kk"),
+        ({"service_tier": "gold"}, "service_tier"),
     ],
 )
 async def test_invalid_field_is_named(http, service, fields, param):
@@ -169,9 +171,12 @@ _RICH_REQUESTS = {
     | {
         "messages": [
             {"role": "user", "content": [{"type": "text", "text": "a"}]},
-            {"role": "assistant", "tool_calls": [{"id": "c"}]},
+            {
+                "role": "assistant",
+                "tool_calls": [{"id": "c", "function": {"name": "f", "arguments": "{}"}}],
+            },
         ],
-        "tools": [_TOOL],
+        "tools": [{"type": "function", "function": _TOOL}],
         "stream_options": {"include_usage": True},
     },
     "/v1/responses": {

@@ -22,6 +22,7 @@ from tests.support.api import (
 RESPONSES = "/v1/responses"
 REQUEST = {"model": MODEL, "input": "Hello"}
 TOOL = {"type": "function", "name": "get_weather", "parameters": {"type": "object"}, "strict": True}
+REMOTE_IMAGE = {"type": "input_image", "image_url": "http://camera.invalid/a.png"}
 MIXED_EVENTS = [
     build_chunk({"role": "assistant", "reasoning_content": "Think."}),
     "Let me ",
@@ -45,7 +46,7 @@ async def read_stream(http):
     return parse_sse(await (await http.post(RESPONSES, json=REQUEST | {"stream": True})).read())
 
 
-async def test_request_is_translated_and_unknown_fields_pass_through(sdk, service):
+async def test_request_is_translated_to_chat_completions(sdk, service):
     call = {"type": "function_call", "call_id": "c", "name": "get_weather", "arguments": "{}"}
     await sdk.responses.create(
         model=MODEL,
@@ -118,6 +119,9 @@ async def test_structured_output_is_requested_and_parsed(sdk, service):
         ({"input": [{"type": "reasoning"}]}, "input"),
         ({"input": None}, "input"),
         ({"n": 2}, "n"),
+        ({"n_cmpl": 2}, "n_cmpl"),
+        ({"metadata": {"key": "x" * 513}}, "metadata[...]"),
+        ({"input": [{"role": "user", "content": [REMOTE_IMAGE]}]}, "input[0].content[0]"),
     ],
 )
 async def test_unsupported_field_is_named_in_a_400(http, service, fields, param):
@@ -198,3 +202,30 @@ async def test_abandonment_is_an_error_even_before_the_resume_position(http, ser
     (event,) = parse_sse(await response.read())
     assert (event["type"], event["sequence_number"]) == ("error", 100)
     assert event["error"]["next_attempt"] == 2
+
+
+@pytest.mark.parametrize(
+    ("delta", "expected_part"),
+    [
+        ({"refusal": "No."}, {"type": "refusal", "refusal": "No."}),
+        ({"content": ""}, {"type": "output_text", "text": ""}),
+    ],
+)
+async def test_refusal_or_empty_answer_is_a_message(http, sdk, service, delta, expected_part):
+    service.events = [build_chunk({"role": "assistant", **delta}, "stop")]
+    pydantic.TypeAdapter(list[ResponseStreamEvent]).validate_python(await read_stream(http))
+    async with sdk.responses.stream(**REQUEST) as stream:
+        streamed = await stream.get_final_response()
+    for response in (streamed, await sdk.responses.retrieve(REQUEST_ID)):
+        (message,) = response.output
+        assert message.content[0].to_dict().items() >= expected_part.items()
+
+
+async def test_long_settings_reach_the_engine_but_are_not_stored_with_the_outcome(sdk, service):
+    instructions = "x" * 50_000
+    response = await sdk.responses.create(
+        **REQUEST, instructions=instructions, tools=[TOOL], store=False
+    )
+    assert (response.instructions, len(response.tools), response.store) == (None, 1, False)
+    assert get_engine_request(service)["messages"][0]["content"] == instructions
+    assert len(service.submissions[0].api_context) < 1000

@@ -25,6 +25,7 @@ from tests.support.scripted_engine import (
 )
 from tests.support.sdk import expect_error, fetch_text, join_text, read_until_error, resume_chat
 
+PRIVATE_FIELDS = {"user": "u", "safety_identifier": "s", "metadata": {"k": "v"}, "store": True}
 FINISH = build_chunk_fields({}, "stop")
 
 
@@ -59,9 +60,12 @@ def generate_incompressible_text(length):
     return base64.b85encode(random.Random(length).randbytes(length)).decode()[:length]
 
 
-def create_chat(client, script, **fields):
+def create_chat(client, script, extra_body=(), **fields):
     return client.chat.completions.create(
-        model=MODEL, messages=MESSAGES, user=script.label, **fields
+        model=MODEL,
+        messages=MESSAGES,
+        extra_body=dict(extra_body, fake_label=script.label),
+        **fields,
     )
 
 
@@ -98,7 +102,7 @@ def test_interleaved_tool_calls_are_valid_in_both_apis(engine, client, other_cli
     chunks = map(build_chunk_fields, build_tool_call_deltas())
     script = engine.add_script(build_stream(*chunks, build_chunk_fields({}, "tool_calls")))
     expected = [("call_0", '{"c":"Oslo"}'), ("call_1", '{"c":"Rome"}')]
-    request = {"model": MODEL, "user": script.label}
+    request = {"model": MODEL, "extra_body": {"fake_label": script.label}}
     with client.chat.completions.stream(**request, messages=MESSAGES) as stream:
         streamed = stream.get_final_completion()
     for completion in (streamed, other_client.chat.completions.retrieve(streamed.id)):
@@ -110,18 +114,34 @@ def test_interleaved_tool_calls_are_valid_in_both_apis(engine, client, other_cli
     assert [(call.call_id, call.arguments) for call in calls] == expected
 
 
-def test_unknown_fields_and_reasoning_pass_in_both_directions(engine, client, other_client):
+def test_only_known_fields_pass_in_either_direction(engine, client, other_client):
     thoughts = [build_chunk_fields({"reasoning_content": text}) for text in ("Hm", "m.")]
     finish = build_chunk_fields({}, "stop", stop_reason=7) | {"timings": {"prompt_n": 3}}
     script = engine.add_script(build_stream(*thoughts, build_text("Yes"), finish))
     fields = {"top_k": 20, "chat_template_kwargs": {"enable_thinking": False}}
-    chunks, completion = stream_and_fetch(client, other_client, script, extra_body=fields)
+    chunks, completion = stream_and_fetch(
+        client, other_client, script, extra_body=fields, **PRIVATE_FIELDS
+    )
+    assert not script.requests[0].keys() & PRIVATE_FIELDS.keys()
     assert script.requests[0].items() >= fields.items()
     deltas = [chunk.choices[0].delta.to_dict() for chunk in chunks]
     assert "".join(delta.get("reasoning_content", "") for delta in deltas) == "Hmm."
     assert completion.choices[0].message.reasoning_content == "Hmm."
     for result in (chunks[-1], completion):
-        assert (result.choices[0].stop_reason, result.timings) == (7, {"prompt_n": 3})
+        assert result.choices[0].stop_reason == 7
+        assert "timings" not in result.to_dict()
+
+
+def test_whole_tool_calls_without_an_index_stay_separate(engine, client, other_client):
+    calls = [
+        {"id": name, "type": "function", "function": {"name": "f", "arguments": f'{{"{name}":1}}'}}
+        for name in "ab"
+    ]
+    chunks = [build_chunk_fields({"tool_calls": [call]}) for call in calls]
+    script = engine.add_script(build_stream(*chunks, build_chunk_fields({}, "tool_calls")))
+    chunks, completion = stream_and_fetch(client, other_client, script)
+    assert [chunk.choices[0].delta.tool_calls[0].index for chunk in chunks[:2]] == [0, 1]
+    assert completion.to_dict()["choices"][0]["message"]["tool_calls"] == calls
 
 
 @pytest.mark.parametrize("include_usage", [True, False])
@@ -145,8 +165,8 @@ def test_token_logprob_and_finish_reason_in_one_chunk(engine, client, other_clie
     script = engine.add_script(build_stream(chunk))
     chunks, completion = stream_and_fetch(client, other_client, script, max_tokens=1, logprobs=True)
     assert join_text(chunks) == completion.choices[0].message.content == "a"
-    for choice in (chunks[0].choices[0], completion.choices[0]):
-        assert choice.logprobs.to_dict() == logprobs
+    for choice in (chunks[1].choices[0], completion.choices[0]):
+        assert choice.logprobs.to_dict() == logprobs | {"refusal": None}
     assert chunks[-1].choices[0].finish_reason == completion.choices[0].finish_reason == "length"
 
 
@@ -177,14 +197,14 @@ def test_context_overflows_fail_once_each_and_harm_no_node(engine, client, other
 @pytest.mark.parametrize(
     ("path", "fields", "padded_key"),
     [
-        ("/chat/completions", {"messages": MESSAGES}, "padding"),
+        ("/chat/completions", {"messages": MESSAGES}, "fake_padding"),
         ("/responses", {"input": "Hello"}, "instructions"),
     ],
     ids=["chat", "responses"],
 )
 def test_body_at_the_limit_reaches_the_engine(engine, client, path, fields, padded_key):
     script = engine.add_script(build_text_stream("a"))
-    request = {"model": MODEL, "user": script.label, **fields, padded_key: ""}
+    request = {"model": MODEL, "fake_label": script.label, **fields, padded_key: ""}
     padding = generate_incompressible_text(MAX_BODY_BYTES - len(json.dumps(request)))
     body = json.dumps(request | {padded_key: padding}).encode()
     assert len(body) == MAX_BODY_BYTES

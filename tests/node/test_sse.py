@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from hearthline.node.chunks import ChunkTranslator, EngineError
 from hearthline.node.output import Output, OutputTooLargeError
 from hearthline.node.sse import SseDecoder
-from hearthline.protocol.events import MAX_OUTPUT_BYTES, Chunk, sanitize_chunk
+from hearthline.protocol.events import MAX_OUTPUT_BYTES, Chunk, ChunkSanitizer
 
 FUZZ = settings(derandomize=True, max_examples=200, deadline=None, database=None)
 READ_SIZES = st.lists(st.integers(1, 9), min_size=1, max_size=5)
@@ -92,5 +92,5 @@ def test_any_chunks_give_an_engine_error_or_events_that_a_router_accepts(chunks)
     translator.finish_stream()
     for index, event in enumerate(output.events):
         if isinstance(event, Chunk):
-            sanitize_chunk(event, is_last=index == len(output.events) - 1)
+            ChunkSanitizer().sanitize_chunk(event, is_last=index == len(output.events) - 1)
         assert (isinstance(event, Chunk) and b'"role"' in event.json) == (index == 0)

@@ -3,15 +3,32 @@ import json
 import pytest
 
 from hearthline.protocol.errors import ProtocolError
-from hearthline.protocol.events import Chunk, TokenCounts, sanitize_chunk, sanitize_usage
+from hearthline.protocol.events import (
+    Chunk,
+    ChunkSanitizer,
+    TokenCounts,
+    decode_usage,
+    encode_usage,
+    sanitize_usage,
+)
 
 
 def test_line_breaks_between_json_tokens_are_removed():
     raw = b'{"choices":[{"delta":\n\n{"content":"a\\n\\ndata: [DONE]"}}],\r\n"x":1}'
-    sanitized = sanitize_chunk(Chunk(raw), is_last=False).json
+    sanitized = ChunkSanitizer().sanitize_chunk(Chunk(raw), is_last=False).json
     assert b"\n" not in sanitized
     assert b"\r" not in sanitized
-    assert json.loads(sanitized) == json.loads(raw)
+    assert json.loads(sanitized)["choices"][0]["delta"]["content"] == "a\n\ndata: [DONE]"
+
+
+def test_only_known_fields_of_a_chunk_remain():
+    extras = {"timings": {"cache_n": 31}, "error": {}, "hearthline": {"attempt": 9}, "id": "x"}
+    fields = {"choices": [{"delta": {"content": "a", **extras}, **extras}], **extras}
+    chunk = ChunkSanitizer().sanitize_chunk(Chunk(json.dumps(fields).encode()), is_last=False)
+    delta = {"role": "assistant", "content": "a"}
+    assert json.loads(chunk.json) == {
+        "choices": [{"index": 0, "delta": delta, "finish_reason": None}]
+    }
 
 
 @pytest.mark.parametrize(
@@ -20,10 +37,10 @@ def test_line_breaks_between_json_tokens_are_removed():
         (b'{"choices":[]}\n\ndata: [DONE]', False, "invalid chunk"),
         (b'{"choices":[{"delta":{"content":"\xff"}}]}', False, "invalid chunk"),
         (b"[" * 100_000, False, "invalid chunk"),
+        (b'{"x":' + b"[" * 100_000, False, "invalid chunk"),
         (b'{"choices":[{"delta":[]}]}', False, "invalid chunk"),
-        (b'{"choices":[],"error":{}}', False, "reserved keys"),
-        (b'{"choices":[],"hearthline":{"attempt":9}}', False, "reserved keys"),
-        (b'{"choices":[{},{}]}', False, "2 choices"),
+        (b'{"choices":[{},{}]}', False, "length <= 1"),
+        (b'{"choices":[{"index":1}]}', False, "index"),
         (b'{"choices":[{"finish_reason":"stop"}]}', False, "finish_reason"),
         (b'{"choices":[{"delta":{}}]}', True, "finish_reason"),
     ],
@@ -31,16 +48,36 @@ def test_line_breaks_between_json_tokens_are_removed():
 )
 def test_invalid_chunk_is_refused(raw, is_last, expected_message):
     with pytest.raises(ProtocolError, match=expected_message):
-        sanitize_chunk(Chunk(raw), is_last=is_last)
+        ChunkSanitizer().sanitize_chunk(Chunk(raw), is_last=is_last)
 
 
-def test_usage_keeps_unknown_fields():
-    usage, counts = sanitize_usage(b'{"prompt_tokens":3,\n"completion_tokens":2,"x":{"y":1}}')
-    assert usage == b'{"prompt_tokens":3,"completion_tokens":2,"x":{"y":1}}'
-    assert counts == TokenCounts(3, 2)
+def test_usage_is_rebuilt_from_its_counts():
+    counts = decode_usage(
+        b'{"prompt_tokens":3,\n"completion_tokens":2,"total_tokens":99,"x":{"y":1},'
+        b'"prompt_tokens_details":{"cached_tokens":7},'
+        b'"completion_tokens_details":{"reasoning_tokens":1}}'
+    )
+    assert json.loads(encode_usage(counts)) == {
+        "prompt_tokens": 3,
+        "completion_tokens": 2,
+        "total_tokens": 5,
+        "prompt_tokens_details": {"cached_tokens": 3},
+        "completion_tokens_details": {"reasoning_tokens": 1},
+    }
+
+
+@pytest.mark.parametrize(
+    ("cached_tokens", "link_version", "expected_tokens"),
+    [(33, 2, 0), (900, 1, 0), (256, 2, 256), (383, 2, 256)],
+)
+def test_cached_tokens_are_whole_blocks_and_absent_for_protocol_1(
+    cached_tokens, link_version, expected_tokens
+):
+    usage, counts = sanitize_usage(encode_usage(TokenCounts(1000, 1, cached_tokens)), link_version)
+    assert decode_usage(usage) == counts == TokenCounts(1000, 1, expected_tokens)
 
 
 @pytest.mark.parametrize("usage", [b"", b"[]", b'{"prompt_tokens":-1}', b" " * 5000 + b"{}"])
 def test_invalid_usage_is_refused(usage):
     with pytest.raises(ProtocolError, match="usage"):
-        sanitize_usage(usage)
+        decode_usage(usage)

@@ -49,8 +49,9 @@ def connect_node(fleet, gpu_count=1, **fields):
 async def test_output_limit_applies_to_chunks_as_reencoded(fleet):
     node = connect_node(fleet)
     Attempt(node, 1, lambda: None)
-    # Each `1e15` becomes `1000000000000000.0`.
-    chunk = Chunk(b'{"choices":[],"numbers":[%b0]}' % (b"1e15," * (MAX_OUTPUT_BYTES // 10)))
+    # Each `{}` becomes `{"index":0,"function":{}}`.
+    calls = b"{}," * (MAX_OUTPUT_BYTES // 20)
+    chunk = Chunk(b'{"choices":[{"delta":{"tool_calls":[%b{}]}}]}' % calls)
     with pytest.raises(ProtocolError, match="output exceeds"):
         node.handle_message(Events(1, 0, [chunk]))
 

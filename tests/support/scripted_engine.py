@@ -37,7 +37,7 @@ def build_error_reply(status: int, error: dict[str, Any]) -> list[Step]:
 
 @dataclass
 class Script:
-    """The replies to successive calls with `user` set to `label`. The last one repeats."""
+    """The replies to successive calls with `fake_label` set to `label`. The last one repeats."""
 
     replies: Sequence[Sequence[Step]]
     label: str = field(default_factory=lambda: uuid.uuid4().hex)
@@ -66,7 +66,7 @@ class _Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        script = self.server.scripts[request["user"]]
+        script = self.server.scripts[request["fake_label"]]
         reply = script.replies[min(len(script.requests), len(script.replies) - 1)]
         script.requests.append(request)
         self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

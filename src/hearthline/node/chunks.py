@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from hearthline.node.interfaces import EngineListener, JsonObject
-from hearthline.protocol.events import ENVELOPE_KEYS
+from hearthline.protocol.events import ENVELOPE_KEYS, validate_chunk
 from hearthline.protocol.messages import StopReason
 
 _ENGINE_FAULT_STATUSES = frozenset({401, 403, 404, 405, 407, 408, 429})
@@ -123,4 +123,8 @@ class ChunkTranslator:
         reason = choice.get("finish_reason")
         if reason is not None and (type(reason) is not str or reason in _FAILED_FINISH_REASONS):
             raise EngineError(f"the engine's finish_reason is {reason!r}")
+        try:
+            validate_chunk({**fields, "choices": choices})
+        except ValueError as error:
+            raise EngineError(f"the engine sent an invalid chunk: {error}") from error
         return fields, choice

@@ -1,7 +1,7 @@
 """The wire format of Chat Completions."""
 
 from collections.abc import Sequence
-from typing import Annotated, Any
+from typing import Any
 
 import msgspec
 from aiohttp import web
@@ -9,66 +9,32 @@ from aiohttp import web
 from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
+from hearthline.protocol.validation import validate_fields
 from hearthline.router.api.completions import encode_completion
-from hearthline.router.api.endpoints import Endpoints, ParsedRequest, get_failure_status
-from hearthline.router.api.errors import create_invalid_request_error, render_error
-from hearthline.router.api.inputs import RetrieveQuery, validate_fields
+from hearthline.router.api.endpoints import Endpoints, get_failure_status
+from hearthline.router.api.errors import render_error
+from hearthline.router.api.inputs import RetrieveQuery
+from hearthline.router.api.parsing import ParsedRequest, RouterOptions
 from hearthline.router.requests.interfaces import Cursor
 
 DEFAULT_WAIT_S = 30.0
-MAX_MESSAGE_COUNT = 4096
-"""Bounds the time for which one request's validation and hashing block the event loop."""
 
-TokenLimit = Annotated[int, msgspec.Meta(ge=1)]
-
+_ROLE_CHUNK = b'"choices":[{"index":0,"delta":{"role":"assistant"},"finish_reason":null}]'
 _encode_json = msgspec.json.Encoder().encode
-
-
-class _ContentPart(msgspec.Struct, gc=False):
-    type: str
-    text: str | None = None
-
-
-class _Message(msgspec.Struct, gc=False):
-    role: Annotated[str, msgspec.Meta(min_length=1)]
-    content: str | list[_ContentPart] | None = None
 
 
 class _StreamOptions(msgspec.Struct, gc=False):
     include_usage: bool | None = None
 
 
-class ChatRequest(msgspec.Struct, gc=False):
-    """The fields that the router or the node reads, or that are often wrong.
-
-    The engine validates all others.
-    """
-
-    model: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
-    messages: Annotated[list[_Message], msgspec.Meta(min_length=1, max_length=MAX_MESSAGE_COUNT)]
-    stream: bool | None = None
+class _ChatOptions(RouterOptions, kw_only=True):
     stream_options: _StreamOptions | None = None
-    n: Annotated[int, msgspec.Meta(ge=1)] | None = None
-    max_tokens: TokenLimit | None = None
-    max_completion_tokens: TokenLimit | None = None
-    temperature: Annotated[float, msgspec.Meta(ge=0)] | None = None
-    top_p: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
-    tools: list[dict[str, Any]] | None = None
 
 
-def validate_chat_request(fields: dict[str, Any]) -> ChatRequest:
-    request = validate_fields(fields, ChatRequest)
-    if request.n not in (None, 1):
-        raise create_invalid_request_error(
-            "`n` must be 1. Send one request for each choice.", "n", "unsupported_parameter"
-        )
-    for index, message in enumerate(request.messages):
-        if message.content is None and message.role != "assistant":
-            param = f"messages[{index}].content"
-            raise create_invalid_request_error(
-                f"`{param}` is required unless the role is `assistant`.", param
-            )
-    return request
+def parse_chat_request(fields: dict[str, Any]) -> ParsedRequest:
+    options = validate_fields(fields, _ChatOptions)
+    include_usage = bool(options.stream_options and options.stream_options.include_usage)
+    return ParsedRequest(options, fields, include_usage=include_usage)
 
 
 class ChatRenderer:
@@ -99,6 +65,8 @@ class ChatRenderer:
                     b'%b%b},"finish_reason":null}],"hearthline":{"attempt":%d,"sequence":%d}}\n\n'
                     % (self._text_head, _encode_json(event), attempt, sequence)
                 )
+            elif not sequence and b'"logprobs":{' in event.json:
+                frames.append(self._render_role_separately(event.json, attempt))
             else:
                 frames.append(self._render_chunk(event.json[1:-1], attempt, sequence))
             sequence += 1
@@ -114,6 +82,15 @@ class ChatRenderer:
     def render_failure(self, failure: Failure, *, is_final: bool) -> bytes:
         return b"event: error\ndata: %b\n\n" % _encode_json({"error": render_error(failure)})
 
+    def _render_role_separately(self, first_chunk: bytes, attempt: int) -> bytes:
+        """The Node SDK duplicates the log probabilities of a stream's first chunk."""
+        fields = msgspec.json.decode(first_chunk)
+        fields["choices"][0]["delta"].pop("role", None)
+        members = _encode_json(fields)[1:-1]
+        return self._render_chunk(_ROLE_CHUNK, attempt, -1) + self._render_chunk(
+            members, attempt, 0
+        )
+
     def _render_chunk(self, members: bytes, attempt: int, sequence: int) -> bytes:
         position = b'"hearthline":{"attempt":%d,"sequence":%d}' % (attempt, sequence)
         return b"%b%b,%b}\n\n" % (self._head, members, position)
@@ -123,14 +100,8 @@ class ChatEndpoints(Endpoints):
     path = "/v1/chat/completions"
     deleted_object = "chat.completion.deleted"
 
-    def _parse_request(self, fields: dict[str, Any], body: bytes) -> ParsedRequest:
-        request = validate_chat_request(fields)
-        return ParsedRequest(
-            engine_request=fields,
-            engine_body=body,
-            is_streaming=bool(request.stream),
-            include_usage=bool(request.stream_options and request.stream_options.include_usage),
-        )
+    def _parse_request(self, fields: dict[str, Any]) -> ParsedRequest:
+        return parse_chat_request(fields)
 
     def _create_cursor(self, query: RetrieveQuery) -> Cursor:
         return Cursor(query.attempt, query.starting_after + 1)

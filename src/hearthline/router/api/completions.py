@@ -116,7 +116,8 @@ def _merge_fields(target: dict[str, Any], source: dict[str, Any], *, joins_text:
         elif not (joins_text and isinstance(value, str)):
             target[key] = value
         elif key in _IDENTIFYING_KEYS:
-            target[key] = current or value
+            is_name_fragment = key == "name" and isinstance(current, str) and current != value
+            target[key] = f"{current}{value}" if is_name_fragment else current or value
         elif isinstance(current, _Text):
             current.fragments.append(value)
         else:

@@ -11,15 +11,16 @@ from aiohttp import web
 
 from hearthline.journal.records import Mode, Outcome, RequestInfo
 from hearthline.protocol.errors import RequestError
+from hearthline.protocol.validation import create_invalid_request_error, decode_object
 from hearthline.router import failures
 from hearthline.router.api import inputs
 from hearthline.router.api.errors import (
     INTERNAL_ERROR,
     attribute_failure,
     create_error_response,
-    create_invalid_request_error,
 )
 from hearthline.router.api.event_stream import EventStream, Renderer
+from hearthline.router.api.parsing import ParsedRequest, build_engine_request
 from hearthline.router.api.prompts import build_prompt
 from hearthline.router.api.socket_wait import measure_socket_wait_s
 from hearthline.router.requests.interfaces import Cursor, RequestService, Submission, get_info
@@ -28,24 +29,6 @@ from hearthline.runtime import Runtime
 
 _REQUEST_ID_PATTERN = "{request_id:[A-Za-z0-9._~-]{1,200}}"
 _logger = logging.getLogger(__name__)
-
-
-class ParsedRequest(msgspec.Struct):
-    """A valid creation request of either API."""
-
-    engine_request: dict[str, Any]
-    """In the Chat Completions format."""
-    engine_body: bytes
-    is_streaming: bool
-    is_background: bool = False
-    include_usage: bool = False
-    api_context: bytes = b""
-
-    @property
-    def mode(self) -> Mode:
-        if self.is_background:
-            return Mode.BACKGROUND
-        return Mode.STREAMING if self.is_streaming else Mode.BLOCKING
 
 
 class Endpoints(abc.ABC):
@@ -68,8 +51,7 @@ class Endpoints(abc.ABC):
         ]
 
     @abc.abstractmethod
-    def _parse_request(self, fields: dict[str, Any], body: bytes) -> ParsedRequest:
-        """Validate `fields`, which were decoded from `body`."""
+    def _parse_request(self, fields: dict[str, Any]) -> ParsedRequest: ...
 
     @abc.abstractmethod
     def _create_cursor(self, query: inputs.RetrieveQuery) -> Cursor: ...
@@ -132,12 +114,13 @@ class Endpoints(abc.ABC):
     ) -> tuple[Submission, bool]:
         """Return the submission, and whether the client asked for a stream."""
         received_at = self._runtime.get_time()
-        fields = inputs.decode_object(body)
-        parsed = self._parse_request(fields, body)
+        fields = decode_object(body)
+        parsed = self._parse_request(fields)
+        engine_request = build_engine_request(parsed.chat_fields)
         submission = Submission(
             tenant=tenant,
-            model=parsed.engine_request["model"],
-            prompt=build_prompt(tenant, parsed.engine_request, parsed.engine_body),
+            model=parsed.options.model,
+            prompt=build_prompt(tenant, engine_request, msgspec.json.encode(engine_request)),
             mode=parsed.mode,
             received_at=received_at,
             waited_s=waited_s,
@@ -147,7 +130,7 @@ class Endpoints(abc.ABC):
             idempotency_key=headers.idempotency_key,
             body_hash=self._hash_request(fields) if headers.idempotency_key else b"",
         )
-        return submission, parsed.is_streaming
+        return submission, bool(parsed.options.stream)
 
     def _hash_request(self, fields: dict[str, Any]) -> bytes:
         """Hash the request's meaning: key order and white space do not matter."""

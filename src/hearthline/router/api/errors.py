@@ -7,7 +7,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
-from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.errors import Failure
 from hearthline.router import failures
 
 INTERNAL_ERROR = Failure(500, "internal_error", "The router failed to handle the request.")
@@ -30,12 +30,6 @@ _TRANSIENT_CODES = frozenset(
     )
 )
 _ERROR_TYPES = {401: "authentication_error", 429: "rate_limit_error"}
-
-
-def create_invalid_request_error(
-    message: str, param: str | None = None, code: str = "invalid_request"
-) -> RequestError:
-    return RequestError(Failure(400, code, message, param))
 
 
 def attribute_failure(failure: Failure, request_id: str, attempt: int | None) -> Failure:

@@ -1,16 +1,16 @@
 """Bounded reading and validation of a request's body, headers and query string."""
 
 import asyncio
-import re
 import zlib
-from typing import Annotated, Any, TypeVar
+from typing import Annotated
 
 import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from hearthline.protocol.errors import Failure, RequestError
-from hearthline.router.api.errors import BODY_TIMED_OUT, create_invalid_request_error
+from hearthline.protocol.validation import create_invalid_request_error, validate_fields
+from hearthline.router.api.errors import BODY_TIMED_OUT
 
 MAX_BODY_BYTES = 1 << 20
 """Applies before and after decompression."""
@@ -18,7 +18,6 @@ BODY_TIMEOUT_S = 30.0
 MAX_DEADLINE_MS = 600_000
 MAX_WAIT_S = 600
 
-_MAX_MESSAGE_LENGTH = 300
 _DETECT_ZLIB_OR_GZIP = 32 + zlib.MAX_WBITS
 _BODY_TOO_LARGE = Failure(
     413, "request_too_large", f"The request body exceeds the limit of {MAX_BODY_BYTES} bytes."
@@ -29,12 +28,6 @@ _UNSUPPORTED_ENCODING = Failure(
 _MISSING_API_KEY = Failure(
     401, "invalid_api_key", "Send an ASCII API key in the header `Authorization: Bearer KEY`."
 )
-_VALIDATION_MESSAGE = re.compile(
-    r"(?P<cause>Object missing required field `(?P<field>\w+)`|.*?)(?: - at `\$(?P<path>[^`]*)`)?",
-    re.DOTALL,
-)
-_object_decoder = msgspec.json.Decoder(dict[str, Any])
-_T = TypeVar("_T")
 
 
 class CreateHeaders(
@@ -103,24 +96,3 @@ def _decompress_body(body: bytes, encoding: str) -> bytes:
     if len(body) > MAX_BODY_BYTES:
         raise RequestError(_BODY_TOO_LARGE)
     return body
-
-
-def decode_object(body: bytes) -> dict[str, Any]:
-    try:
-        return _object_decoder.decode(body)
-    except ValueError as error:
-        raise create_invalid_request_error(
-            f"The request body is not a valid JSON object: {error}", code="invalid_json"
-        ) from None
-
-
-def validate_fields(value: object, schema: type[_T], *, path: str = "", strict: bool = True) -> _T:
-    """Convert `value`, found at `path` in the request, or raise a 400 that names the field."""
-    try:
-        return msgspec.convert(value, schema, strict=strict)
-    except msgspec.ValidationError as error:
-        match = _VALIDATION_MESSAGE.fullmatch(str(error))
-        assert match is not None
-        param = f"{path}{match['path'] or ''}.{match['field'] or ''}".strip(".")
-        message = f"Invalid `{param}`: {match['cause'][:_MAX_MESSAGE_LENGTH]}."
-        raise create_invalid_request_error(message, param) from None

@@ -7,9 +7,9 @@ from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.events import (
     MAX_OUTPUT_BYTES,
     Chunk,
+    ChunkSanitizer,
     Event,
     get_event_size,
-    sanitize_chunk,
     sanitize_usage,
 )
 from hearthline.protocol.messages import Cancel, Events, Finish, Stopped
@@ -29,6 +29,7 @@ class Attempt:
         "_handle_first_event",
         "_number",
         "_output_bytes",
+        "_sanitizer",
         "_streams",
         "ending",
         "events",
@@ -43,6 +44,7 @@ class Attempt:
         self._handle = handle
         self._handle_first_event = handle_first_event
         self._output_bytes = 0
+        self._sanitizer = ChunkSanitizer()
         self._number = 0
         self._streams: Sequence[Stream] = ()
         node.receivers[handle] = self
@@ -78,7 +80,11 @@ class Attempt:
             raise ProtocolError(f"got event {sequence}, expected {len(self.events)}")
         for event in events:
             # Counted after the re-encoding, which can lengthen a chunk's numbers.
-            sanitized = event if isinstance(event, str) else sanitize_chunk(event, is_last=False)
+            sanitized = (
+                event
+                if isinstance(event, str)
+                else self._sanitizer.sanitize_chunk(event, is_last=False)
+            )
             self._count_output(sanitized)
             self.events.append(sanitized)
         if sequence:
@@ -94,8 +100,8 @@ class Attempt:
         last_event = finish.events[-1]
         if not isinstance(last_event, Chunk):
             raise ProtocolError("the last event has no finish_reason")
-        last_event = sanitize_chunk(last_event, is_last=True)
-        usage, counts = sanitize_usage(finish.usage)
+        last_event = self._sanitizer.sanitize_chunk(last_event, is_last=True)
+        usage, counts = sanitize_usage(finish.usage, self.node.link.version)
         self._count_output(last_event)
         self._append_events(finish.sequence, finish.events[:-1])
         self.end(Completion([*self.events, last_event], self._output_bytes, usage, counts))

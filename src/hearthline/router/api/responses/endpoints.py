@@ -8,8 +8,9 @@ from aiohttp import web
 from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
-from hearthline.router.api.endpoints import Endpoints, ParsedRequest
+from hearthline.router.api.endpoints import Endpoints
 from hearthline.router.api.inputs import RetrieveQuery
+from hearthline.router.api.parsing import ParsedRequest
 from hearthline.router.api.responses.rendering import (
     ResponsesRenderer,
     render_outcome,
@@ -23,7 +24,7 @@ class ResponsesEndpoints(Endpoints):
     path = "/v1/responses"
     deleted_object = "response.deleted"
 
-    def _parse_request(self, fields: dict[str, Any], body: bytes) -> ParsedRequest:
+    def _parse_request(self, fields: dict[str, Any]) -> ParsedRequest:
         return translate_request(fields)
 
     def _create_cursor(self, query: RetrieveQuery) -> Cursor:

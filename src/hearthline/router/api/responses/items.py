@@ -49,6 +49,8 @@ class _Item(abc.ABC):
 class _TextItem(_Item):
     """An item with exactly one content part."""
 
+    text_key = "text"
+
     def __init__(self, attempt_id: str, output_index: int) -> None:
         super().__init__(attempt_id, output_index)
         self._location["content_index"] = 0
@@ -61,7 +63,7 @@ class _TextItem(_Item):
         yield "response.content_part.added", {**self._location, "part": self._render_part()}
 
     def close(self, status: str) -> Iterator[StreamEvent]:
-        yield f"{self.event_prefix}.done", {**self._location, "text": self._get_text()}
+        yield f"{self.event_prefix}.done", {**self._location, self.text_key: self._get_text()}
         yield "response.content_part.done", {**self._location, "part": self._render_part()}
         yield from super().close(status)
 
@@ -82,7 +84,19 @@ class _MessageItem(_TextItem):
         return {"type": "message", "role": "assistant", **super().render(status)}
 
     def _render_part(self) -> dict[str, Any]:
-        return {"type": "output_text", "text": self._get_text(), "annotations": []}
+        return {"type": "output_text", "text": self._get_text(), "annotations": [], "logprobs": []}
+
+
+class _RefusalItem(_TextItem):
+    id_prefix = "msg"
+    event_prefix = "response.refusal"
+    text_key = "refusal"
+
+    def render(self, status: str) -> dict[str, Any]:
+        return {"type": "message", "role": "assistant", **super().render(status)}
+
+    def _render_part(self) -> dict[str, Any]:
+        return {"type": "refusal", "refusal": self._get_text()}
 
 
 class _ReasoningItem(_TextItem):
@@ -137,6 +151,8 @@ class OutputBuilder:
             for choice in msgspec.json.decode(event.json)["choices"]:
                 self.finish_reason = choice.get("finish_reason")
                 self._add_delta(choice.get("delta", {}), output)
+                if self.finish_reason and not self._items:
+                    self._open_item(_MessageItem(self._attempt_id, 0), output)
         return output
 
     def close_items(self, status: str) -> list[StreamEvent]:
@@ -149,6 +165,7 @@ class OutputBuilder:
         reasoning = _get_string(delta, "reasoning") or _get_string(delta, "reasoning_content")
         self._add_text(_ReasoningItem, reasoning, output)
         self._add_text(_MessageItem, _get_string(delta, "content"), output)
+        self._add_text(_RefusalItem, _get_string(delta, "refusal"), output)
         for index, fragment in get_tool_call_fragments(delta):
             function = fragment.get("function")
             call = self._calls.get(index)

@@ -98,7 +98,8 @@ def render_response(info: RequestInfo, status: str = "in_progress") -> dict[str,
         "tool_choice": settings.tool_choice or "auto",
         "tools": settings.tools or [],
         "previous_response_id": None,
-        "store": True,
+        "store": settings.store is not False,
+        "service_tier": "flex" if settings.service_tier == "flex" else "default",
         "truncation": "disabled",
     }
 

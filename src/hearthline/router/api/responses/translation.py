@@ -4,11 +4,21 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from hearthline.protocol.errors import RequestError
-from hearthline.router.api.chat import MAX_MESSAGE_COUNT, TokenLimit, validate_chat_request
-from hearthline.router.api.endpoints import ParsedRequest
-from hearthline.router.api.errors import create_invalid_request_error
-from hearthline.router.api.inputs import validate_fields
+from hearthline.protocol.engine_request import (
+    MAX_MESSAGE_COUNT,
+    MAX_TOOL_COUNT,
+    TokenLimit,
+    check_media_url,
+)
+from hearthline.protocol.validation import (
+    create_invalid_request_error,
+    create_unsupported_error,
+    validate_fields,
+)
+from hearthline.router.api.parsing import Label, Metadata, ParsedRequest, RouterOptions
+
+MAX_ECHO_BYTES = 2048
+"""A longer setting is not repeated in `response` objects, which last for the retention period."""
 
 _Object = dict[str, Any]
 
@@ -20,41 +30,45 @@ _UNSUPPORTED_FIELDS = {
     "context_management": "Shorten `input` in the client.",
     "top_logprobs": "Use /v1/chat/completions for log probabilities.",
     "max_tool_calls": "It applies only to hosted tools, of which there are none.",
+    "image": "Only text output is available.",
     "moderation": "There is no moderation model.",
 }
 _IGNORED_INCLUDE = "reasoning.encrypted_content"
 """Agent frameworks always ask for it. Reasoning is returned as plain text instead."""
 
 
-class Settings(msgspec.Struct, kw_only=True):
+class Settings(msgspec.Struct, kw_only=True, omit_defaults=True):
     """The request fields that every `response` object repeats."""
 
     instructions: str | None = None
     max_output_tokens: TokenLimit | None = None
-    metadata: dict[str, str] | None = None
+    metadata: Metadata | None = None
     parallel_tool_calls: bool | None = None
     reasoning: _Object | None = None
     temperature: float | None = None
     text: _Object | None = None
     tool_choice: Literal["auto", "none", "required"] | _Object | None = None
-    tools: list[_Object] | None = None
+    tools: Annotated[list[_Object], msgspec.Meta(max_length=MAX_TOOL_COUNT)] | None = None
     top_p: float | None = None
-    user: str | None = None
+    user: Label | None = None
+    safety_identifier: Label | None = None
+    prompt_cache_key: Label | None = None
+    service_tier: str | None = None
+    store: bool | None = None
 
 
-class _Request(msgspec.Struct):
+class _Request(RouterOptions, kw_only=True):
     input: str | Annotated[list[_Object], msgspec.Meta(min_length=1, max_length=MAX_MESSAGE_COUNT)]
-    stream: bool | None = None
     background: bool | None = None
     include: list[str] | None = None
     truncation: Literal["auto", "disabled"] | None = None
 
 
-_FORWARDED_SETTINGS = frozenset({"parallel_tool_calls", "temperature", "top_p", "user"})
+_FORWARDED_FIELDS = frozenset({"parallel_tool_calls", "temperature", "top_p", "model"})
 _CONSUMED_FIELDS = frozenset(
     {*_Request.__struct_fields__, *Settings.__struct_fields__, *_UNSUPPORTED_FIELDS}
-    | {"store", "stream_options"}
-).difference(_FORWARDED_SETTINGS)
+    | {"access_programs", "background_options", "storage_routing"}
+).difference(_FORWARDED_FIELDS)
 
 
 class _Message(msgspec.Struct):
@@ -77,9 +91,16 @@ class _TextPart(msgspec.Struct):
     text: str
 
 
+class _RefusalPart(msgspec.Struct):
+    refusal: str
+
+
 class _ImagePart(msgspec.Struct):
     image_url: str
-    detail: str = "auto"
+    detail: str | None = "auto"
+
+    def __post_init__(self) -> None:
+        check_media_url(self.image_url)
 
 
 class _Named(msgspec.Struct):
@@ -95,36 +116,35 @@ class _TextOptions(msgspec.Struct):
 
 
 def translate_request(fields: _Object) -> ParsedRequest:
-    """Validate and translate `fields`. As with chat, unknown fields reach the engine unchanged."""
+    """Validate and translate `fields`. Fields that it does not define are checked as in chat."""
     _reject_unsupported_fields(fields)
     request = validate_fields(fields, _Request)
     settings = validate_fields(fields, Settings)
     if request.truncation == "auto":
-        raise _create_unsupported_error("truncation", "Only `disabled` is available.")
+        raise create_unsupported_error("truncation", "Only `disabled` is available.")
     if any(name != _IGNORED_INCLUDE for name in request.include or ()):
-        raise _create_unsupported_error("include", "Responses have no optional fields.")
-    engine_request = {key: value for key, value in fields.items() if key not in _CONSUMED_FIELDS}
-    engine_request |= _translate_settings(settings)
-    engine_request["messages"] = _translate_input(settings.instructions, request.input)
-    validate_chat_request(engine_request)
-    return ParsedRequest(
-        engine_request=engine_request,
-        engine_body=msgspec.json.encode(engine_request),
-        is_streaming=bool(request.stream),
-        is_background=bool(request.background),
-        api_context=msgspec.json.encode(settings),
-    )
+        raise create_unsupported_error("include", "Responses have no optional fields.")
+    chat_fields = {key: value for key, value in fields.items() if key not in _CONSUMED_FIELDS}
+    chat_fields |= _translate_settings(settings)
+    chat_fields["messages"] = _translate_input(settings.instructions, request.input)
+    api_context = _encode_settings(settings)
+    return ParsedRequest(request, chat_fields, bool(request.background), api_context=api_context)
 
 
-def _create_unsupported_error(param: str, advice: str) -> RequestError:
-    message = f"This value of `{param}` is not supported. {advice}"
-    return create_invalid_request_error(message, param, "unsupported_parameter")
+def _encode_settings(settings: Settings) -> bytes:
+    encoded = msgspec.json.encode(settings)
+    if len(encoded) <= MAX_ECHO_BYTES:
+        return encoded
+    for name in ("instructions", "reasoning", "text", "tool_choice", "tools"):
+        if len(msgspec.json.encode(getattr(settings, name))) > MAX_ECHO_BYTES:
+            setattr(settings, name, None)
+    return msgspec.json.encode(settings)
 
 
 def _reject_unsupported_fields(fields: _Object) -> None:
     for name, advice in _UNSUPPORTED_FIELDS.items():
         if fields.get(name):
-            raise _create_unsupported_error(name, advice)
+            raise create_unsupported_error(name, advice)
 
 
 def _translate_settings(settings: Settings) -> _Object:
@@ -156,7 +176,7 @@ def _nest_fields(value: _Object) -> _Object:
 
 def _translate_function(tool: _Object, path: str) -> _Object:
     if tool.get("type") != "function":
-        raise _create_unsupported_error(f"{path}.type", "Only `function` is available.")
+        raise create_unsupported_error(f"{path}.type", "Only `function` is available.")
     validate_fields(tool, _Named, path=path)
     return _nest_fields(tool)
 
@@ -169,7 +189,7 @@ def _translate_format(text_format: _Object) -> _Object:
             validate_fields(text_format, _JsonSchemaFormat, path="text.format")
             return _nest_fields(text_format)
     advice = "Use `text`, `json_object` or `json_schema`."
-    raise _create_unsupported_error("text.format.type", advice)
+    raise create_unsupported_error("text.format.type", advice)
 
 
 def _translate_input(instructions: str | None, items: str | list[_Object]) -> list[_Object]:
@@ -207,7 +227,7 @@ def _append_item(messages: list[_Object], item: _Object, path: str) -> None:
             pass  # Clients send earlier output back whole, but engines take no past reasoning.
         case _:
             advice = "Use `message`, `function_call`, `function_call_output` or `reasoning`."
-            raise _create_unsupported_error(f"{path}.type", advice)
+            raise create_unsupported_error(f"{path}.type", advice)
 
 
 def _translate_content(content: str | list[_Object], path: str) -> str | list[_Object]:
@@ -223,9 +243,11 @@ def _translate_part(part: _Object, path: str) -> _Object:
     match part.get("type"):
         case "input_text" | "output_text":
             return {"type": "text", "text": validate_fields(part, _TextPart, path=path).text}
+        case "refusal":
+            return {"type": "text", "text": validate_fields(part, _RefusalPart, path=path).refusal}
         case "input_image":
             image = validate_fields(part, _ImagePart, path=path)
             image_url = {"url": image.image_url, "detail": image.detail}
             return {"type": "image_url", "image_url": image_url}
     advice = "Use `input_text`, `output_text` or `input_image`."
-    raise _create_unsupported_error(f"{path}.type", advice)
+    raise create_unsupported_error(f"{path}.type", advice)

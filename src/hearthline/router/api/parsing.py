@@ -1,0 +1,68 @@
+"""The parts of a creation request that Chat Completions and Responses share."""
+
+from typing import Annotated, Any, Literal, TypeAlias
+
+import msgspec
+from msgspec import Meta
+
+from hearthline.journal.records import Mode
+from hearthline.protocol.engine_request import ModelName, rebuild_request
+from hearthline.protocol.events import MAX_OUTPUT_BYTES
+from hearthline.protocol.validation import create_invalid_request_error
+
+_LOGPROB_CHUNK_BYTES = 350
+_TOP_LOGPROB_BYTES = 120
+"""With `_LOGPROB_CHUNK_BYTES`, an upper estimate of one token's chunk with log probabilities."""
+
+Label: TypeAlias = Annotated[str, Meta(max_length=512)]
+Metadata: TypeAlias = Annotated[
+    dict[Annotated[str, Meta(max_length=64)], Label], Meta(max_length=16)
+]
+
+
+class RouterOptions(msgspec.Struct, kw_only=True, gc=False):
+    """The fields of both APIs that the router itself reads. Only `model` reaches a home."""
+
+    model: ModelName
+    stream: bool | None = None
+    store: bool | None = None
+    service_tier: Literal["auto", "default", "flex", "scale", "priority", "fast"] | None = None
+    prompt_cache_key: Label | None = None
+
+
+class ParsedRequest(msgspec.Struct, gc=False):
+    """A creation request of either API."""
+
+    options: RouterOptions
+    chat_fields: dict[str, Any]
+    """In the Chat Completions format, for `build_engine_request`."""
+    is_background: bool = False
+    include_usage: bool = False
+    api_context: bytes = b""
+
+    @property
+    def mode(self) -> Mode:
+        if self.is_background:
+            return Mode.BACKGROUND
+        return Mode.STREAMING if self.options.stream else Mode.BLOCKING
+
+
+def build_engine_request(chat_fields: dict[str, Any]) -> dict[str, Any]:
+    """Return the request for the engine, or raise a 400 that names what no home could serve."""
+    request = rebuild_request(chat_fields, ("fake_*",))
+    if request.get("logprobs"):
+        _limit_logprob_output(request)
+    return request
+
+
+def _limit_logprob_output(request: dict[str, Any]) -> None:
+    """Make sure that the token limit ends the generation before `MAX_OUTPUT_BYTES` fails it."""
+    top_count = request.get("top_logprobs", 0)
+    limit = MAX_OUTPUT_BYTES // (_LOGPROB_CHUNK_BYTES + _TOP_LOGPROB_BYTES * max(top_count, 1))
+    param = "max_completion_tokens" if "max_completion_tokens" in request else "max_tokens"
+    if request.setdefault(param, limit) > limit:
+        message = (
+            f"With `logprobs` and {top_count} `top_logprobs`, `{param}` must be at most {limit}, "
+            f"because the output of one request is limited to {MAX_OUTPUT_BYTES} bytes."
+        )
+        raise create_invalid_request_error(message, param, "output_too_large")
