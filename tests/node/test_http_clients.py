@@ -128,7 +128,9 @@ async def test_general_chunks_pass_intact_except_for_the_role():
         build_chunk_fields({"content": "b", "is_final": False}),
         build_chunk_fields({"content": "c"}) | {"citations": [1]},
     ]
-    last_chunk = build_chunk_fields({"content": "d"}, "length", logprobs={"content": [1]})
+    last_chunk = build_chunk_fields(
+        {"content": "d"}, "length", logprobs={"content": [{"logprob": -1}]}
+    )
     recorder = await call_engine(encode_stream(*chunks, last_chunk | {"usage": USAGE}, end=b""))
     for chunk in chunks:
         chunk["choices"][0]["delta"].pop("role", None)
