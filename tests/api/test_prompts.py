@@ -3,7 +3,9 @@
 import json
 import random
 
-from hearthline.router.api.prompts import MIN_PREFIX_TOKENS, build_prompt
+import pytest
+
+from hearthline.router.api.prompts import MEDIA_TOKENS, MIN_PREFIX_TOKENS, build_prompt
 
 LONG_TEXT = "x" * (4 * MIN_PREFIX_TOKENS)
 
@@ -16,10 +18,64 @@ def describe_messages(*messages, tenant="tenant", **fields):
     return build_prompt(tenant, {"model": "model", "messages": list(messages), **fields}, b"body")
 
 
-def test_token_count_is_a_quarter_of_the_utf8_content_bytes():
-    parts = [{"type": "text", "text": "你好" * 10}, {"type": "image_url", "image_url": {}}]
+def count_shared_tokens(first, second):
+    shared = set(first.prefixes) & set(second.prefixes)
+    return max((prefix.token_count for prefix in shared), default=0)
+
+
+def test_prose_has_four_bytes_to_a_token_and_media_a_fixed_count():
+    parts = [{"type": "text", "text": "word " * 12}, {"type": "image_url", "image_url": {}}]
     prompt = describe_messages(build_message("system", "a" * 40), build_message("user", parts))
-    assert prompt.token_count == (40 + 60) // 4
+    assert prompt.token_count == (40 + 60) // 4 + MEDIA_TOKENS
+
+
+@pytest.mark.parametrize(
+    ("line", "smollm2_token_count"),
+    [
+        ("for (int index = 0; index < row_count; index++) total += rows[index].size;\n", 2600),
+        ('{"id": 48213, "name": "Widget", "price": 19.99, "tags": ["new", "sale"]},\n', 3700),
+        ("2024-03-17,north,1843.20,77,0.412\n", 3000),
+        ("| Denver | 400 | 99.7% | 12 ms |\n", 2100),
+    ],
+)
+def test_estimate_holds_for_code_json_and_tables(line, smollm2_token_count):
+    prompt = describe_messages(build_message("user", 100 * line))
+    assert prompt.token_count == pytest.approx(smollm2_token_count, rel=0.2)
+
+
+@pytest.mark.parametrize("role", ["user", "system"])
+def test_messages_that_differ_only_at_their_end_share_most_of_their_tokens(role):
+    rng, shared_fractions = random.Random(1), []
+    for _ in range(300):
+        document = "d" * rng.randrange(4000, 100_000)
+        first, second = (
+            describe_messages(
+                build_message(role, document + letter * rng.randrange(10, 200)),
+                *[build_message("user", "question")] * (role == "system"),
+            )
+            for letter in "ab"
+        )
+        shared_fractions.append(4 * count_shared_tokens(first, second) / len(document))
+    assert 0.85 < min(shared_fractions) <= max(shared_fractions) <= 1
+
+
+def test_fingerprints_depend_on_everything_in_the_engines_cache_key():
+    def describe_request(url="data:image/png;base64,AA", name="ann", **fields):
+        image = {"type": "image_url", "image_url": {"url": url}}
+        message = build_message("user", [image, {"type": "text", "text": 8 * LONG_TEXT}])
+        return describe_messages(message | {"name": name}, **fields)
+
+    original = describe_request()
+    assert describe_request(temperature=0.5).prefixes == original.prefixes
+    for change in (
+        {"cache_salt": "other"},
+        {"url": "data:image/png;base64,AB"},
+        {"name": "bob"},
+        {"chat_template_kwargs": {"enable_thinking": True}},
+        {"reasoning_effort": "low"},
+        {"tools": [{"type": "function"}]},
+    ):
+        assert count_shared_tokens(original, describe_request(**change)) == 0
 
 
 def test_tools_and_tool_calls_count_as_tokens():
@@ -62,7 +118,7 @@ def test_every_turn_lists_the_previous_whole_prompt():
             prompt = describe_messages(*messages)
             token_counts = [prefix.token_count for prefix in prompt.prefixes]
             assert previous.prefixes[-1] in prompt.prefixes
-            assert len(token_counts) <= 4
+            assert len(token_counts) <= 8
             assert token_counts == sorted(token_counts)
             assert token_counts[-1] == prompt.token_count
             previous = prompt

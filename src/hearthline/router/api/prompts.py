@@ -1,6 +1,12 @@
-"""What placement needs to know about a prompt: its size, and the prefixes that may be cached."""
+"""What placement needs to know about a prompt: its size, and the prefixes that may be cached.
+
+The messages are joined into one byte string, with markers that cannot occur in UTF-8.
+"""
 
 import hashlib
+import itertools
+import string
+import zlib
 from typing import Any
 
 import msgspec
@@ -8,31 +14,66 @@ import msgspec
 from hearthline.journal.records import Prompt
 from hearthline.protocol.messages import BYTES_PER_TOKEN, MIN_PREFIX_TOKENS, Prefix
 
+MEDIA_TOKENS = 600
+"""The estimate for one image, video or audio clip."""
+
 _EARLIER_TURN_COUNT = 2
+_MIN_PREFIX_BYTES = MIN_PREFIX_TOKENS * BYTES_PER_TOKEN
+_MIN_INNER_PREFIX_BYTES = 4 * _MIN_PREFIX_BYTES
+_CACHE_KEY_FIELDS = (
+    *("model", "cache_salt", "lora", "mm_processor_kwargs"),
+    *("chat_template_kwargs", "documents", "reasoning_effort"),
+)
+"""Beside the messages and tools, these change the engine's cache key or its rendered prompt."""
+_TEXT_FIELDS = ("name", "tool_call_id", "reasoning", "reasoning_content", "refusal")
+
+_MEDIA_MARKER = b"\xf7"
+_MARKER_DIGITS = bytes(range(0xF8, 0x100))
+_ROLES = ("system", "developer", "user", "assistant", "tool", "function")
+_ROLE_MARKERS = {role: _MARKER_DIGITS[index : index + 1] for index, role in enumerate(_ROLES)}
+_OCTAL_TO_MARKERS = bytes.maketrans(string.octdigits.encode(), _MARKER_DIGITS)
+
+# Hundredths of a token for each byte. journal/prompt-estimates.md has the fit and its errors.
+_WORD_BYTES, _WORD_WEIGHT = f"{string.ascii_lowercase} ".encode(), 18
+_OTHER_WEIGHTS = {
+    string.digits.encode(): 115,
+    string.ascii_uppercase.encode(): 50,
+    bytes(range(0x80, 0xF7)): 40,
+    _MEDIA_MARKER + _MARKER_DIGITS: 0,
+}
+_PUNCTUATION_WEIGHT = 70
+_WEIGHT_TABLE = bytes(
+    next((w for members, w in _OTHER_WEIGHTS.items() if byte in members), _PUNCTUATION_WEIGHT)
+    for byte in range(256)
+)
+_WEIGHTS = sorted(set(_WEIGHT_TABLE) - {0})
 
 
 def build_prompt(tenant: str, request: dict[str, Any], body: bytes) -> Prompt:
     """Describe `request`, a validated Chat Completions request that `body` encodes.
 
-    There are at most four prefixes, shortest first: the first that is long enough (usually a
-    shared system message or document), the prompts of the two previous turns, and always the whole
-    prompt. Fingerprints are salted with `tenant`, so no tenant can probe another's cache.
+    There are at most eight prefixes, shortest first, and the last is the whole prompt. Fingerprints
+    are salted with `tenant`, so no tenant can probe another's cache.
     """
     messages = request["messages"]
-    tools = msgspec.json.encode(request["tools"]) if request.get("tools") else b""
-    digest = hashlib.sha256(msgspec.json.encode((tenant, request["model"])) + tools)
-    byte_count = len(tools)
-    turn_ends = _find_turn_ends(messages)
-    prefixes: list[Prefix] = []
-    for index, message in enumerate(messages):
-        content = _encode_content(message)
-        byte_count += len(content)
-        digest.update(b"%b:%d:" % (message["role"].encode(), len(content)))
-        digest.update(content)
-        token_count = max(1, byte_count // BYTES_PER_TOKEN)
-        is_reusable = token_count >= MIN_PREFIX_TOKENS and (not prefixes or index in turn_ends)
-        if is_reusable or index == len(messages) - 1:
-            prefixes.append(Prefix(int.from_bytes(digest.digest()[:8]) >> 1, token_count))
+    pieces = list(map(_encode_message, messages))
+    if request.get("tools"):
+        pieces[0] = msgspec.json.encode(request["tools"]) + pieces[0]
+    text = b"".join(pieces)
+    digest = hashlib.sha256(msgspec.json.encode([tenant, *map(request.get, _CACHE_KEY_FIELDS)]))
+    prefixes = []
+    byte_count = weight = media_count = 0
+    for start, end in itertools.pairwise([0, *_select_offsets(messages, pieces)]):
+        digest.update(segment := text[start:end])
+        other_weights = segment.translate(_WEIGHT_TABLE, _WORD_BYTES)
+        weight += _WORD_WEIGHT * (len(segment) - len(other_weights))
+        for other_weight in _WEIGHTS:
+            weight += other_weight * other_weights.count(other_weight)
+        byte_count += len(segment) - other_weights.count(0)
+        media_count += segment.count(_MEDIA_MARKER)
+        text_tokens = max(1, byte_count // BYTES_PER_TOKEN, weight // 100)
+        fingerprint = int.from_bytes(digest.digest()[:8]) >> 1
+        prefixes.append(Prefix(fingerprint, text_tokens + MEDIA_TOKENS * media_count))
     return Prompt(_add_cache_salt(tenant, request, body), prefixes[-1].token_count, prefixes)
 
 
@@ -44,17 +85,45 @@ def _add_cache_salt(tenant: str, request: dict[str, Any], body: bytes) -> bytes:
     return b'%b,"cache_salt":"%b"}' % (body.rstrip()[:-1], salt.encode())
 
 
-def _find_turn_ends(messages: list[dict[str, Any]]) -> list[int]:
-    """Return the indexes of the messages with which the latest earlier prompts ended."""
+def _select_offsets(messages: list[dict[str, Any]], pieces: list[bytes]) -> list[int]:
+    """Return the ends of the prefixes that another prompt is most likely to share.
+
+    They are the two previous turns' prompts, the first long message (usually a system message), and
+    points near the ends of that message and the longest one, whose last lines may change.
+    """
+    lengths = list(map(len, pieces))
+    ends = list(itertools.accumulate(lengths))
     indexes = range(len(messages) - 1)
     answered = [index for index in indexes if messages[index + 1]["role"] == "assistant"]
-    return (answered or list(indexes))[-_EARLIER_TURN_COUNT:]
+    offsets = [ends[index] for index in (answered or indexes)[-_EARLIER_TURN_COUNT:]]
+    first_end = next((end for end in ends if end > _MIN_PREFIX_BYTES), 0)
+    offsets += first_end, *_list_inner_offsets(first_end)[1:2]
+    offsets += _list_inner_offsets(ends[lengths.index(max(lengths))])
+    return sorted({offset for offset in offsets if offset > _MIN_PREFIX_BYTES} | {ends[-1]})
 
 
-def _encode_content(message: dict[str, Any]) -> bytes:
-    content = message.get("content") or ""
-    if not isinstance(content, str):
-        content = "".join(part.get("text") or "" for part in content)
-    if tool_calls := message.get("tool_calls"):
-        return content.encode() + msgspec.json.encode(tool_calls)
-    return content.encode()
+def _list_inner_offsets(end: int) -> list[int]:
+    """Return round offsets below `end`, so that prompts of similar lengths choose the same ones."""
+    if end < _MIN_INNER_PREFIX_BYTES:
+        return []
+    step = 1 << (end.bit_length() - 4)
+    nearest = end - end % step
+    return [nearest, nearest - step, 1 << ((nearest - 2 * step).bit_length() - 1)]
+
+
+def _encode_message(message: dict[str, Any]) -> bytes:
+    content, marker = message.get("content") or "", _ROLE_MARKERS[message["role"]]
+    encoded = content.encode() if isinstance(content, str) else b"".join(map(_encode_part, content))
+    if len(message) == 2 and content:
+        return marker + encoded
+    details = "".join([message.get(field) or "" for field in _TEXT_FIELDS]).encode()
+    calls = msgspec.json.encode(message["tool_calls"]) if message.get("tool_calls") else b""
+    return marker + details + encoded + calls
+
+
+def _encode_part(part: dict[str, Any]) -> bytes:
+    value = part[part["type"]]
+    if isinstance(value, str):
+        return value.encode()
+    checksum = b"%o" % zlib.crc32(msgspec.json.encode(value))
+    return _MEDIA_MARKER + checksum.translate(_OCTAL_TO_MARKERS)
