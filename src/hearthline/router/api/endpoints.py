@@ -21,8 +21,8 @@ from hearthline.router.api.errors import (
 )
 from hearthline.router.api.event_stream import EventStream, Renderer
 from hearthline.router.api.parsing import ParsedRequest, build_engine_request
-from hearthline.router.api.prompts import build_prompt
 from hearthline.router.api.socket_wait import measure_socket_wait_s
+from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.interfaces import Cursor, RequestService, Submission, get_info
 from hearthline.router.requests.readers import write_new_events
 from hearthline.runtime import Runtime

@@ -12,7 +12,7 @@ from hearthline.journal.records import Mode, Outcome, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Event
 from hearthline.router.api.errors import create_error_response
-from hearthline.router.api.prompts import build_prompt
+from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.interfaces import Cursor, RequestService, Submission, get_info
 from hearthline.router.requests.readers import write_new_events
 from hearthline.runtime import Runtime

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from hearthline.router.api.prompts import MEDIA_TOKENS, MIN_PREFIX_TOKENS, build_prompt
+from hearthline.router.placement.prompts import MEDIA_TOKENS, MIN_PREFIX_TOKENS, build_prompt
 
 LONG_TEXT = "x" * (4 * MIN_PREFIX_TOKENS)
 
