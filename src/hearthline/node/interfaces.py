@@ -1,7 +1,7 @@
 """What the agent needs from a panel and an engine. HTTP clients and the simulator implement it."""
 
 from collections.abc import Callable
-from typing import Any, Protocol, TypeAlias
+from typing import Any, NamedTuple, Protocol, TypeAlias
 
 from hearthline.protocol.messages import StopReason
 
@@ -9,9 +9,22 @@ JsonObject: TypeAlias = dict[str, Any]
 HealthHandler: TypeAlias = Callable[[bool], None]
 
 
+class Announcement(NamedTuple):
+    """The panel will set the budget to `budget_watts` in `delay_s`."""
+
+    budget_watts: float
+    delay_s: float
+
+
+class ConfirmationHandler(Protocol):
+    def __call__(
+        self, budget_watts: float, asked_at: float, announcement: Announcement | None = None, /
+    ) -> None: ...
+
+
 class Panel(Protocol):
     async def watch_budget(self, handle_confirmation: Callable[[float, float], None]) -> None:
-        """Call `handle_confirmation(budget_watts, asked_at)` for each answer, until cancelled.
+        """Call `handle_confirmation` for each answer, until cancelled.
 
         `asked_at` is the `Runtime.get_time` at which the panel was asked.
         """
