@@ -4,6 +4,7 @@ It runs on any `Transport`, in real or virtual time.
 """
 
 import asyncio
+import random
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from http import HTTPStatus
@@ -49,12 +50,13 @@ class _RouterChooser:
         self._runtime = runtime
         self._probe_times: dict[str, float] = {}
 
-    def choose_router(self, avoided_id: str | None) -> str:
+    def choose_router(self, avoided_id: str | None, affinity_key: str | None) -> str:
         now = self._runtime.get_time()
         usable = [each for each in self._router_ids if self._probe_times.get(each, now) <= now]
         candidates = usable or self._router_ids
         others = [each for each in candidates if each != avoided_id]
-        router_id = self._runtime.rng.choice(others or candidates)
+        rng = random.Random(affinity_key) if affinity_key else self._runtime.rng
+        router_id = rng.choice(others or candidates)
         if router_id in self._probe_times:
             self._probe_times[router_id] = now + _PROBE_INTERVAL_S
         return router_id
@@ -167,9 +169,11 @@ class RetryingClient:
 
     async def _submit_once(self, request: Request, record: RequestRecord) -> Call:
         label = format_submission_label(record, len(record.calls))
+        # Proxies share no prefix index, so a conversation must stay with one instance.
+        affinity_key = None if self._has_request_ids else request.row.conversation
         return await self._make_call(
             record,
-            self._create_call(record, "submit"),
+            self._create_call(record, "submit", affinity_key),
             lambda router_id, recorder: self._transport.submit(router_id, request, label, recorder),
         )
 
@@ -218,9 +222,11 @@ class RetryingClient:
             ),
         )
 
-    def _create_call(self, record: RequestRecord, kind: CallKind) -> Call:
+    def _create_call(
+        self, record: RequestRecord, kind: CallKind, affinity_key: str | None = None
+    ) -> Call:
         previous_id = record.calls[-1].router_id if record.calls else None
-        router_id = self._choosers[record.metro].choose_router(previous_id)
+        router_id = self._choosers[record.metro].choose_router(previous_id, affinity_key)
         call = Call(kind, router_id, self._runtime.get_wall_time())
         record.calls.append(call)
         return call

@@ -1,0 +1,1 @@
+"""`hearthline compare`: every policy on the same scenarios, seeds and machine."""
