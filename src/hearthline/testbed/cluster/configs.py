@@ -26,7 +26,7 @@ from hearthline.testbed.cluster.state import StateDirectory
 from hearthline.testbed.engine_configs import build_agent_engine_config, build_fake_engine_config
 from hearthline.testbed.fake_engine.config import FakeEngineConfig
 from hearthline.testbed.fake_panel import FakePanelConfig, get_panel_url
-from hearthline.testbed.peers.config import Backend, ProxyConfig
+from hearthline.testbed.peers.config import Backend, ProxyConfig, select_backends
 from hearthline.testbed.peers.power import PeerEngine, PeerHome
 
 _T = TypeVar("_T")
@@ -137,16 +137,17 @@ class ConfigBuilder:
 
     def build_proxy_config(self, metro: MetroLayout, router: RouterLayout) -> ProxyConfig:
         host, port = split_address(router.api_address)
+        backends = [
+            Backend(f"http://{address}", gpu.slots, gpu.prefill_tokens_per_s)
+            for home in metro.homes
+            for gpu, address in zip(home.home.gpus, home.engine_addresses, strict=True)
+        ]
         return ProxyConfig(
             host=host,
             port=port,
             admin_port=split_address(router.admin_address)[1],
             directory=self.state.path / router.router_id,
-            backends=[
-                Backend(f"http://{address}", gpu.slots, gpu.prefill_tokens_per_s)
-                for home in metro.homes
-                for gpu, address in zip(home.home.gpus, home.engine_addresses, strict=True)
-            ],
+            backends=select_backends(backends, metro.routers.index(router), len(metro.routers)),
         )
 
     def _get_pid_path(self, node_id: str, gpu_index: int) -> Path:

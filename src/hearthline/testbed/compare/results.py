@@ -56,7 +56,7 @@ def format_result(result: Result) -> str:
 
 
 def read_results(path: Path) -> list[Result]:
-    """Return the results in `path`, or none if it is missing. A later line replaces an equal run."""
+    """Return the results in `path`, or none if it is missing. A run's last line counts."""
     results: dict[ResultKey, Result] = {}
     location = str(path)
     try:

@@ -2,10 +2,11 @@
 
 HAProxy's own `balance leastconn` ignores weights among idle servers, and to one instance most
 servers look idle. So each prefill rate gets a backend of its own, and the frontend picks the
-backend with the lowest (connections per server + 1) / rate. It avoids backends that are too slow
-for the size of the request's body. See journal/peers.md.
+backend with the lowest (connections per server + 1) / sqrt(rate). It avoids backends that are too
+slow for the size of the request's body. See journal/peers.md.
 """
 
+import math
 import random
 import shutil
 from collections.abc import Sequence
@@ -16,7 +17,7 @@ from hearthline.testbed.fake_engine.prefix_cache import BYTES_PER_TOKEN
 from hearthline.testbed.grouping import group_by
 from hearthline.testbed.peers.config import Backend, ProxyConfig
 
-MAX_PREFILL_S = 0.4
+MAX_PREFILL_S = 0.6
 """A backend that needs longer for a prompt is chosen only if all healthy backends do."""
 
 _SLOW_BACKEND_PENALTY = 100_000
@@ -38,6 +39,8 @@ defaults
   option http-buffer-request
   option abortonclose
   timeout connect 2s
+  # Excludes homes on gray links.
+  timeout check 200ms
   timeout client 10m
   timeout server 10m
   http-reuse always
@@ -96,17 +99,24 @@ def _render_config(config: ProxyConfig) -> str:
         name = f"prefill_{rate}"
         frontend += _BACKEND_CHOICE.format(
             name=name,
-            unit_cost=round(_COST_SCALE / rate),
+            unit_cost=round(_COST_SCALE / math.sqrt(rate)),
             penalty=_SLOW_BACKEND_PENALTY,
             max_bytes=int(rate * MAX_PREFILL_S * BYTES_PER_TOKEN),
         )
         sections.append(_render_backend(name, backends_by_rate[rate], config))
-    return "\n".join([frontend + "  use_backend %[var(txn.backend)]\n", *sections])
+    # Used only while every check fails, as when all links are gray.
+    sections.append(_render_backend("unchecked", config.backends, config, " no-check observe none"))
+    frontend += "  use_backend %[var(txn.backend)]\n  default_backend unchecked\n"
+    return "\n".join([frontend, *sections])
 
 
-def _render_backend(name: str, backends: Sequence[Backend], config: ProxyConfig) -> str:
+def _render_backend(
+    name: str, backends: Sequence[Backend], config: ProxyConfig, options: str = ""
+) -> str:
     # Ties go to the servers in order. With one order, all instances would pick the same server.
-    addresses = [urlsplit(backend.url).netloc for backend in backends]
-    random.Random(f"{config.host}:{config.port}").shuffle(addresses)
-    servers = "".join(f"  server {address} {address}\n" for address in addresses)
+    shuffled = random.Random(f"{config.host}:{config.port}").sample(backends, len(backends))
+    servers = "".join(
+        "  server {0} {0} maxconn {1}{2}\n".format(urlsplit(each.url).netloc, each.slots, options)
+        for each in shuffled
+    )
     return f"backend {name}\n  balance leastconn\n{servers}"
