@@ -85,15 +85,15 @@ def test_speed_factor_and_variation_are_bounded_and_seeded():
     assert durations_s == measure_prefills(1) != measure_prefills(2)
 
 
-def replay_operations(seed, is_stepwise):
+def replay_operations(seed, is_stepwise, **settings):
     """Return the token counts after each of 60 random submissions and cancels."""
     rng = random.Random(seed)
-    gpu = create_gpu(slots=3, speed_variation=0.2, seed=seed)
+    gpu = create_gpu(slots=3, speed_variation=0.2, seed=seed, **settings)
     active, runs, snapshots, now_s = [], [], [], 0.0
 
     def advance_to(time_s):
         for run in gpu.advance_to(time_s):
-            assert run.token_count == run.output_tokens
+            assert run.token_count == (0 if run.is_cancelled else run.output_tokens)
             active.remove(run)
         assert sum(run.has_slot for run in active) == min(3, len(active))
 
@@ -102,12 +102,14 @@ def replay_operations(seed, is_stepwise):
         while is_stepwise and (token_s := gpu.get_next_token_time()) < now_s:
             token_total = sum(run.token_count for run in runs)
             advance_to(token_s)
-            assert sum(run.token_count for run in runs) > token_total
+            assert settings or sum(run.token_count for run in runs) > token_total
         advance_to(now_s)
         if active and rng.random() < 0.3:
-            gpu.cancel_run(active.pop(rng.randrange(len(active))))
+            if gpu.cancel_run(run := rng.choice(active)):
+                active.remove(run)
         else:
-            runs.append(Run(Prompt(rng.randint(1, 500)), rng.randint(1, 80)))
+            prompt = Prompt(500, range(rng.randrange(3), 99)).truncate(rng.randint(1, 500))
+            runs.append(Run(prompt, rng.randint(1, 80)))
             active.append(runs[-1])
             gpu.submit_run(runs[-1])
         snapshots.append([run.token_count for run in runs])
@@ -116,6 +118,84 @@ def replay_operations(seed, is_stepwise):
     return snapshots
 
 
-@pytest.mark.parametrize("seed", range(10))
-def test_advancing_many_steps_at_once_equals_advancing_one_at_a_time(seed):
-    assert replay_operations(seed, is_stepwise=True) == replay_operations(seed, is_stepwise=False)
+REALISTIC = {
+    "prefill_slowdown_per_1k_tokens": 0.025,
+    "prefill_chunk_tokens": 128,
+    "decode_slowdown_per_1k_context_tokens": 0.2,
+    "cache_tokens": 500,
+    "cache_restore_s_per_1k_tokens": 0.5,
+}
+
+
+@pytest.mark.parametrize(
+    "settings", [{}, REALISTIC, REALISTIC | {"cache_save_s_per_1k_tokens": 0.5}]
+)
+def test_advancing_many_steps_at_once_equals_advancing_one_at_a_time(settings):
+    for seed in range(30):
+        assert replay_operations(seed, True, **settings) == replay_operations(
+            seed, False, **settings
+        )
+
+
+def run_alone(gpu, prompt, start_s):
+    """Return the time to the first token of `prompt` on an idle GPU."""
+    gpu.advance_to(start_s)
+    gpu.submit_run(Run(prompt, 1))
+    while not gpu.advance_to(now_s := gpu.get_next_change_time()):
+        assert now_s < math.inf
+    return now_s - start_s
+
+
+@pytest.mark.parametrize("chunk_tokens", [0, 512])
+def test_prefill_slows_with_depth_and_waits_for_its_cached_tokens(chunk_tokens):
+    gpu = create_gpu(
+        prefill_slowdown_per_1k_tokens=0.1,
+        prefill_chunk_tokens=chunk_tokens,
+        cache_restore_s_per_1k_tokens=0.01,
+    )
+    assert run_alone(gpu, Prompt(4000, range(250)), 0) == pytest.approx(4 * 1.3)
+    assert run_alone(gpu, Prompt(6000, range(375)), 10) == pytest.approx(0.04 + 2 * 1.9)
+
+
+def test_one_decode_step_runs_between_two_chunks():
+    stream, document = Run(Prompt(100), 999), Run(Prompt(2000), 1)
+    gpu = create_gpu(stream, prefill_chunk_tokens=500)
+    gpu.advance_to(0.2)
+    gpu.submit_run(document)
+    assert gpu.advance_to(2.229) == []
+    assert gpu.advance_to(2.231) == [document]
+    assert stream.token_count == 11 + 3
+    assert (document.prefill_s, stream.decode_s) == pytest.approx((2, 0.131))
+
+
+def test_cancel_acts_at_the_end_of_a_chunk_and_finished_chunks_stay_cached():
+    first, second = (Run(Prompt(1600, range(100)), 1) for _ in range(2))
+    gpu = create_gpu(first, second, slots=1, prefill_chunk_tokens=512)
+    gpu.advance_to(0.6)
+    assert not gpu.cancel_run(first)
+    assert (gpu.advance_to(1.023), second.has_slot) == ([], False)
+    assert gpu.advance_to(1.025) == [first]
+    assert gpu.advance_to(1.601) == [second]
+    assert (first.token_count, second.cached_tokens) == (0, 1024)
+
+
+def test_decode_steps_slow_as_the_context_grows():
+    runs = [Run(Prompt(3000), 501), Run(Prompt(1000), 501)]
+    gpu = create_gpu(*runs, decode_slowdown_per_1k_context_tokens=0.1)
+    gpu.advance_to(4)
+    steps_s = [(1.5 + 0.1 * (4000 + 2 * count - 2600) / 1000) / 100 for count in range(1, 501)]
+    assert gpu.get_next_change_time() == pytest.approx(4 + sum(steps_s))
+    gpu.advance_to(4 + sum(steps_s[:300]))
+    assert [run.token_count for run in runs] == [301, 301]
+
+
+def test_only_a_prompt_that_extends_no_slot_pays_for_cache_copies():
+    gpu = create_gpu(slots=1, cache_save_s_per_1k_tokens=0.1, cache_restore_s_per_1k_tokens=0.01)
+    prompts = [
+        Prompt(1600, range(100)),
+        Prompt(3200, range(200)),
+        Prompt(160, range(1, 11)),
+        Prompt(4000, range(250)),
+    ]
+    times_s = [run_alone(gpu, prompt, 10 * index) for index, prompt in enumerate(prompts)]
+    assert times_s == pytest.approx([1.6, 1.6, 0.3201 + 0.16, 0.0161 + 0.032 + 0.8])

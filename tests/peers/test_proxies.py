@@ -15,7 +15,7 @@ from hearthline.testbed.fake_engine.config import FakeEngineConfig
 from hearthline.testbed.fake_engine.run_log import read_runs
 from hearthline.testbed.fake_engine.server import serve_engine
 from hearthline.testbed.fake_panel import FakePanelConfig, get_panel_url, serve_panels
-from hearthline.testbed.peers.config import Backend, ProxyConfig
+from hearthline.testbed.peers.config import Backend, ProxyConfig, select_backends
 from hearthline.testbed.peers.power import (
     PeerEngine,
     PeerHome,
@@ -64,7 +64,7 @@ async def start_proxy(stack, directory, policy, prefill_rates):
 
 @requires_haproxy
 async def test_haproxy_weights_idle_engines_by_prefill_rate(stack, tmp_path):
-    url, engine_urls = await start_proxy(stack, tmp_path, "haproxy", [1000, 3500, 3500])
+    url, engine_urls = await start_proxy(stack, tmp_path, "haproxy", [1000, 12_000, 12_000])
     session = await stack.enter_async_context(aiohttp.ClientSession())
     active_counts = []
     for _ in range(7):
@@ -105,6 +105,26 @@ async def test_reclaim_behind_haproxy_diverts_requests_and_cuts_streams(stack, t
     started_count = (await get_stats(engine_urls[0]))["started"]
     while (await get_stats(engine_urls[0]))["started"] == started_count:
         assert (await call_json("POST", url, short_body))[0] == 200
+
+
+@requires_haproxy
+async def test_haproxy_serves_while_every_health_check_has_failed(stack, tmp_path):
+    url, (engine_url,) = await start_proxy(stack, tmp_path, "haproxy", [9000])
+    session = await stack.enter_async_context(aiohttp.ClientSession())
+    statuses = []
+    for slot_count in (0, 8):
+        await session.put(f"{engine_url}/slot-limit", json={"slots": slot_count})
+        async with session.post(url, json=build_chat_body(1)) as response:
+            statuses.append(response.status)
+    assert statuses == [503, 200]
+
+
+@pytest.mark.parametrize(("backend_count", "expected_sizes"), [(49, [49, 49]), (51, [26, 25])])
+def test_proxies_of_a_large_metro_divide_its_engines(backend_count, expected_sizes):
+    backends = [Backend(str(index), 8, 1000 + index) for index in range(backend_count)]
+    shards = [select_backends(backends, index, 2) for index in range(2)]
+    assert [len(shard) for shard in shards] == expected_sizes
+    assert {*shards[0], *shards[1]} == set(backends)
 
 
 @requires_haproxy

@@ -42,6 +42,15 @@ def test_shipped_scenario_has_a_plan_and_a_load(path):
         ({"metros": [{"name": "m", "nodes": 0}]}, r"metros\[0\].nodes"),
         ({"trace": "a.csv", "workload": {"requests_per_s": 1}}, "both set"),
         ({"workload": {"requests_per_s": 1, "metro_load_factors": {"x": 2}}}, "metro 'x'"),
+        ({"metros": [{"name": "m", "nodes": 1, "traffic_share": 0.5}]}, "traffic_share"),
+        (
+            {"metros": [{"name": "m", "nodes": 1}, {"name": "e", "nodes": 0, "traffic_share": 1}]},
+            "forwarding",
+        ),
+        ({"tenants": [{"name": "t", "prompt_tokens": [9, 1]}]}, "prompt_tokens"),
+        ({"tenants": [{"name": "t", "output_tokens": 99_999}]}, "output_tokens"),
+        ({"engines": {"rate_spread": 1}}, "engines.rate_spread"),
+        (create_events(redraw_targets=True), "every_s"),
         (create_events(action="explode"), r"events\[0\].action"),
         (create_events(metro="x"), r"events\[0\].metro"),
         (create_events(at_s=201), r"events\[0\].at_s"),
@@ -92,6 +101,20 @@ def test_plan_depends_on_the_seed_and_not_on_later_events():
 def test_neighbours_are_adjacent_on_a_ring(names, expected):
     plan = create_plan(metros=[{"name": name, "nodes": 1} for name in names])
     assert plan.metros["a"].neighbours == tuple(expected)
+
+
+def test_entry_has_no_neighbours_and_no_home_events():
+    metros = [{"name": name, "nodes": count} for name, count in (("a", 1), ("e", 0), ("b", 1))]
+    plan = create_plan(metros=metros, **create_events(count=1))
+    assert [metro.neighbours for metro in plan.metros.values()] == [("b",), (), ("a",)]
+    assert [fault.metro for fault in plan.faults] == ["a", "b"]
+
+
+@pytest.mark.parametrize("redraw_targets", [False, True])
+def test_event_repeats_until_the_end(redraw_targets):
+    plan = create_plan(**create_events(every_s=20, for_s=3, redraw_targets=redraw_targets))
+    assert [fault.end_s for fault in plan.faults] == list(range(4, 200, 20))
+    assert (len({fault.target_id for fault in plan.faults}) > 1) == redraw_targets
 
 
 def test_second_kill_prefers_a_target_that_is_still_up():

@@ -9,6 +9,8 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from http import HTTPStatus
 
+from msgspec.structs import replace
+
 from hearthline.runtime import Runtime
 from hearthline.testbed.history import Call, CallKind, RequestRecord, format_submission_label
 from hearthline.testbed.load.transport import CallRecorder, Transport, UnreachableError
@@ -152,7 +154,7 @@ class RetryingClient:
             backoff_s = min(_SDK_MAX_BACKOFF_S, _SDK_INITIAL_BACKOFF_S * 2**retry_index)
             backoff_s *= 1 - _SDK_JITTER * self._runtime.rng.random()
             await asyncio.sleep(call.retry_after_ms / 1000 if call.retry_after_ms else backoff_s)
-            await self._submit_with_failover(request, record)
+            await self._submit_with_failover(replace(request, retry_count=retry_index + 1), record)
 
     async def _submit_with_failover(self, request: Request, record: RequestRecord) -> None:
         """Try other routers at once, as a load balancer does. An SDK's retries own the 503s."""

@@ -219,6 +219,7 @@ class HttpTransport:
         options = {
             "Idempotency-Key": request.idempotency_key,
             "Hearthline-Deadline-Ms": request.deadline_ms,
+            "X-Stainless-Retry-Count": request.retry_count,
         }
         headers = "".join(f"{name}: {value}\r\n" for name, value in options.items() if value)
         await self._send(router_id, request.row.tenant, f"POST {path}", body, recorder, headers)

@@ -59,10 +59,10 @@ def list_figures(report: Report) -> list[tuple[str, str]]:
     """Return the label and the formatted value of each figure that the run defines."""
     rows = []
     for key, label in FIGURE_LABELS.items():
-        values = {label: report[key]} | {
+        values = {label: report.get(key)} | {
             f"{label}, {subset.replace('_', ' ')}": report[subset][key]
             for subset, subset_key in _SUBSET_FIGURES
-            if subset_key == key and report[subset]
+            if subset_key == key and report.get(subset)
         }
         rows += [
             (name, format_figure(key, value)) for name, value in values.items() if value is not None

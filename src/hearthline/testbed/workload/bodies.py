@@ -33,6 +33,8 @@ class Request(msgspec.Struct, array_like=True, frozen=True, gc=False):
     is_flex: bool = False
     is_background: bool = False
     max_retries: int = 0
+    retry_count: int = 0
+    """Of this submission. OpenAI's SDKs send it as `x-stainless-retry-count`."""
 
 
 def plan_requests(
