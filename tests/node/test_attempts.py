@@ -210,7 +210,7 @@ async def test_oversized_output_stops_the_attempt(home, is_finished):
 async def test_another_requests_long_prefill_is_not_a_stall(home):
     handle = home.router.start_attempt()
     home.engine.calls[0].emit_text()
-    home.router.start_attempt(prompt_tokens=16_000, time_left_ms=20_000)
+    home.router.start_attempt(prompt_tokens=16_000, time_left_ms=40_000)
     await sleep(25)
     home.engine.calls[1].emit_text()
     await sleep(5)

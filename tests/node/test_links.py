@@ -164,9 +164,9 @@ async def test_each_ping_reports_the_current_slots_and_backlog(home):
 
     assert get_load() == (0, 0)
     home.router.start_attempt(prompt_tokens=500)
-    assert get_load() == (1, 500)
+    assert get_load() == (1, 510)
     await sleep(0.02)
-    assert get_load() == (1, 480)
+    assert get_load() == (1, 490)
     home.engine.calls[0].emit_text()
     assert get_load() == (1, 0)
     home.engine.calls[0].finish()

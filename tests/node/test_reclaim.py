@@ -8,15 +8,25 @@ import pytest
 from hearthline.node.attempts import RETENTION_S
 from hearthline.node.power import PowerLease
 from hearthline.node.time_budget import STREAM_LEASE_S
-from hearthline.protocol.messages import Cancel, Decline, Finish, Pull, Release, StopReason
+from hearthline.protocol.messages import (
+    Cancel,
+    Decline,
+    Finish,
+    Priority,
+    Pull,
+    Release,
+    StopReason,
+)
 from tests.support.node import FULL_WATTS, IDLE_WATTS, SLOT_WATTS, with_home
 
 
 def start_streams(home, token_counts):
-    handles = [home.router.start_attempt() for _ in token_counts]
-    for call, token_count in zip(home.engine.calls, token_counts, strict=True):
+    """Only the last of `token_counts` may be 0, because its prefill delays all later calls."""
+    handles = []
+    for token_count in token_counts:
+        handles.append(home.router.start_attempt())
         if token_count:
-            call.emit_text("text", token_count)
+            home.engine.calls[-1].emit_text("text", token_count)
     return handles
 
 
@@ -44,15 +54,16 @@ def test_late_answer_leases_only_the_rest_of_its_time():
 
 @with_home()
 async def test_unseen_work_moves_at_once_and_streams_use_the_notice(home):
-    unseen, finishing, long = start_streams(home, [0, 5, 5])
+    finishing, long = start_streams(home, [5, 5])
     background = home.router.start_attempt(is_streaming=False)
-    home.engine.calls[3].emit_text()
+    home.engine.calls[2].emit_text()
+    unseen = home.router.start_attempt()
     home.panel.budget_watts = 0
     await sleep(0.3)
-    assert list_cancelled(home) == [True, False, False, True]
+    assert list_cancelled(home) == [False, False, True, True]
     assert home.other_router.received[-1].states[0].allowed_slots == 0
     await sleep(STREAM_LEASE_S - 0.6)
-    home.engine.calls[1].finish()
+    home.engine.calls[0].finish()
     await sleep(0.3)
     assert home.router.get_messages(finishing, Finish)
     for handle in (unseen, long, background):
@@ -61,12 +72,12 @@ async def test_unseen_work_moves_at_once_and_streams_use_the_notice(home):
 
 @with_home()
 async def test_partial_cut_stops_only_the_excess_with_the_least_output(home):
-    start_streams(home, [50, 5, 0, 20])
+    start_streams(home, [50, 5, 20, 0])
     home.panel.budget_watts = IDLE_WATTS + 2 * SLOT_WATTS
     await sleep(1)
-    assert list_cancelled(home) == [False, False, True, False]
+    assert list_cancelled(home) == [False, False, False, True]
     await sleep(4)
-    assert list_cancelled(home) == [False, True, True, False]
+    assert list_cancelled(home) == [False, True, False, True]
 
 
 @with_home()
@@ -82,7 +93,7 @@ async def test_power_that_returns_within_the_notice_stops_no_stream(home):
 
 @with_home()
 async def test_silent_panel_is_a_cut(home):
-    start_streams(home, [0, 5])
+    start_streams(home, [5, 0])
     home.panel.budget_watts = None
     await sleep(STREAM_LEASE_S)
     assert not home.engine.get_open_calls()
@@ -150,6 +161,9 @@ def act_randomly(home, rng, handles):
     match rng.randrange(8):
         case 0 | 1:
             fields = {"queue_ms": rng.choice([0, 500]), "hold_ms": rng.choice([0, 300])}
+            fields |= rng.choice(
+                [{}, {}, {"priority": Priority.FLEX}, {"prompt_tokens": 2000, "time_left_ms": 9000}]
+            )
             handles.append(router.reserve(gpu_index=rng.randrange(2), **fields).handle)
         case 2 | 3 if handles:
             router.grant(handles.pop(), is_streaming=rng.random() < 0.8)

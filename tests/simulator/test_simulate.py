@@ -53,7 +53,9 @@ def test_every_policy_runs_every_event_in_several_metros(policy):
         assert report["violations"] == []
 
 
-def test_token_interval_does_not_change_when_streams_start_and_end():
+def test_token_interval_does_not_change_when_streams_start_and_end(monkeypatch):
+    # Pacing estimates the tokens of an undelivered batch, so it does depend on the interval.
+    monkeypatch.setattr("hearthline.protocol.parameters.INITIAL_PACING_CREDIT_S", 1000.0)
     scenario = load_short_scenario(metros=(Metro("m", 1),), workload=Workload(1), links=Links())
     fine, coarse = (
         simulate_scenario(scenario, SimulationSettings("hearthline", token_interval_s))

@@ -6,15 +6,18 @@ import logging
 import math
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from hearthline.node.attempt import Attempt
 from hearthline.node.attempts import AttemptTable
 from hearthline.node.coalescer import Coalescer
 from hearthline.node.config import NodeConfig
 from hearthline.node.gpu import Gpu
-from hearthline.node.interfaces import Panel
-from hearthline.node.ledger import Reservation, SlotLedger
+from hearthline.node.interfaces import Announcement, Panel
+from hearthline.node.ledger import GrantRejectedError, SlotLedger
 from hearthline.node.links import LinkManager
 from hearthline.node.power import PowerLease
+from hearthline.node.prefix_announcer import PrefixAnnouncer
 from hearthline.node.time_budget import (
     LEASE_CHECK_INTERVAL_S,
     START_WINDOW_S,
@@ -23,21 +26,20 @@ from hearthline.node.time_budget import (
 )
 from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.protocol.errors import ProtocolError
+from hearthline.protocol.grants import read_grant_body
 from hearthline.protocol.link import Link, Message, Network
 from hearthline.protocol.messages import (
-    MIN_PREFIX_TOKENS,
     MIN_PROTOCOL_VERSION,
     PROTOCOL_VERSION,
     Adopt,
-    Cached,
     Cancel,
     Confirm,
+    Decline,
     GpuInfo,
     GpuState,
     Grant,
     Hello,
     Ping,
-    Priority,
     Release,
     Report,
     Reserve,
@@ -46,8 +48,10 @@ from hearthline.protocol.messages import (
 )
 from hearthline.runtime import Runtime, get_release
 
-_BACKGROUND_COALESCE_S = 1.0
-_PING_INTERVAL_S = 1.0
+DRAIN_TIMEOUT_S = 60.0
+"""The time that running requests get to finish before a pause, a stop or an announced cut."""
+
+_STOPPING_REASON = "the agent is stopping"
 _PING_STATES_MAX_AGE_S = 0.1
 _SWEEP_INTERVAL_S = 1.0
 _MIN_TIMER_DELAY_S = 0.001
@@ -77,8 +81,10 @@ class Agent:
         self._instance_id = runtime.generate_secret(16)
         self._panel = panel
         self._engines = engines
-        self._stream_coalescer = Coalescer(config.coalesce_ms / 1000)
-        self._background_coalescer = Coalescer(_BACKGROUND_COALESCE_S)
+        self._coalescer = Coalescer(config.coalesce_ms / 1000, runtime.get_time)
+        self._announcer = PrefixAnnouncer(gpus, config.metro)
+        self.pause_reason: str | None = None
+        self._drain_ends_at = math.inf
         self._tasks: list[asyncio.Task[None]] = []
         self._budget_watts = 0.0
         self._reported_slots = [0] * len(engines)
@@ -98,6 +104,26 @@ class Agent:
         self.links.start()
         self._handle_timer()
 
+    def set_pause_reason(self, reason: str | None) -> None:
+        """Take no work while there is a `reason`. What runs `DRAIN_TIMEOUT_S` later is moved."""
+        if self.pause_reason in (reason, _STOPPING_REASON):
+            return
+        now, self.pause_reason = self._runtime.get_time(), reason
+        self._drain_ends_at = (
+            min(self._drain_ends_at, now + DRAIN_TIMEOUT_S) if reason else math.inf
+        )
+        _logger.info("pause changed", extra={"node": self.config.node_id, "reason": reason})
+        if reason:
+            self._attempts.stop_attempts(reason, is_flex_only=True)
+        self._publish_changes(now)
+
+    async def drain(self) -> None:
+        """Take no more work, and return when the running requests have finished or moved."""
+        self.set_pause_reason(_STOPPING_REASON)
+        get_time = self._runtime.get_time
+        while get_time() < self._drain_ends_at and not self._attempts.is_drained(get_time()):
+            await asyncio.sleep(_STOP_POLL_INTERVAL_S)
+
     async def stop(self) -> None:
         """Stop all work as in a reclaim without notice, tell the routers, and close the links."""
         self._is_stopping = True
@@ -107,10 +133,10 @@ class Agent:
             self._timer.cancel()
         for gpu in self.ledger.gpus:
             gpu.is_healthy = False
-        self._attempts.enforce_power(0.0, 0.0)
+        self._attempts.stop_attempts(_STOPPING_REASON)
         self._publish_changes(self._runtime.get_time())
         for _ in range(round(STOP_TIMEOUT_S / _STOP_POLL_INTERVAL_S) + 1):
-            if not any(gpu.used_slots for gpu in self.ledger.gpus):
+            if not any(gpu.jobs for gpu in self.ledger.gpus):
                 break
             await asyncio.sleep(_STOP_POLL_INTERVAL_S)
         self.links.stop()
@@ -138,6 +164,7 @@ class Agent:
         now = self._runtime.get_time()
         match message:
             case Ping():
+                self._announcer.prepare_reply(link)
                 link.send(Report(message.ping_id, self._get_ping_states(now)))
             case Reserve():
                 self._handle_reserve(link, message, now)
@@ -148,7 +175,7 @@ class Agent:
                 self._handle_grant(link, message, now)
             case Confirm():
                 self._attempts.confirm_attempt((message.request_id, message.attempt))
-                if not self.ledger.has_buffer_space:
+                if not self.ledger.is_accepting:
                     self._publish_changes(now)
             case Adopt() | Cancel():
                 self._attempts.claim_attempt(link, message, now)
@@ -157,6 +184,7 @@ class Agent:
 
     def handle_link_close(self, link: Link, last_heard_at: float) -> None:
         self.ledger.release_link(link)
+        self._announcer.remove_link(link)
         self._attempts.release_link(link, last_heard_at)
         self._pull_queued(self._runtime.get_time())
 
@@ -172,56 +200,61 @@ class Agent:
         return self._ping_states
 
     def _handle_reserve(self, link: Link, message: Reserve, now: float) -> None:
-        priority = message.priority
-        if priority is Priority.NEW and link.peer.metro != self.config.metro:
-            priority = Priority.SURPLUS
         self._pull_queued(now)
-        link.send(self.ledger.reserve_slot(link, message, priority, now))
-        # The reservation may have joined the queue.
-        self._schedule_timer(self.ledger.get_next_pull_time(), now)
+        self._announcer.prepare_reply(link)
+        reply = self.ledger.reserve_slot(link, message, now)
+        link.send(reply)
+        if isinstance(reply, Decline) and reply.is_queued:
+            self._pull_queued(now)
 
     def _handle_grant(self, link: Link, grant: Grant, now: float) -> None:
-        reservation = self.ledger.consume_pull((link, grant.handle), grant.max_overrun_ms, now)
-        if self._attempts.is_known((grant.request_id, grant.attempt)):
-            link.send(Stopped(grant.handle, StopReason.REJECTED, "the attempt is already known"))
-        elif reservation is None:
-            link.send(Stopped(grant.handle, StopReason.REJECTED, "no slot meets the deadline"))
+        grant = replace(grant, body=read_grant_body(grant), is_compressed=False)
+        try:
+            if self._attempts.is_known((grant.request_id, grant.attempt)):
+                self.ledger.release_reservation((link, grant.handle))
+                raise GrantRejectedError(f"attempt {grant.attempt} is already known")
+            reservation = self.ledger.consume_pull(link, grant, now)
+        except GrantRejectedError as error:
+            link.send(Stopped(grant.handle, StopReason.REJECTED, str(error)))
         else:
-            coalescer = self._stream_coalescer if grant.is_streaming else self._background_coalescer
+            gpu = reservation.gpu
             self._attempts.add_attempt(
-                Attempt(grant, reservation, coalescer, self._runtime, self._handle_change)
+                Attempt(grant, reservation, self._coalescer, self._runtime, self._handle_change)
             )
-            self._announce_prefixes(reservation)
+            self._attempts.preempt_flex(gpu, self.ledger.get_allowed_slots(now)[gpu.index])
+            self._announcer.announce_job(gpu, reservation.job, link.peer.metro, now)
             self._schedule_timer(now + LEASE_CHECK_INTERVAL_S, now)
         self._publish_changes(now)
 
-    def _announce_prefixes(self, reservation: Reservation) -> None:
-        """Tell every router of the metro, since any may get the conversation's next turn."""
-        prefixes = reservation.prefill.prefixes
-        if fingerprints := [p.fingerprint for p in prefixes if p.token_count >= MIN_PREFIX_TOKENS]:
-            self.links.defer_to_metro(Cached(reservation.gpu.index, fingerprints))
-
     def _handle_change(self, attempt: Attempt) -> None:
         now = self._runtime.get_time()
-        if not attempt.is_charged():
+        if not attempt.has_slot:
             self._attempts.retire_attempt(attempt, now)
-            if attempt.has_reusable_prefix and now - attempt.granted_at < _PING_INTERVAL_S:
-                # The next turn may come before the ping that would carry the announcement.
-                self.links.broadcast_message(Report(0, self.ledger.get_states(now)))
+            # The next turn may come before the ping that would carry the announcement.
+            for link in self._announcer.list_unflushed_links(attempt.granted_at):
+                self._announcer.prepare_reply(link)
+                link.send(Report(0, self.ledger.get_states(now)))
         self._publish_changes(now)
 
     def _handle_health(self, gpu: Gpu, is_healthy: bool) -> None:
         if is_healthy != gpu.is_healthy and not self._is_stopping:
             gpu.is_healthy = is_healthy
+            gpu.cache.clear_prefixes()  # The engine has probably restarted.
             details = {"node": self.config.node_id, "gpu": gpu.index, "is_healthy": is_healthy}
             _logger.info("engine health changed", extra=details)
             self._publish_changes(self._runtime.get_time())
 
-    def _handle_confirmation(self, budget_watts: float, asked_at: float) -> None:
-        now = self._runtime.get_time()
+    def _handle_confirmation(
+        self, budget_watts: float, asked_at: float, announcement: Announcement | None = None
+    ) -> None:
+        now, announced_watts = self._runtime.get_time(), math.inf
+        if announcement and announcement.delay_s <= DRAIN_TIMEOUT_S:
+            announced_watts = announcement.budget_watts
+        has_changed = announced_watts != self.ledger.announced_watts
+        self.ledger.announced_watts = announced_watts
         self.lease.confirm_budget(budget_watts, asked_at)
         self._stream_lease.confirm_budget(budget_watts, asked_at)
-        if self.lease.get_newest_watts(now) != self._budget_watts:
+        if has_changed or self.lease.get_newest_watts(now) != self._budget_watts:
             self._apply_lease(now)
 
     def _apply_lease(self, now: float) -> None:
@@ -237,9 +270,14 @@ class Agent:
         self._schedule_timer(min(cancel_at, self.lease.get_next_expiry(now)), now)
 
     def _publish_changes(self, now: float) -> None:
-        """Tell the routers about a change of `allowed_slots`, and use any slot that is free."""
+        """Start the next prefills, report a change of `allowed_slots`, and use any free slot."""
         self._ping_states_expire_at = -math.inf
-        self.ledger.has_buffer_space = self._attempts.has_buffer_space()
+        self.ledger.is_accepting = self._attempts.has_buffer_space() and not self.pause_reason
+        for gpu in self.ledger.gpus:
+            gpu.update_averages(gpu.count_slots()[0], now)
+            if gpu.scheduler.queue:
+                can_start_call = self.ledger.can_start_call(gpu, now)
+                self._schedule_timer(self._attempts.dispatch_prefill(gpu, can_start_call, now), now)
         allowed_slots = self.ledger.get_allowed_slots(now)
         if allowed_slots != self._reported_slots:
             self._reported_slots = allowed_slots
@@ -267,7 +305,7 @@ class Agent:
         if is_sweep_due:
             self._sweep_at = now + _SWEEP_INTERVAL_S
         self._schedule_timer(self._sweep_at, now)
-        if any(gpu.used_slots for gpu in self.ledger.gpus):
+        if any(gpu.jobs for gpu in self.ledger.gpus):
             self._schedule_timer(now + LEASE_CHECK_INTERVAL_S, now)
         # The lease comes first: after a pause, its lapse is the cause and not a stalled engine.
         self._apply_lease(now)
@@ -275,3 +313,5 @@ class Agent:
             self.links.close_silent_links(now)
             self.ledger.remove_expired(now)
             self._attempts.enforce_timeouts(now)
+            if self.pause_reason and now + _SWEEP_INTERVAL_S >= self._drain_ends_at:
+                self._attempts.stop_attempts(self.pause_reason)

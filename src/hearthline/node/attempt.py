@@ -1,7 +1,8 @@
-"""One engine call, and the delivery of its events to the router that holds it.
+"""One granted request: its engine calls, and the delivery of its events to the holding router.
 
 Invariants:
-- The slot is charged from the start until the engine closes the call, whatever the state.
+- It has at most one engine call at a time. A call is replaced only before its first output.
+- It has a slot from the grant until its last call has closed, whatever the state.
 - A holder receives consecutive events from number 0, then at most one `Finish` or `Stopped`.
 """
 
@@ -9,37 +10,44 @@ import asyncio
 import enum
 from collections.abc import Callable
 
-from hearthline.node.coalescer import Coalescer
+from hearthline.node.coalescer import NON_STREAMING_DELAY_S, Coalescer
 from hearthline.node.interfaces import EngineCall, JsonObject
 from hearthline.node.ledger import Reservation, Route
 from hearthline.node.output import Output, OutputTooLargeError
 from hearthline.node.time_budget import NOTICE_S, STOP_TIMEOUT_S
-from hearthline.node.usage import build_usage
-from hearthline.protocol.grants import read_grant_body
+from hearthline.node.usage import build_usage, limit_cached_tokens
 from hearthline.protocol.link import Link, Message
-from hearthline.protocol.messages import (
-    MIN_PREFIX_TOKENS,
-    Events,
-    Finish,
-    Grant,
-    Stopped,
-    StopReason,
-)
+from hearthline.protocol.messages import Events, Finish, Grant, Stopped, StopReason
 from hearthline.runtime import Runtime
 
 _MAX_MESSAGE_LENGTH = 500
-_MIN_DECODE_SAMPLE_TOKENS = 16
+_PROTOCOL_1_REASONS = {
+    StopReason.PREEMPTED: StopReason.RECLAIMED,
+    StopReason.ENGINE_CRASHED: StopReason.ENGINE_FAILED,
+}
 
 
 class State(enum.Enum):
+    WAITING = enum.auto()
+    """For its turn to prefill. A call that was cancelled for another prefill may still be open."""
     RUNNING = enum.auto()
     FINISHED = enum.auto()
     STOPPING = enum.auto()
     STOPPED = enum.auto()
 
 
+def send_stop(route: Route, reason: StopReason, message: str = "") -> None:
+    link, handle = route
+    if link.version < 2:
+        reason = _PROTOCOL_1_REASONS.get(reason, reason)
+    link.send(Stopped(handle, reason, message))
+
+
 class Attempt:
-    """The `EngineListener` of one grant. `handle_change` follows each change of the GPU's load."""
+    """The `EngineListener` of one grant. `handle_change` follows each change of the GPU's load.
+
+    No method that the agent calls invokes `handle_change` before it returns.
+    """
 
     def __init__(
         self,
@@ -49,55 +57,69 @@ class Attempt:
         runtime: Runtime,
         handle_change: Callable[["Attempt"], None],
     ) -> None:
-        body, now = read_grant_body(grant), runtime.get_time()
+        """`grant.body` must not be compressed."""
+        now = runtime.get_time()
         self.key = (grant.request_id, grant.attempt)
-        self.gpu = gpu = reservation.gpu
-        self.state = State.RUNNING
+        self.gpu = reservation.gpu
+        self.job = reservation.job
+        self.state = State.WAITING
+        self.has_slot = True
         self.route: Route | None = reservation.route
         self.revision = 0
         self.output = Output()
-        self.token_count = 0
-        self.granted_at = self.finished_at = now
-        self.has_reusable_prefix = reservation.prefill.prompt_tokens >= MIN_PREFIX_TOKENS
+        self.granted_at = self.waiting_since = self.finished_at = now
         self.unclaimed_since = now
         """When the last holder was heard from. Meaningful only while `route` is None."""
         self.stop_reason = StopReason.UNKNOWN
         self.stop_message = ""
-        self._is_streaming = grant.is_streaming
+        self._body = grant.body
+        self._is_streaming = grant.is_streaming and not self.job.is_flex
         self._coalescer = coalescer
         self._is_flush_scheduled = False
-        self._prefill = reservation.prefill
         self._get_time = runtime.get_time
         self._handle_change = handle_change
-        self._sent_count = 0
+        self._sent_count = self._sealed_token_count = 0
         self._usage = b""
-        self._first_output_at = now
-        self._last_output_decode_time = gpu.get_decode_time(now)
+        self._last_output_decode_time = 0.0
         self._stop_timer: asyncio.TimerHandle | None = None
-        gpu.started_count += 1
-        # While `gpu.started_count` has this value, the attempt has had the GPU to itself.
-        self._exclusive_start_count = gpu.started_count if not gpu.used_slots else 0
-        gpu.predictor.start_prefill(self._prefill, now)
-        self._call: EngineCall | None = gpu.calls.start_call(body, self)
+        self._call: EngineCall | None = None
+        self.gpu.started_count += 1
 
-    def is_charged(self) -> bool:
-        return self._call is not None
+    def is_active(self) -> bool:
+        return self.state is State.RUNNING or self.state is State.WAITING
 
     def is_visible(self) -> bool:
         """Return whether a client may have seen some of the output."""
-        return self._is_streaming and self.token_count > 0
+        return self._is_streaming and self.job.token_count > 0
 
     def is_stalled(self, now: float) -> bool:
-        return self.gpu.is_stalled(self._last_output_decode_time, now)
+        is_running = self.state is State.RUNNING
+        return is_running and self.gpu.is_stalled(self._last_output_decode_time, now)
 
     def is_held_by(self, link: Link) -> bool:
         return self.route is not None and self.route[0] is link
 
+    def start_call(self, now: float) -> None:
+        gpu, job = self.gpu, self.job
+        if not job.call_count:
+            gpu.estimate_job(job)  # An earlier prefill may have added a shared prefix.
+        job.follows_cancel = any(other.has_call and not other.first_output for other in gpu.jobs)
+        gpu.scheduler.start_prefill(job, now)
+        self.state, job.has_call = State.RUNNING, True
+        self._last_output_decode_time = gpu.get_decode_time(now)
+        self._call = gpu.calls.start_call(self._body, self)
+
+    def suspend_call(self, now: float) -> None:
+        """Cancel the running prefill. `start_call` may follow once the call has closed."""
+        self.gpu.scheduler.suspend_prefill(self.job, now)
+        self.state, self.waiting_since = State.WAITING, now
+        if self._call:
+            self._call.cancel()
+
     def transfer_to(self, route: Route, revision: int) -> None:
         """Make `route` the holder, which has received nothing yet."""
         if self.route is not None and self.route != route:
-            link, handle = self.route
-            link.send(Stopped(handle, StopReason.SUPERSEDED))
+            send_stop(self.route, StopReason.SUPERSEDED)
         self.route, self.revision, self._sent_count = route, revision, 0
 
     def take_update(self) -> tuple[Link, Message] | None:
@@ -109,7 +131,7 @@ class Attempt:
         sequence, self._sent_count = self._sent_count, len(self.output.events)
         if self.state is State.FINISHED:
             return link, Finish(handle, sequence, events, self._usage)
-        return link, Events(handle, sequence, events)
+        return link, Events(handle, sequence, events, self._sealed_token_count)
 
     def send_updates(self) -> None:
         """Send the holder its missing events, or why the attempt has stopped."""
@@ -117,8 +139,7 @@ class Attempt:
             link, message = update
             link.send(message)
         elif self.route is not None and self.state is State.STOPPED:
-            link, handle = self.route
-            link.send(Stopped(handle, self.stop_reason, self.stop_message))
+            send_stop(self.route, self.stop_reason, self.stop_message)
 
     def collect_output(self) -> None:
         if self._call:
@@ -129,13 +150,15 @@ class Attempt:
     def stop(self, reason: StopReason, message: str = "") -> None:
         """Discard the output and cancel the engine call. `Stopped` follows once it has closed."""
         self.stop_reason, self.stop_message = reason, message[:_MAX_MESSAGE_LENGTH]
-        self.output = Output()
-        if self.state is State.RUNNING:
-            self._leave_running_state(State.STOPPING)
+        self.output, self._body = Output(), b""
+        if self.is_active():
+            self._end_job(State.STOPPING)
             loop = asyncio.get_running_loop()
-            self._stop_timer = loop.call_later(STOP_TIMEOUT_S, self._mark_overdue)
             if self._call:
+                self._stop_timer = loop.call_later(STOP_TIMEOUT_S, self._mark_overdue)
                 self._call.cancel()
+            else:
+                loop.call_soon(self.handle_close)
         elif self.state is not State.STOPPING:
             self.state = State.STOPPED
             self.send_updates()
@@ -159,20 +182,20 @@ class Attempt:
     def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
         if not self._try_add_chunk(chunk):
             return
-        gpu, now = self.gpu, self._get_time()
-        if not self.token_count:
-            gpu.predictor.finish_prefill(self._prefill, now)
-        counts = build_usage(usage, self._prefill.prompt_tokens, self.token_count)
-        self._usage = counts.json
-        self.finished_at = now
-        self._leave_running_state(State.FINISHED)
+        gpu, job, now = self.gpu, self.job, self._get_time()
+        if job.first_output is None:
+            gpu.record_output(job, 0, now)
+        counts = build_usage(usage, job.prompt_tokens, job.token_count)
+        self._usage, self._body, self.finished_at = counts.json, b"", now
+        if job.call_count > 1:
+            self._usage = limit_cached_tokens(
+                counts, job.match.cached_tokens / max(1, job.prompt_tokens)
+            )
+        self._end_job(State.FINISHED)
         self.send_updates()
         gpu.record_success()
-        gpu.predictor.learn_prefill(self._prefill, counts.cached_share)
-        was_alone = self._exclusive_start_count == gpu.started_count
-        if was_alone and self.token_count >= _MIN_DECODE_SAMPLE_TOKENS:
-            step_count = max(counts.completion_tokens, self.token_count) - 1
-            gpu.predictor.decode_rate.add_sample(step_count, now - self._first_output_at)
+        gpu.learn_prefill(job, counts.prompt_tokens, counts.cached_share)
+        gpu.learn_decode(job, counts.completion_tokens)
 
     def handle_failure(self, reason: StopReason, message: str) -> None:
         if self.state is State.RUNNING:
@@ -182,9 +205,14 @@ class Attempt:
 
     def handle_close(self) -> None:
         self.handle_failure(StopReason.ENGINE_FAILED, "the stream ended without a finish reason")
-        self._call = None
-        if self.state is State.STOPPING:
-            self._report_stop()
+        self._call, self.job.has_call = None, False
+        if self.state is State.WAITING:
+            self.gpu.scheduler.learn_cancel_time(self._get_time() - self.waiting_since)
+        else:
+            self.has_slot = False
+            self.gpu.jobs.remove(self.job)
+            if self.state is State.STOPPING:
+                self._report_stop()
         self._handle_change(self)
 
     def _try_add_chunk(self, chunk: JsonObject) -> bool:
@@ -196,32 +224,38 @@ class Attempt:
         return self.state is State.RUNNING
 
     def _record_output(self, token_count: int) -> None:
-        is_first = not self.token_count
-        self.token_count += token_count
-        now = self._get_time()
-        if is_first:
-            self._first_output_at = now
-            self.send_updates()
-            self.gpu.predictor.finish_prefill(self._prefill, now)
-            self._handle_change(self)
-        elif not self._coalescer.delay_s:
-            self._seal_text()
-            self.send_updates()
-        elif self._call and not self._is_flush_scheduled:
-            self._is_flush_scheduled = True
-            self._coalescer.schedule_flush(self)
-            self._call.pause_output()
+        first_output, now = self.job.first_output, self._get_time()
+        self.gpu.record_output(self.job, token_count, now)
         self._last_output_decode_time = self.gpu.get_decode_time(now)
+        if first_output is None:
+            self._body, self._sealed_token_count = b"", token_count
+            self.send_updates()
+            self._handle_change(self)
+        elif self._call and not self._is_flush_scheduled:
+            delay_s = NON_STREAMING_DELAY_S
+            if self._is_streaming:
+                elapsed_s = now - first_output.at
+                delay_s = self._coalescer.compute_stream_delay_s(
+                    self._sealed_token_count, elapsed_s
+                )
+            if delay_s:
+                self._is_flush_scheduled = True
+                self._coalescer.schedule_flush(self, now + delay_s)
+                self._call.pause_output()
+            else:
+                self._seal_text()
+                self.send_updates()
 
     def _seal_text(self) -> None:
+        self._sealed_token_count = self.job.token_count
         try:
             self.output.seal_text()
         except OutputTooLargeError as error:
             self.stop(StopReason.OUTPUT_TOO_LARGE, str(error))
 
-    def _leave_running_state(self, state: State) -> None:
+    def _end_job(self, state: State) -> None:
         self.state = state
-        self.gpu.predictor.remove_prefill(self._prefill, self._get_time())
+        self.gpu.scheduler.remove_job(self.job, self._get_time())
 
     def _mark_overdue(self) -> None:
         if self.stop_reason is StopReason.RECLAIMED and not self.is_visible():

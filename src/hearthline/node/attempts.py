@@ -1,11 +1,13 @@
 """The attempts of a node: fencing, tombstones, buffer limits and the order of a reclaim."""
 
+import math
 from collections import OrderedDict
 from collections.abc import Sequence
 from typing import NamedTuple, TypeAlias
 
-from hearthline.node.attempt import Attempt, State
+from hearthline.node.attempt import Attempt, State, send_stop
 from hearthline.node.config import EngineConfig
+from hearthline.node.gpu import Gpu
 from hearthline.node.power import compute_spare_watts
 from hearthline.protocol.link import Link
 from hearthline.protocol.messages import Adopt, Cancel, Stopped, StopReason
@@ -18,6 +20,10 @@ MAX_RETAINED_BYTES = 16 << 20
 MAX_TOMBSTONE_COUNT = 10_000
 """Beyond this the oldest is dropped."""
 
+FLEX_WAIT_TIMEOUT_S = 30.0
+"""A flex prefill that has waited this long for interactive work gives up its slot."""
+
+_CONFIRM_TIMEOUT_S = 2.0
 _ATTEMPT_OVERHEAD_BYTES = 2048
 
 AttemptKey: TypeAlias = tuple[str, int]
@@ -74,7 +80,7 @@ class AttemptTable:
         if holder and message.revision < holder.revision:
             link.send(Stopped(message.handle, StopReason.SUPERSEDED))
         elif attempt is None:
-            link.send(self._claim_tombstone(key, message, now))
+            send_stop((link, message.handle), *self._claim_tombstone(key, message, now))
         else:
             attempt.transfer_to((link, message.handle), message.revision)
             if isinstance(message, Adopt):
@@ -90,7 +96,7 @@ class AttemptTable:
         if attempt := self._charged.get(key):
             if attempt.state is State.FINISHED:
                 attempt.route = None
-            if attempt.state in (State.RUNNING, State.FINISHED):
+            if attempt.is_active() or attempt.state is State.FINISHED:
                 attempt.stop(StopReason.CANCELLED)
 
     def release_link(self, link: Link, last_heard_at: float) -> None:
@@ -98,13 +104,51 @@ class AttemptTable:
             if attempt.is_held_by(link):
                 attempt.route, attempt.unclaimed_since = None, last_heard_at
 
+    def stop_attempts(self, message: str, *, is_flex_only: bool = False) -> None:
+        for attempt in self._list_active():
+            if attempt.job.is_flex:
+                attempt.stop(StopReason.PREEMPTED, message)
+            elif not is_flex_only:
+                attempt.stop(StopReason.RECLAIMED, message)
+
+    def is_drained(self, now: float) -> bool:
+        """Return whether no attempt runs, or has just sent output that may still be in transit."""
+        return not self._charged and not any(
+            attempt.route and now - attempt.finished_at < _CONFIRM_TIMEOUT_S
+            for attempt in self._retained.values()
+        )
+
+    def preempt_flex(self, gpu: Gpu, allowed_slots: int) -> None:
+        """Stop the newest flex attempts of `gpu` that do not fit beside its interactive work."""
+        flex_attempts = [a for a in self._list_active() if a.gpu is gpu and a.job.is_flex]
+        for attempt in flex_attempts[max(0, allowed_slots - gpu.count_slots()[0]) :]:
+            attempt.stop(StopReason.PREEMPTED, "an interactive request needs the slot")
+
+    def dispatch_prefill(self, gpu: Gpu, can_start_call: bool, now: float) -> float:
+        """Apply the choice of the GPU's scheduler. Return when to call this again, or infinity."""
+        scheduler = gpu.scheduler
+        job, start_at = scheduler.select_job(now, allows_flex=not gpu.count_slots()[0])
+        if job is scheduler.running:
+            return start_at
+        attempts = {attempt.job: attempt for attempt in self._charged.values()}
+        if scheduler.running:
+            attempts[scheduler.running].suspend_call(now)
+        if start_at > now:
+            return start_at
+        if job and not job.has_call and can_start_call and gpu.is_healthy:
+            attempts[job].start_call(now)
+            return scheduler.select_job(now, allows_flex=True)[1]
+        return math.inf
+
     def enforce_power(self, newest_watts: float, running_watts: float) -> None:
-        """Stop no more attempts than the leases require, those with the least output first.
+        """Stop no more attempts than the leases require: flex first, then by least output.
 
         Unseen work that exceeds the newest lease moves at once, at no cost to its client. A
         visible stream may finish under any unexpired lease.
         """
-        running = sorted(self._get_running(), key=_get_token_count, reverse=True)
+        if not self._charged:
+            return
+        running = sorted(self._list_active(), key=_rank_attempt, reverse=True)
         kept = self._select_within_budget(running, newest_watts, running_watts)
         if len(kept) == len(running):
             return
@@ -112,18 +156,22 @@ class AttemptTable:
         for index in range(len(self._engines)):
             ordered = sorted(running, key=lambda attempt: attempt.gpu.index != index)
             selection = self._select_within_budget(ordered, newest_watts, running_watts)
-            kept = max(kept, selection, key=_count_visible_and_total)
+            kept = max(kept, selection, key=_rank_selection)
         for attempt in running:
             if attempt not in kept:
                 attempt.stop(StopReason.RECLAIMED, "the home's power budget was cut")
 
     def enforce_timeouts(self, now: float) -> None:
         # Stopping a prefill extends the others' stall timeouts, so all are judged beforehand.
-        for attempt in [attempt for attempt in self._get_running() if attempt.is_stalled(now)]:
+        stalled = [attempt for attempt in self._list_active() if attempt.is_stalled(now)]
+        stalled_gpus = [attempt.gpu for attempt in stalled if not attempt.job.first_output]
+        for attempt in stalled:
             attempt.handle_failure(StopReason.ENGINE_FAILED, "the engine stalled")
-        for attempt in self._get_running():
+        for attempt in self._list_active():
             if attempt.route is None and now - attempt.unclaimed_since >= UNCLAIMED_TIMEOUT_S:
                 attempt.stop(StopReason.UNKNOWN, f"unclaimed for {UNCLAIMED_TIMEOUT_S} s")
+            elif attempt.state is State.WAITING:
+                _enforce_wait_timeout(attempt, attempt.gpu in stalled_gpus, now)
         for key, attempt in list(self._retained.items()):
             if now - attempt.finished_at >= RETENTION_S:
                 self._drop_retained(key)
@@ -144,17 +192,19 @@ class AttemptTable:
                 slot_counts[attempt.gpu.index] -= 1
         return selected
 
-    def _get_running(self) -> list[Attempt]:
-        return [attempt for attempt in self._charged.values() if attempt.state is State.RUNNING]
+    def _list_active(self) -> list[Attempt]:
+        return [attempt for attempt in self._charged.values() if attempt.is_active()]
 
-    def _claim_tombstone(self, key: AttemptKey, message: Adopt | Cancel, now: float) -> Stopped:
+    def _claim_tombstone(
+        self, key: AttemptKey, message: Adopt | Cancel, now: float
+    ) -> tuple[StopReason, str]:
         reason, text = StopReason.UNKNOWN, ""
         if isinstance(message, Cancel):
             reason = StopReason.CANCELLED
         elif (tombstone := self._tombstones.get(key)) and tombstone.reason != StopReason.CANCELLED:
             reason, text = tombstone.reason, tombstone.message
         self._add_tombstone(key, message.revision, reason, text, now)
-        return Stopped(message.handle, reason, text)
+        return reason, text
 
     def _add_tombstone(
         self, key: AttemptKey, revision: int, reason: StopReason, message: str, now: float
@@ -170,12 +220,22 @@ class AttemptTable:
         return attempt is not None
 
 
-def _get_token_count(attempt: Attempt) -> int:
-    return attempt.token_count
+def _enforce_wait_timeout(attempt: Attempt, has_stalled_prefill: bool, now: float) -> None:
+    gpu, job = attempt.gpu, attempt.job
+    is_blocked = now > job.deadline_at and gpu.calls.has_overdue_call(now)
+    if has_stalled_prefill or is_blocked or not gpu.is_healthy:
+        attempt.stop(StopReason.ENGINE_FAILED, "the engine failed before the prefill's turn")
+    elif job.is_flex and now - attempt.waiting_since >= FLEX_WAIT_TIMEOUT_S:
+        attempt.stop(StopReason.PREEMPTED, f"interactive work ran for {FLEX_WAIT_TIMEOUT_S} s")
 
 
-def _count_visible_and_total(attempts: list[Attempt]) -> tuple[int, int]:
-    return sum(map(Attempt.is_visible, attempts)), len(attempts)
+def _rank_attempt(attempt: Attempt) -> tuple[bool, int]:
+    return not attempt.job.is_flex, attempt.job.token_count
+
+
+def _rank_selection(attempts: list[Attempt]) -> tuple[int, int, int]:
+    interactive_count = sum(not attempt.job.is_flex for attempt in attempts)
+    return sum(map(Attempt.is_visible, attempts)), interactive_count, len(attempts)
 
 
 def _estimate_memory_bytes(attempt: Attempt) -> int:

@@ -1,33 +1,121 @@
-"""The slots of one GPU, and whether its engine may be given work."""
+"""One GPU: its jobs, what it has learned from them, and whether it may be given more."""
 
+import math
+
+from hearthline.node.cache_model import CacheModel
 from hearthline.node.config import EngineConfig
 from hearthline.node.interfaces import ChargedCalls
-from hearthline.node.prediction import Predictor
+from hearthline.node.jobs import Job
+from hearthline.node.scheduler import PrefillScheduler
+from hearthline.protocol import parameters
+from hearthline.protocol.messages import MAX_COUNT, GpuState
 
 _MAX_FAILED_REQUESTS = 3
 _SUSPENSION_S = 2.0
 _UNHEALTHY_STALL_TIMEOUT_S = 2.0
 _PREFILL_STALL_FACTOR = 4.0
+_MIN_DECODE_SAMPLE_TOKENS = 16
+_MAX_SIZE_ERROR_RATIO = 2.0
+"""A prompt whose true size is further from its estimate says nothing about other prompts."""
+_MIN_KEPT_SAMPLE_TOKENS = 2048
+"""Less cancelled work may all lie in one unfinished chunk."""
 
 
 class Gpu:
     def __init__(self, index: int, config: EngineConfig, calls: ChargedCalls) -> None:
         self.index = index
         self.config = config
-        self.predictor = Predictor(config)
-        self.is_healthy = False
         self.calls = calls
+        self.scheduler = PrefillScheduler(config)
+        self.cache = CacheModel(config.context_tokens)
+        self.jobs: list[Job] = []
+        """The granted jobs that wait for a call or have one."""
+        self.is_healthy = False
         self.started_count = 0
         self._failed_request_ids: set[str] = set()
         self._suspended_until = 0.0
+        self._inflow_tokens_per_s = self._mean_used_slots = self._averaged_at = 0.0
+        self._averaged_used_slots = 0
 
-    @property
-    def used_slots(self) -> int:
-        return self.calls.charged_count
+    def count_slots(self) -> tuple[int, int]:
+        """Return the slots of interactive work, orphaned calls included, and those of flex work."""
+        slot_count, flex_count = self.calls.charged_count, 0
+        for job in self.jobs:
+            slot_count += not job.has_call
+            flex_count += job.is_flex
+        return slot_count - flex_count, flex_count
 
     def is_available(self, now: float) -> bool:
         is_suspended = now < self._suspended_until or self.calls.has_overdue_call(now)
         return self.is_healthy and not is_suspended
+
+    def update_averages(self, used_slots: int, now: float) -> None:
+        """Advance the moving averages to `now`, from which on `used_slots` are in use."""
+        decay = math.exp((self._averaged_at - now) / parameters.LOAD_TIME_CONSTANT_S)
+        self._mean_used_slots += (1 - decay) * (self._averaged_used_slots - self._mean_used_slots)
+        self._inflow_tokens_per_s *= decay
+        self._averaged_at, self._averaged_used_slots = now, used_slots
+
+    def build_state(self, allowed_slots: int, now: float) -> GpuState:
+        scheduler, (used_slots, flex_slots) = self.scheduler, self.count_slots()
+        self.update_averages(used_slots, now)
+        cache_tokens = self.cache.size_tokens
+        return GpuState(
+            used_slots,
+            allowed_slots,
+            convert_to_ms(scheduler.predict_backlog_s(now, includes_holds=False)),
+            scheduler.prefill_model.tokens_per_s,
+            scheduler.decode_model.tokens_per_s,
+            mean_used_slots=min(self._mean_used_slots, self.config.slots),
+            inflow_tokens_per_s=min(int(self._inflow_tokens_per_s), MAX_COUNT),
+            prefill_slowdown=scheduler.prefill_model.slowdown,
+            decode_slowdown=scheduler.decode_model.slowdown,
+            flex_slots=flex_slots,
+            cache_tokens=int(cache_tokens) if cache_tokens < MAX_COUNT else 0,
+        )
+
+    def estimate_job(self, job: Job) -> None:
+        """Set the cached tokens and the prefill time that `job` would have now."""
+        job.match = self.cache.find_match(job.prompt_tokens, job.prefixes)
+        job.done_tokens = job.match.cached_tokens
+        job.prefill_s = self.scheduler.predict_prefill_s(job, job.done_tokens)
+
+    def record_output(self, job: Job, token_count: int, now: float) -> None:
+        new_tokens = token_count
+        if job.first_output is None:
+            new_tokens += job.prompt_tokens - job.match.cached_tokens
+            self.cache.add_prefixes(job.prefixes)
+        self._inflow_tokens_per_s += new_tokens / parameters.LOAD_TIME_CONSTANT_S
+        self.scheduler.record_output(job, token_count, now)
+
+    def learn_prefill(self, job: Job, prompt_tokens: int, cached_share: float | None) -> None:
+        """Learn from a finished job. The other arguments are from the engine's usage."""
+        cached_tokens = job.match.cached_tokens
+        if cached_share is not None:
+            cached_tokens = round(cached_share * job.prompt_tokens)
+        if job.call_count > 1:
+            # These cached tokens include the job's own cancelled work.
+            if cached_share is not None and job.cancelled_tokens >= _MIN_KEPT_SAMPLE_TOKENS:
+                kept_tokens = cached_tokens - job.match.cached_tokens
+                self.scheduler.keeps_cancelled_work = 4 * kept_tokens >= job.cancelled_tokens
+            return
+        if cached_share is not None:
+            self.cache.learn_reuse(job.match, cached_tokens)
+        smaller_tokens, larger_tokens = sorted((prompt_tokens, job.prompt_tokens))
+        if not job.follows_cancel and larger_tokens <= _MAX_SIZE_ERROR_RATIO * smaller_tokens:
+            model = self.scheduler.prefill_model
+            features = model.build_features(job.prompt_tokens, cached_tokens, job.has_streams)
+            model.add_sample(features, job.measured_s)
+
+    def learn_decode(self, job: Job, completion_tokens: int) -> None:
+        first, last = job.first_output, job.last_output
+        if first and last and job.token_count >= _MIN_DECODE_SAMPLE_TOKENS:
+            decode_s = last.decode_s - first.decode_s
+            # The steps between a prefill's chunks are not in `decode_s`, so they must be few.
+            if 2 * decode_s > last.at - first.at:
+                step_count = max(completion_tokens, job.token_count) - 1
+                stream_count = (last.stream_s - first.stream_s) / decode_s
+                self.scheduler.decode_model.learn_step(stream_count, decode_s / step_count)
 
     def record_success(self) -> None:
         self._failed_request_ids.clear()
@@ -44,10 +132,15 @@ class Gpu:
 
     def get_decode_time(self, now: float) -> float:
         """Return a clock that leaves out finished prefills, which pause every other call."""
-        return now - self.predictor.prefill_total_s
+        return now - self.scheduler.finished_prefill_s
 
     def is_stalled(self, last_output_decode_time: float, now: float) -> bool:
         """Return whether a call's silence is longer than the GPU's prefills explain."""
         timeout_s = self.config.stall_timeout_s if self.is_healthy else _UNHEALTHY_STALL_TIMEOUT_S
-        timeout_s += _PREFILL_STALL_FACTOR * self.predictor.predict_uncached_prefill_s()
+        if running := self.scheduler.running:
+            timeout_s += _PREFILL_STALL_FACTOR * self.scheduler.predict_prefill_s(running, 0)
         return self.get_decode_time(now) - last_output_decode_time > timeout_s
+
+
+def convert_to_ms(duration_s: float) -> int:
+    return min(int(duration_s * 1000), MAX_COUNT)

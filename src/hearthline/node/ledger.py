@@ -1,8 +1,8 @@
 """The slot ledger: which reservations may pull, and which grants may start.
 
 Invariants:
-- On each GPU, used and held slots together never exceed its slots.
-- A hold or a start fits the newest power lease, together with all used and held slots of the home.
+- On each GPU, interactive attempts and holds together never exceed its slots. Flex work gives way.
+- A hold or a start fits the newest power lease, together with all work and holds of the home.
 - A reservation is pulled at most once, and a pull is granted at most once.
 """
 
@@ -12,12 +12,21 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
-from hearthline.node.gpu import Gpu
+from hearthline.node.gpu import Gpu, convert_to_ms
+from hearthline.node.jobs import Job
 from hearthline.node.power import PowerLease, compute_slot_limit, compute_spare_watts
-from hearthline.node.prediction import Prefill
+from hearthline.protocol import parameters
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.link import Link
-from hearthline.protocol.messages import MAX_COUNT, Decline, GpuState, Priority, Pull, Reserve
+from hearthline.protocol.messages import (
+    MAX_COUNT,
+    Decline,
+    GpuState,
+    Grant,
+    Priority,
+    Pull,
+    Reserve,
+)
 
 MIN_HOLD_S = 0.02
 MAX_HOLD_S = 2.0
@@ -28,90 +37,72 @@ LATE_GRANT_S = 10.0
 
 _GRANT_TOLERANCE_S = 0.1
 """A rejection costs the router about this long, so a smaller overrun is accepted."""
-_SURPLUS_HEADROOM_SHARE = 0.1
-_SURPLUS_HEADROOM_DURATION_S = 1.5
-"""A GPU keeps its headroom only this long after a grant took its last slot."""
-_SURPLUS_MAX_BACKLOG_S = 0.2
 
 Route: TypeAlias = tuple[Link, int]
 """A link and a handle on it."""
+
+
+class GrantRejectedError(Exception):
+    """The grant must not start. The message says why."""
 
 
 @dataclass(slots=True, eq=False)
 class Reservation:
     route: Route
     gpu: Gpu
-    priority: Priority
-    prefill: Prefill
-    hold_s: float
-    deadline_at: float
+    message: Reserve
+    job: Job
     expires_at: float
     """The end of its time in the queue or, once it has pulled, of its hold."""
     pulled_at: float | None = None
     is_behind_holds: bool = False
-    """Then it stays queued beyond `expires_at`, since most holds are released."""
+    """Then it stays queued beyond `expires_at`, as a protocol 1 router expects."""
 
 
 class SlotLedger:
     def __init__(self, gpus: Sequence[Gpu], lease: PowerLease) -> None:
         self.gpus = gpus
-        self.has_buffer_space = True
+        self.is_accepting = True
+        self.announced_watts = math.inf
+        """The budget after an imminent cut, which new work must fit too."""
         self._engines = [gpu.config for gpu in gpus]
         self._lease = lease
         self._reservations: dict[Route, Reservation] = {}
         self._holds: list[Reservation] = []
         self._queue: list[Reservation] = []
-        self._filled_at = dict.fromkeys(self.gpus, -math.inf)
 
     def get_allowed_slots(self, now: float) -> list[int]:
-        """Return each GPU's limit, given what the other GPUs draw now."""
-        used_slots = [gpu.used_slots for gpu in self.gpus]
-        spare_watts = self._compute_spare_watts(used_slots, now)
-        return [
-            compute_slot_limit(gpu.config, gpu.used_slots, spare_watts)
-            if self.has_buffer_space and gpu.is_available(now)
-            else 0
-            for gpu in self.gpus
-        ]
+        """Return each GPU's limit, given the work of the other GPUs."""
+        return self._compute_slot_limits((), now)
 
     def get_states(self, now: float) -> list[GpuState]:
-        return [
-            GpuState(
-                gpu.used_slots,
-                allowed_slots,
-                _convert_to_ms(gpu.predictor.predict_backlog_s(now)),
-                gpu.predictor.prefill_rate.get_tokens_per_s(),
-                gpu.predictor.decode_rate.get_tokens_per_s(),
-            )
-            for gpu, allowed_slots in zip(self.gpus, self.get_allowed_slots(now), strict=True)
-        ]
+        allowed_slots = self.get_allowed_slots(now)
+        return [gpu.build_state(allowed_slots[gpu.index], now) for gpu in self.gpus]
 
-    def reserve_slot(
-        self, link: Link, message: Reserve, priority: Priority, now: float
-    ) -> Pull | Decline:
+    def can_start_call(self, gpu: Gpu, now: float) -> bool:
+        """Return whether one more engine call fits the GPU's slots and the newest lease."""
+        call_counts = [other.calls.charged_count + (other is gpu) for other in self.gpus]
+        budget_watts = self._lease.get_newest_watts(now)
+        has_power = compute_spare_watts(self._engines, call_counts, budget_watts) >= 0
+        return has_power and call_counts[gpu.index] <= gpu.config.slots
+
+    def reserve_slot(self, link: Link, message: Reserve, now: float) -> Pull | Decline:
         """Answer a reservation. Call `pull_queued` first, so that it cannot pass the queue."""
         route = (link, message.handle)
         if not 0 <= message.gpu_index < len(self.gpus):
             raise ProtocolError(f"gpu_index {message.gpu_index} is not below {len(self.gpus)}")
         if route in self._reservations:
             raise ProtocolError(f"handle {message.handle} is already reserved")
-        gpu = self.gpus[message.gpu_index]
-        reservation = Reservation(
-            route,
-            gpu,
-            priority,
-            gpu.predictor.estimate_prefill(max(0, message.prompt_tokens), message.prefixes),
-            hold_s=min(max(message.hold_ms / 1000, MIN_HOLD_S), MAX_HOLD_S),
-            deadline_at=now + message.time_left_ms / 1000,
-            expires_at=now + message.queue_ms / 1000,
-        )
+        gpu, job = self.gpus[message.gpu_index], _create_job(message, now)
+        gpu.estimate_job(job)
+        reservation = Reservation(route, gpu, message, job, now + message.queue_ms / 1000)
         self._expire_holds(now)
         if pull := self._try_pull(reservation, now):
             return pull
         states = self.get_states(now)
         allowed_slots = states[gpu.index].allowed_slots
-        reservation.is_behind_holds = self._is_contended(gpu, allowed_slots)
-        is_queued = allowed_slots > 0 and self._try_enqueue(reservation, now)
+        reservation.is_behind_holds = self._is_behind_holds(reservation, allowed_slots)
+        is_queued = (allowed_slots > 0 or job.is_flex) and self._try_enqueue(reservation, now)
         return Decline(message.handle, is_queued, states)
 
     def pull_queued(self, now: float) -> list[tuple[Link, Pull | Decline]]:
@@ -121,45 +112,51 @@ class SlotLedger:
         self._expire_holds(now)
         allowed_slots = self.get_allowed_slots(now)
         replies: list[tuple[Link, Pull | Decline]] = []
+        queue_lengths = [0] * len(self.gpus)
         for reservation in list(self._queue):
-            (link, handle), gpu = reservation.route, reservation.gpu
+            (link, handle), index = reservation.route, reservation.gpu.index
             if _can_wait(reservation, now) and (pull := self._try_pull(reservation, now)):
                 self._queue.remove(reservation)
                 replies.append((link, pull))
                 continue
-            reservation.is_behind_holds = self._is_contended(gpu, allowed_slots[gpu.index])
-            if not _can_wait(reservation, now):
+            reservation.is_behind_holds = self._is_behind_holds(reservation, allowed_slots[index])
+            if _can_wait(reservation, now) and queue_lengths[index] < MAX_QUEUE_LENGTH:
+                queue_lengths[index] += 1
+            else:
                 self._remove_reservation(reservation)
                 replies.append((link, Decline(handle, False, self.get_states(now))))
         return replies
 
     def get_next_pull_time(self) -> float:
-        """Return when a hold's expiry could let a queued reservation pull, or infinity."""
+        """Return when a hold or a queued reservation expires, or infinity if none is queued."""
         if not self._queue:
             return math.inf
-        return min((hold.expires_at for hold in self._holds), default=math.inf)
+        timed = [other for other in self._queue if not other.is_behind_holds]
+        return min((other.expires_at for other in (*self._holds, *timed)), default=math.inf)
 
-    def consume_pull(
-        self, route: Route, max_overrun_ms: int | None, now: float
-    ) -> Reservation | None:
-        """Return the reservation if its grant may start now. The pull is spent either way."""
+    def consume_pull(self, link: Link, grant: Grant, now: float) -> Reservation:
+        """Add the grant's job to its GPU, or raise `GrantRejectedError`. The pull is spent."""
         self._expire_holds(now)
-        reservation = self._reservations.get(route)
+        reservation = self._reservations.get((link, grant.handle))
         if reservation is None:
-            return None
-        self._remove_reservation(reservation)
-        free_slots = self._count_free_slots(reservation.gpu, now)
-        if reservation.pulled_at is None or not free_slots:
-            return None
-        if max_overrun_ms is not None and now > reservation.deadline_at + max_overrun_ms / 1000:
-            return None
-        if free_slots == 1:
-            self._filled_at[reservation.gpu] = now
-        # The router has allowed for a round trip within the hold; only time beyond it is lost.
-        lost_s = max(0.0, now - reservation.expires_at)
-        limit_s = reservation.deadline_at - reservation.pulled_at - lost_s + _GRANT_TOLERANCE_S
-        predicted_s = reservation.gpu.predictor.predict_first_token_s(reservation.prefill, 0, now)
-        return reservation if predicted_s <= limit_s else None
+            raise GrantRejectedError(f"handle {grant.handle} has no reservation")
+        gpu, job = reservation.gpu, reservation.job
+        try:
+            if reservation.pulled_at is None:
+                raise GrantRejectedError(f"handle {grant.handle} has not pulled")
+            if not self._has_capacity(reservation, now):
+                raise GrantRejectedError(f"GPU {gpu.index} has no slot for this request any more")
+            if job.is_flex:
+                job.prompt_tokens, job.prefixes = _clamp_count(grant.prompt_tokens), grant.prefixes
+                gpu.estimate_job(job)
+                gpu.scheduler.queue.append(job)
+            else:
+                _check_deadline(reservation, reservation.pulled_at, grant.max_overrun_ms, now)
+            job.is_granted = True
+            gpu.jobs.append(job)
+        finally:
+            self._remove_reservation(reservation)
+        return reservation
 
     def release_reservation(self, route: Route) -> None:
         if reservation := self._reservations.get(route):
@@ -171,7 +168,7 @@ class SlotLedger:
 
     def drop_holds(self) -> None:
         """Free every held slot. Grants for those pulls are checked afresh."""
-        self._holds.clear()
+        self._expire_holds(math.inf)
 
     def remove_expired(self, now: float) -> None:
         self._expire_holds(now)
@@ -184,88 +181,151 @@ class SlotLedger:
             "reservations": len(self._reservations),
             "holds": len(self._holds),
             "queued_reservations": len(self._queue),
-            "used_slots": sum(gpu.used_slots for gpu in self.gpus),
-            "prefills": sum(gpu.predictor.count_prefills() for gpu in self.gpus),
+            "used_slots": sum(sum(gpu.count_slots()) for gpu in self.gpus),
+            "prefills": sum(len(gpu.scheduler.queue) for gpu in self.gpus),
+            "streams": sum(len(gpu.scheduler.streams) for gpu in self.gpus),
         }
 
     def _try_pull(self, reservation: Reservation, now: float) -> Pull | None:
-        gpu, prefill = reservation.gpu, reservation.prefill
-        free_slots = self._count_free_slots(gpu, now)
-        if not free_slots:
+        gpu, job, message = reservation.gpu, reservation.job, reservation.message
+        if not self._has_capacity(reservation, now):
             return None
-        if reservation.priority is Priority.SURPLUS and not self._has_headroom(
-            gpu, free_slots, now
-        ):
-            return None
-        held_s, deadline_at = 0.0, reservation.deadline_at
-        for hold in self._holds:
-            if hold.gpu is gpu:
-                held_s += hold.prefill.predicted_s
-                # This grant may overtake that one, which must then still be on time.
-                if now + hold.prefill.predicted_s < hold.deadline_at:
-                    deadline_at = min(deadline_at, hold.deadline_at)
-        first_token_s = gpu.predictor.predict_first_token_s(prefill, held_s, now)
-        if now + first_token_s > deadline_at:
+        if message.max_backlog_ms is not None:
+            backlog_s = gpu.scheduler.predict_backlog_s(now, includes_holds=True) + job.prefill_s
+            if backlog_s > message.max_backlog_ms / 1000:
+                return None
+        first_token_s = 0.0 if job.is_flex else gpu.scheduler.admit_job(job, now)
+        if first_token_s is None:
             return None
         reservation.pulled_at = now
-        reservation.expires_at = now + reservation.hold_s
+        reservation.expires_at = now + min(max(message.hold_ms / 1000, MIN_HOLD_S), MAX_HOLD_S)
         self._reservations[reservation.route] = reservation
         self._holds.append(reservation)
-        cached_tokens = min(prefill.cached_tokens, MAX_COUNT)
+        states = self.get_states(now)
+        state = states[gpu.index]
+        is_full = state.used_slots + state.flex_slots >= state.allowed_slots
+        displaces_flex = state.flex_slots > 0 and (is_full or not state.used_slots)
+        error_s = gpu.scheduler.prefill_model.predict_error_s(first_token_s)
         return Pull(
-            reservation.route[1], _convert_to_ms(first_token_s), cached_tokens, self.get_states(now)
+            message.handle,
+            convert_to_ms(first_token_s),
+            job.done_tokens,
+            states,
+            error_ms=max(1, convert_to_ms(error_s)),
+            preempts_flex=displaces_flex and not job.is_flex,
         )
 
-    def _try_enqueue(self, reservation: Reservation, now: float) -> bool:
-        if not _can_wait(reservation, now):
+    def _has_capacity(self, reservation: Reservation, now: float) -> bool:
+        """Apply every rule of a pull except those about time. Its own hold does not count."""
+        gpu, job = reservation.gpu, reservation.job
+        if job.is_flex and (gpu.scheduler.queue or gpu.count_slots()[0]):
             return False
-        queued = [other for other in self._queue if other.gpu is reservation.gpu]
-        if len(queued) >= MAX_QUEUE_LENGTH:
-            if queued[-1].priority <= reservation.priority:
+        holds = [hold for hold in self._holds if hold is not reservation]
+        if job.is_suspect:
+            others = [*gpu.jobs, *(hold.job for hold in holds if hold.gpu is gpu)]
+            if any(other.is_suspect for other in others):
                 return False
-            self._remove_reservation(queued[-1])
-        bisect.insort(self._queue, reservation, key=lambda other: other.priority)
+        if job.is_flex:
+            is_held = any(hold.gpu is gpu for hold in holds)
+            return not is_held and self._count_free_slots(gpu, holds, now) > len(gpu.jobs)
+        # Once it has pulled, later and smaller tenants may take the slots that it left free.
+        kept_slots = max(0, reservation.message.kept_slots) if reservation.pulled_at is None else 0
+        holds = [hold for hold in holds if not hold.job.is_flex]
+        return self._count_free_slots(gpu, holds, now) > kept_slots
+
+    def _count_free_slots(self, gpu: Gpu, holds: Sequence[Reservation], now: float) -> int:
+        """The slots of flex work on `gpu` count as free."""
+        taken_count = gpu.count_slots()[0] + sum(hold.gpu is gpu for hold in holds)
+        return self._compute_slot_limits(holds, now)[gpu.index] - taken_count
+
+    def _compute_slot_limits(self, holds: Sequence[Reservation], now: float) -> list[int]:
+        slot_counts = [min(gpu.config.slots, sum(gpu.count_slots())) for gpu in self.gpus]
+        for hold in holds:
+            slot_counts[hold.gpu.index] += slot_counts[hold.gpu.index] < hold.gpu.config.slots
+        budget_watts = min(self._lease.get_newest_watts(now), self.announced_watts)
+        spare_watts = compute_spare_watts(self._engines, slot_counts, budget_watts)
+        return [
+            compute_slot_limit(gpu.config, slot_counts[gpu.index], spare_watts)
+            if self.is_accepting and gpu.is_available(now)
+            else 0
+            for gpu in self.gpus
+        ]
+
+    def _try_enqueue(self, reservation: Reservation, now: float) -> bool:
+        """A reservation that this displaces is declined by the next `pull_queued`."""
+        priority, gpu = reservation.message.priority, reservation.gpu
+        ahead_count = sum(o.gpu is gpu and o.message.priority <= priority for o in self._queue)
+        if ahead_count >= MAX_QUEUE_LENGTH or not _can_wait(reservation, now):
+            return False
+        bisect.insort(self._queue, reservation, key=lambda other: other.message.priority)
         self._reservations[reservation.route] = reservation
         return True
 
-    def _is_contended(self, gpu: Gpu, allowed_slots: int) -> bool:
-        return gpu.used_slots < allowed_slots and any(hold.gpu is gpu for hold in self._holds)
-
-    def _count_free_slots(self, gpu: Gpu, now: float) -> int:
-        if not (self.has_buffer_space and gpu.is_available(now)):
-            return 0
-        taken_slots = [other.used_slots for other in self.gpus]
-        for hold in self._holds:
-            taken_slots[hold.gpu.index] += 1
-        spare_watts = self._compute_spare_watts(taken_slots, now)
-        taken_count = taken_slots[gpu.index]
-        return max(0, compute_slot_limit(gpu.config, taken_count, spare_watts) - taken_count)
-
-    def _has_headroom(self, gpu: Gpu, free_slots: int, now: float) -> bool:
-        kept_slots = 0
-        if now - self._filled_at[gpu] < _SURPLUS_HEADROOM_DURATION_S:
-            kept_slots = math.ceil(self.get_allowed_slots(now)[gpu.index] * _SURPLUS_HEADROOM_SHARE)
-        backlog_s = gpu.predictor.predict_backlog_s(now)
-        return free_slots > kept_slots and backlog_s <= _SURPLUS_MAX_BACKLOG_S
-
-    def _compute_spare_watts(self, slot_counts: list[int], now: float) -> float:
-        return compute_spare_watts(self._engines, slot_counts, self._lease.get_newest_watts(now))
+    def _is_behind_holds(self, reservation: Reservation, allowed_slots: int) -> bool:
+        gpu = reservation.gpu
+        return (
+            reservation.route[0].version < 2
+            and gpu.count_slots()[0] < allowed_slots
+            and any(hold.gpu is gpu for hold in self._holds)
+        )
 
     def _expire_holds(self, now: float) -> None:
-        if self._holds:
-            self._holds = [hold for hold in self._holds if now < hold.expires_at]
+        for hold in self._holds[:]:
+            if now >= hold.expires_at:
+                self._remove_hold(hold)
+
+    def _remove_hold(self, hold: Reservation) -> None:
+        self._holds.remove(hold)
+        if not hold.job.is_granted and not hold.job.is_flex:
+            hold.gpu.scheduler.queue.remove(hold.job)
 
     def _remove_reservation(self, reservation: Reservation) -> None:
         del self._reservations[reservation.route]
-        container = self._queue if reservation.pulled_at is None else self._holds
-        if reservation in container:
-            container.remove(reservation)
+        if reservation.pulled_at is None:
+            self._queue.remove(reservation)
+        elif reservation in self._holds:
+            self._remove_hold(reservation)
+
+
+def _create_job(message: Reserve, now: float) -> Job:
+    if message.priority is Priority.FLEX:
+        return Job(0, (), is_flex=True, is_suspect=message.is_suspect)
+    target_s = parameters.TARGET_FIRST_TOKEN_S
+    if message.target_ms is not None:
+        target_s = message.target_ms / 1000
+    return Job(
+        _clamp_count(message.prompt_tokens),
+        message.prefixes,
+        target_at=now + target_s,
+        deadline_at=now + message.time_left_ms / 1000,
+        is_suspect=message.is_suspect,
+    )
+
+
+def _check_deadline(
+    reservation: Reservation, pulled_at: float, max_overrun_ms: int | None, now: float
+) -> None:
+    """Raise `GrantRejectedError` unless the job is in its GPU's queue and can be on time."""
+    scheduler, job = reservation.gpu.scheduler, reservation.job
+    if max_overrun_ms is not None and now > job.deadline_at + max_overrun_ms / 1000:
+        raise GrantRejectedError(f"the grant exceeds its max_overrun_ms of {max_overrun_ms}")
+    # The router has allowed for a round trip within the hold; only time beyond it is lost.
+    extension_s = min(now, reservation.expires_at) - pulled_at + _GRANT_TOLERANCE_S
+    time_left_s = job.deadline_at + extension_s - now
+    if job in scheduler.queue:
+        is_feasible = scheduler.predict_granted_s(job, now) <= time_left_s
+    else:
+        job.target_at += extension_s
+        job.deadline_at += extension_s
+        is_feasible = scheduler.admit_job(job, now) is not None
+    if not is_feasible:
+        raise GrantRejectedError(f"the first token needs more than the {time_left_s:.2f} s left")
 
 
 def _can_wait(reservation: Reservation, now: float) -> bool:
-    latest_start_at = reservation.deadline_at - reservation.prefill.predicted_s
+    latest_start_at = reservation.job.deadline_at - reservation.job.prefill_s
     return now < latest_start_at and (reservation.is_behind_holds or now < reservation.expires_at)
 
 
-def _convert_to_ms(duration_s: float) -> int:
-    return min(int(duration_s * 1000), MAX_COUNT)
+def _clamp_count(count: int) -> int:
+    return min(max(0, count), MAX_COUNT)

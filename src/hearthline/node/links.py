@@ -110,11 +110,6 @@ class LinkManager:
         for connection in self.connections.values():
             connection.link.send(message)
 
-    def defer_to_metro(self, message: Message) -> None:
-        for connection in self.connections.values():
-            if connection.link.peer.metro == self._config.metro:
-                connection.link.defer(message)
-
     def close_silent_links(self, now: float) -> None:
         """Close the links that have timed out, and the idle ones of former neighbours."""
         has_running_attempt = self._listener.has_running_attempt

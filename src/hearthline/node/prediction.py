@@ -1,173 +1,162 @@
-"""Prediction of a GPU's time to first token, from its prefill backlog and its learned rates.
+"""The learned durations of a GPU's prefills and decode steps.
 
-The engine is modelled as running prefills one at a time, in order of arrival. Rates are in the
-router's estimated tokens, so they also absorb the error of that estimate.
+Prompt sizes are the router's estimates, so the weights also absorb the bias of that estimate.
 """
 
 import math
-from collections import OrderedDict
+import operator
 from collections.abc import Sequence
-from dataclasses import dataclass
 
 from hearthline.node.config import EngineConfig
-from hearthline.protocol.messages import Prefix
+from hearthline.protocol import parameters
 
-_MIN_REMAINING_SHARE = 0.1
-"""A prefill that has overrun its prediction still counts with this share of it."""
-_MIN_PREFILL_SAMPLE_TOKENS = 128
-"""Below this, a sample measures the engine's fixed overhead and not its rate."""
-_PREFILL_MEMORY_TOKENS = 8000
-_DECODE_MEMORY_TOKENS = 400
-_MAX_SAMPLE_RATIO = 3.0
-"""Limits what one sample, taken across a pause for example, can do to a rate."""
-_MIN_PREFIX_COST_TOKENS = 64
+_MAX_RATE = 1_000_000
+_MAX_SLOWDOWN = 10.0
+_MIN_DURATION_S = 1e-6
+_TYPICAL_ERROR = 0.1
+"""The relative standard deviation of a duration, until it is learned."""
+_BIAS_GAIN = 0.3
+_OUTLIER_SIGMAS = 3.0
+_CONFIGURED_RATE_ERROR = 0.3
+_FIRST_KNOT_TOKENS = 2048
+_PRIOR_DOUBLING_TOKENS = 20_000
+"""Until the curve is learned, a token at about this position costs twice as much as the first."""
+_SUMMARY_TOKENS = (2000, 12_000)
+"""The prompt sizes at which the line that routers receive meets the learned curve."""
 
 
-class LearnedRate:
-    """A moving average of the time per token, over about the last `memory_tokens` tokens."""
+class DurationModel:
+    """A Kalman filter for a duration that is a weighted sum of features.
 
-    def __init__(self, tokens_per_s: float, memory_tokens: int) -> None:
-        self.token_s = 1 / tokens_per_s
-        self._memory_tokens = memory_tokens
-        # The configured rate is a guess, so the first samples outweigh it.
-        self._weight_tokens = memory_tokens / 8
+    The weights drift by a common factor, as when a GPU is throttled. The variance of a sample has
+    a constant part and a part in proportion to its squared duration, and both are learned.
+    """
 
-    def add_sample(self, token_count: float, duration_s: float) -> None:
-        sample_s = duration_s / token_count
-        sample_s = min(sample_s, self.token_s * _MAX_SAMPLE_RATIO)
-        sample_s = max(sample_s, self.token_s / _MAX_SAMPLE_RATIO)
-        self.token_s += (
-            (sample_s - self.token_s) * token_count / (token_count + self._weight_tokens)
+    def __init__(self, weights: list[float], deviations: list[float], noise_s: float) -> None:
+        """`deviations` are the standard deviations of `weights`, beside their common factor's."""
+        self.weights = weights
+        self._prior_variances = [deviation**2 for deviation in deviations]
+        self._covariance = [[0.0] * len(weights) for _ in weights]
+        self._constant_variance = noise_s**2
+        self._relative_variance = _TYPICAL_ERROR**2
+        self._bias = 0.0
+        self._min_variances = self._constant_variance / 100, self._relative_variance / 10
+        self._add_uncertainty(_CONFIGURED_RATE_ERROR**2, prior_fraction=1.0)
+
+    def predict_s(self, features: Sequence[float]) -> float:
+        return max(_MIN_DURATION_S, _compute_dot_product(self.weights, features))
+
+    def predict_error_s(self, duration_s: float) -> float:
+        """Return the standard deviation of a prediction of `duration_s`."""
+        return math.sqrt(self._constant_variance + self._relative_variance * duration_s**2)
+
+    def add_sample(self, features: Sequence[float], duration_s: float) -> None:
+        predicted_s, gain = self.predict_s(features), parameters.LEARNING_RATE
+        error_s = self.predict_error_s(predicted_s)
+        # Limits the effect of one sample, for example one that includes a pause of the process.
+        residual_s = min(duration_s - predicted_s, max(predicted_s, _OUTLIER_SIGMAS * error_s))
+        # Residuals of one sign show a change of the common factor, and not of the curve's shape.
+        scale_s = max(predicted_s, predicted_s + residual_s, error_s / _TYPICAL_ERROR)
+        self._bias += _BIAS_GAIN * (residual_s / scale_s - self._bias)
+        shift_variance = max(0.0, self._bias**2 - _TYPICAL_ERROR**2)
+        self._add_uncertainty(gain**2 * self._relative_variance + shift_variance, gain**2 / 4)
+        column = [_compute_dot_product(row, features) for row in self._covariance]
+        variance = error_s**2 + _compute_dot_product(column, features)
+        for index, value in enumerate(column):
+            factor, row = value / variance, self._covariance[index]
+            self.weights[index] = max(0.0, self.weights[index] + factor * residual_s)
+            row[:] = [entry - factor * other for entry, other in zip(row, column, strict=True)]
+        change = gain * (min(residual_s**2 / variance, _OUTLIER_SIGMAS**2) - 1)
+        constant_fraction = self._constant_variance / error_s**2
+        self._constant_variance = max(
+            self._min_variances[0], self._constant_variance * (1 + change * constant_fraction)
         )
-        self._weight_tokens = min(self._weight_tokens + token_count, self._memory_tokens)
+        self._relative_variance = max(
+            self._min_variances[1], self._relative_variance * (1 + change * (1 - constant_fraction))
+        )
 
-    def get_tokens_per_s(self) -> int:
-        """Return the rate within the range that `GpuState` allows."""
-        return max(1, round(1 / max(self.token_s, 1e-6)))
-
-
-class PrefixTable:
-    """The most recently used prefixes, covering at most `capacity_tokens` distinct tokens."""
-
-    def __init__(self, capacity_tokens: int) -> None:
-        self._free_tokens = capacity_tokens
-        self._added_tokens = 0
-        # The tokens that each prefix adds to its predecessor, and `_added_tokens` at its last use.
-        self._entries: OrderedDict[int, tuple[int, int]] = OrderedDict()
-
-    def find_match(self, prefixes: Sequence[Prefix]) -> tuple[int, int]:
-        """Return the longest known prefix's tokens, and its age: the tokens added since its use."""
-        for prefix in reversed(prefixes):
-            if entry := self._entries.get(prefix.fingerprint):
-                return prefix.token_count, self._added_tokens - entry[1]
-        return 0, 0
-
-    def add_prefixes(self, prefixes: Sequence[Prefix]) -> None:
-        # Longest first, so that a prompt's tail is evicted before its head.
-        for index in reversed(range(len(prefixes))):
-            prefix = prefixes[index]
-            own_tokens = prefix.token_count - (prefixes[index - 1].token_count if index else 0)
-            cost_tokens = max(own_tokens, _MIN_PREFIX_COST_TOKENS)
-            new_tokens = cost_tokens - self._entries.pop(prefix.fingerprint, (0, 0))[0]
-            self._free_tokens -= new_tokens
-            self._added_tokens += max(0, new_tokens)
-            self._entries[prefix.fingerprint] = cost_tokens, self._added_tokens
-        while self._free_tokens < 0:
-            self._free_tokens += self._entries.popitem(last=False)[1][0]
+    def _add_uncertainty(self, factor_variance: float, prior_fraction: float) -> None:
+        for index, row in enumerate(self._covariance):
+            scale = factor_variance * self.weights[index]
+            row[:] = [entry + scale * other for entry, other in zip(row, self.weights, strict=True)]
+            prior_variance = self._prior_variances[index]
+            if prior_fraction == 1 or row[index] < prior_variance:
+                row[index] += prior_fraction * prior_variance
 
 
-@dataclass(slots=True, eq=False)
-class Prefill:
-    """The work of one prompt on one GPU."""
+class PrefillModel(DurationModel):
+    """The time from a call to its first token on a GPU that runs no other prefill.
 
-    prompt_tokens: int
-    prefixes: Sequence[Prefix]
-    matched_tokens: int
-    """The longest prefix that this GPU has served."""
-    age_tokens: int
-    """How many other tokens the GPU has prefilled since."""
-    cached_tokens: int
-    """`matched_tokens` if the engine is expected to still hold them, or else 0."""
-    predicted_s: float
-    measured_s: float = 0.0
+    It has an overhead, a cost for each restored token, a cost for the decode steps between new
+    tokens, and a piecewise linear curve over their positions, with a knot at each power of two.
+    """
 
-
-class Predictor:
     def __init__(self, config: EngineConfig) -> None:
-        self.prefill_rate = LearnedRate(config.prefill_tokens_per_s, _PREFILL_MEMORY_TOKENS)
-        self.decode_rate = LearnedRate(config.decode_tokens_per_s, _DECODE_MEMORY_TOKENS)
-        self.prefill_total_s = 0.0
-        """The duration of all prefills that have ended."""
-        self._prefill_started_at = 0.0
-        self._backlog: list[Prefill] = []
-        self._prefixes = PrefixTable(config.slots * config.context_tokens)
-        self._eviction_age_tokens = math.inf
-        """The age at which the engine's cache loses a prefix, learned from hits and misses."""
-
-    def estimate_prefill(self, prompt_tokens: int, prefixes: Sequence[Prefix]) -> Prefill:
-        matched_tokens, age_tokens = self._prefixes.find_match(prefixes)
-        matched_tokens = max(0, min(matched_tokens, prompt_tokens))
-        cached_tokens = matched_tokens if age_tokens < self._eviction_age_tokens else 0
-        predicted_s = (prompt_tokens - cached_tokens) * self.prefill_rate.token_s
-        return Prefill(
-            prompt_tokens, prefixes, matched_tokens, age_tokens, cached_tokens, predicted_s
+        token_s, step_s = 1 / config.prefill_tokens_per_s, 1 / config.decode_tokens_per_s
+        knot_count = ((config.context_tokens - 1) // _FIRST_KNOT_TOKENS).bit_length()
+        self._knots = [_FIRST_KNOT_TOKENS << index for index in range(knot_count)]
+        # The prior is pessimistic about deep positions, so that a new agent breaks no deadline.
+        increments = [token_s * knot / _PRIOR_DOUBLING_TOKENS for knot in self._knots]
+        super().__init__(
+            weights=[step_s, 0.0, 0.0, token_s, *increments],
+            deviations=[4 * step_s, token_s / 10, token_s / 10, token_s / 10, *increments],
+            noise_s=step_s,
         )
+        self._summarize_curve()
 
-    def predict_backlog_s(self, now: float) -> float:
-        """Return the time until the engine has finished the prefills that it was given."""
-        if not self._backlog:
-            return 0.0
-        done_s = min(
-            now - self._prefill_started_at,
-            self._backlog[0].predicted_s * (1 - _MIN_REMAINING_SHARE),
-        )
-        return sum(prefill.predicted_s for prefill in self._backlog) - done_s
+    def build_features(
+        self, prompt_tokens: int, cached_tokens: int, has_streams: bool
+    ) -> list[float]:
+        new_tokens = prompt_tokens - cached_tokens
+        features: list[float] = [1, cached_tokens, new_tokens * has_streams, new_tokens]
+        for knot in self._knots:
+            if knot >= prompt_tokens:
+                break  # The remaining features are 0.
+            features.append(prompt_tokens - max(knot, cached_tokens))
+        return features
 
-    def predict_first_token_s(self, prefill: Prefill, held_s: float, now: float) -> float:
-        """Predict for a grant at `now`. `held_s` is the prefill time of the GPU's other holds.
+    def add_sample(self, features: Sequence[float], duration_s: float) -> None:
+        super().add_sample(features, duration_s)
+        self._summarize_curve()
 
-        Most holds are released, but counting them in full is what makes a pull a promise.
-        """
-        wait_s = self.predict_backlog_s(now) + held_s
-        return wait_s + prefill.predicted_s + self.decode_rate.token_s
+    def _summarize_curve(self) -> None:
+        """Set the values of `GpuState.prefill_tokens_per_s` and `prefill_slowdown`."""
+        short, long = _SUMMARY_TOKENS
+        short_token_s = self.predict_s(self.build_features(short, 0, False)) / short
+        long_token_s = self.predict_s(self.build_features(long, 0, False)) / long
+        slope = max(0.0, long_token_s - short_token_s) / (long - short)
+        token_s = max(short_token_s - slope * short, short_token_s / 2)
+        self.tokens_per_s = _convert_to_rate(token_s)
+        self.slowdown = min(1000 * slope / token_s, _MAX_SLOWDOWN)
 
-    def predict_uncached_prefill_s(self) -> float:
-        """Return the duration of the running prefill if it misses the cache, or 0."""
-        return self._backlog[0].prompt_tokens * self.prefill_rate.token_s if self._backlog else 0.0
 
-    def count_prefills(self) -> int:
-        return len(self._backlog)
+class DecodeModel(DurationModel):
+    """The time of one decode step, by the number of streams that share it."""
 
-    def start_prefill(self, prefill: Prefill, now: float) -> None:
-        if not self._backlog:
-            self._prefill_started_at = now
-        self._backlog.append(prefill)
+    def __init__(self, config: EngineConfig) -> None:
+        step_s = 1 / config.decode_tokens_per_s
+        super().__init__([step_s, step_s / 16], [step_s / 10, step_s / 32], noise_s=step_s / 100)
+        self._summarize_curve()
 
-    def finish_prefill(self, prefill: Prefill, now: float) -> None:
-        """Record the first token. An engine that reorders prefills gives no measurement."""
-        if self._backlog[0] is prefill:
-            prefill.measured_s = now - self._prefill_started_at
-        self._prefixes.add_prefixes(prefill.prefixes)
-        self.remove_prefill(prefill, now)
+    def predict_step_s(self, stream_count: int) -> float:
+        return self.predict_s((1, stream_count - 1))
 
-    def remove_prefill(self, prefill: Prefill, now: float) -> None:
-        if prefill in self._backlog:
-            if self._backlog[0] is prefill:
-                self.prefill_total_s += now - self._prefill_started_at
-                self._prefill_started_at = now
-            self._backlog.remove(prefill)
+    def learn_step(self, stream_count: float, step_s: float) -> None:
+        self.add_sample((1, stream_count - 1), step_s)
+        self._summarize_curve()
 
-    def learn_prefill(self, prefill: Prefill, cached_share: float | None) -> None:
-        """Learn from a finished attempt. `cached_share` is the engine's report, if it gave one."""
-        cached_tokens: float = prefill.matched_tokens
-        if cached_share is not None:
-            cached_tokens = cached_share * prefill.prompt_tokens
-            if prefill.matched_tokens >= _MIN_PREFILL_SAMPLE_TOKENS:
-                if 2 * cached_tokens < prefill.matched_tokens:
-                    self._eviction_age_tokens = min(self._eviction_age_tokens, prefill.age_tokens)
-                elif prefill.age_tokens >= self._eviction_age_tokens:
-                    self._eviction_age_tokens = prefill.age_tokens + 1
-        computed_tokens = prefill.prompt_tokens - cached_tokens
-        if prefill.measured_s and computed_tokens >= _MIN_PREFILL_SAMPLE_TOKENS:
-            duration_s = prefill.measured_s - self.decode_rate.token_s
-            self.prefill_rate.add_sample(computed_tokens, duration_s)
+    def _summarize_curve(self) -> None:
+        """Set the values of `GpuState.decode_tokens_per_s` and `decode_slowdown`."""
+        step_s = self.predict_step_s(1)
+        self.tokens_per_s = _convert_to_rate(step_s)
+        self.slowdown = min(self.weights[1] / step_s, _MAX_SLOWDOWN)
+
+
+def _compute_dot_product(left: Sequence[float], right: Sequence[float]) -> float:
+    """The shorter sequence counts as padded with zeros."""
+    product: float = sum(map(operator.mul, left, right))
+    return product
+
+
+def _convert_to_rate(token_s: float) -> int:
+    return min(max(1, round(1 / token_s)), _MAX_RATE)

@@ -50,3 +50,11 @@ SAFETY_FACTOR = 1.2
 """A predicted engine time must fit a deadline after multiplication by this."""
 PACED_TOKEN_S = 0.055
 """Prefills are delayed so that running streams keep this mean time per token."""
+INITIAL_PACING_CREDIT_S = 0.1
+"""The pause that a stream may suffer beyond `PACED_TOKEN_S` for each of its tokens."""
+LEARNING_RATE = 0.05
+"""Weight of one sample in a GPU's learned errors and delays, and the drift of its learned rates."""
+CACHE_SIZE_DRIFT = 0.02
+"""The bounds on a cache's learned size widen by this fraction of the tokens added to it."""
+READER_TOKENS_PER_S = 20
+"""A stream that is ahead of a reader with this speed is sent in larger frames."""

@@ -34,6 +34,9 @@ class PanelUpdate(Config, frozen=True, omit_defaults=True):
     budget_watts: Watts | None = None
     silent: bool | None = None
     """A silent panel accepts a `GET` and never answers it."""
+    next_budget_watts: Watts | None = None
+    """Announces a change, but does not make it. The next `budget_watts` ends the announcement."""
+    next_budget_in_s: Annotated[float, msgspec.Meta(ge=0, le=1e9)] = 0.0
 
 
 class PanelRecord(msgspec.Struct, frozen=True):
@@ -59,6 +62,8 @@ class _Panels:
     ) -> None:
         self._write_record = write_record
         self._states: dict[str, PanelRecord] = {}
+        self._announcements: dict[str, tuple[float, float]] = {}
+        """The next budget and its wall time, by node ID."""
         for node_id, budget_watts in config.budget_watts.items():
             self._set_state(PanelRecord(time.time(), node_id, budget_watts))
 
@@ -68,14 +73,30 @@ class _Panels:
             connection.send_error(HTTPStatus.NOT_FOUND, f"no panel at {request.path}")
         elif request.method == "GET":
             if not state.silent:
-                connection.send_json(HTTPStatus.OK, {"budget_watts": state.budget_watts})
+                connection.send_json(HTTPStatus.OK, self._build_answer(state))
         elif request.method == "PUT":
-            changes = msgspec.to_builtins(msgspec.json.decode(request.body, type=PanelUpdate))
-            state = msgspec.structs.replace(state, time_s=time.time(), **changes)
-            self._set_state(state)
+            state = self._apply_update(state, msgspec.json.decode(request.body, type=PanelUpdate))
             connection.send_json(HTTPStatus.OK, state)
         else:
             connection.send_error(HTTPStatus.METHOD_NOT_ALLOWED, "expected GET or PUT")
+
+    def _build_answer(self, state: PanelRecord) -> dict[str, float]:
+        answer = {"budget_watts": state.budget_watts}
+        if announcement := self._announcements.get(state.node_id):
+            answer["next_budget_watts"], changes_at = announcement
+            answer["next_budget_in_s"] = max(0.0, changes_at - time.time())
+        return answer
+
+    def _apply_update(self, state: PanelRecord, update: PanelUpdate) -> PanelRecord:
+        now, changes = time.time(), msgspec.to_builtins(update)
+        if update.next_budget_watts is not None:
+            changes_at = now + update.next_budget_in_s
+            self._announcements[state.node_id] = update.next_budget_watts, changes_at
+        elif update.budget_watts is not None:
+            self._announcements.pop(state.node_id, None)
+        changes = {key: changes[key] for key in ("budget_watts", "silent") if key in changes}
+        self._set_state(msgspec.structs.replace(state, time_s=now, **changes))
+        return self._states[state.node_id]
 
     def _set_state(self, state: PanelRecord) -> None:
         self._write_record(state)

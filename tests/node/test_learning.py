@@ -1,0 +1,158 @@
+"""What the agent learns about an engine's speed and cache, and what it tells the routers."""
+
+import random
+from asyncio import sleep
+
+import pytest
+
+from hearthline.node.cache_model import MAX_PREFIX_COUNT, CacheModel
+from hearthline.node.prediction import PrefillModel
+from hearthline.protocol.messages import Cached, Prefix, Pull, Report
+from tests.support.node import build_engine_config, with_home
+
+
+async def serve_request(home, prefill_s, cached_share=0.0, **fields):
+    """Serve 1,000 estimated tokens, which the engine counts as 1,300, and decode at 70 tokens/s."""
+    handle = home.router.start_attempt(prompt_tokens=1000, time_left_ms=10_000, **fields)
+    await sleep(prefill_s)
+    for _ in range(100):
+        await sleep(1 / 70)
+        home.engine.calls[-1].emit_text()
+    details = {"cached_tokens": int(1300 * cached_share)}
+    home.engine.calls[-1].finish(
+        {"prompt_tokens": 1300, "completion_tokens": 100, "prompt_tokens_details": details}
+    )
+    return home.router.get_messages(handle, Pull)[0]
+
+
+@with_home()
+async def test_rates_are_learned_from_a_slow_and_variable_engine(home):
+    for index in range(20):
+        cached_share = 0.75 * (index % 2)
+        prefill_s = 1000 * (1 - cached_share) / 700 * (0.8, 1.0, 1.2)[index % 3]
+        await serve_request(home, prefill_s, cached_share)
+    (state,) = home.router.get_states()
+    pull = home.router.reserve(1000, time_left_ms=10_000)
+    assert pull.first_token_ms == pytest.approx(1000 * 1000 / 700, rel=0.06)
+    assert pull.error_ms == pytest.approx(0.16 * pull.first_token_ms, rel=0.4)
+    assert state.decode_tokens_per_s == pytest.approx(70, rel=0.06)
+
+
+@with_home()
+async def test_served_prefix_is_discounted_until_the_engine_stops_caching_it(home):
+    prefixes = [Prefix(7, 500), Prefix(8, 1000)]
+    assert (await serve_request(home, 1.0, prefixes=prefixes)).cached_tokens == 0
+    follow_up = home.router.reserve(900, prefixes=[Prefix(7, 500), Prefix(9, 900)])
+    assert follow_up.cached_tokens == 500
+    assert follow_up.first_token_ms == pytest.approx(410, abs=10)
+    pulls = [await serve_request(home, 1.0, prefixes=prefixes) for _ in range(15)]
+    assert pulls[0].cached_tokens == 1000
+    assert pulls[-1].cached_tokens < 100
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_prefill_curve_and_restore_cost_are_learned_and_follow_a_slowdown(seed):
+    rng, model = random.Random(seed), PrefillModel(build_engine_config())
+    token_s, exponent = rng.uniform(0.0003, 0.001), rng.uniform(1, 1.15)
+
+    def compute_duration_s(prompt_tokens, cached_tokens):
+        compute_s = token_s * (prompt_tokens**exponent - cached_tokens**exponent)
+        return 0.02 + 0.00005 * cached_tokens + compute_s
+
+    for slowdown, sample_count in ((1, 150), (3, 40), (1, 60)):
+        for _ in range(sample_count):
+            prompt_tokens = int(2 ** rng.uniform(6, 14))
+            cached_tokens = int(prompt_tokens * rng.choice([0, 0, 0.9, 0.99]))
+            duration_s = slowdown * compute_duration_s(prompt_tokens, cached_tokens)
+            features = model.build_features(prompt_tokens, cached_tokens, has_streams=False)
+            model.add_sample(features, duration_s * rng.uniform(0.86, 1.14))
+        for tokens in ((500, 0), (4000, 0), (15_000, 0), (15_000, 14_800)):
+            predicted_s = model.predict_s(model.build_features(*tokens, has_streams=False))
+            assert predicted_s == pytest.approx(slowdown * compute_duration_s(*tokens), rel=0.2)
+
+
+@with_home()
+async def test_decode_rate_is_learned_from_streams_that_never_run_alone(home):
+    for stream_count in (2, 4) * 6:
+        for _ in range(stream_count):
+            home.router.start_attempt()
+            home.engine.calls[-1].emit_text()
+        await sleep(100 * (1 + 0.1 * (stream_count - 1)) / 60)
+        for call in home.engine.get_open_calls():
+            call.emit_text("text", 100)
+            call.finish()
+    (state,) = home.router.get_states()
+    assert state.decode_tokens_per_s == pytest.approx(60, rel=0.08)
+    assert state.decode_slowdown == pytest.approx(0.1, abs=0.03)
+
+
+@with_home()
+async def test_mean_used_slots_and_inflow_converge(home):
+    for _ in range(100):
+        home.router.start_attempt(prompt_tokens=500)
+        await sleep(0.5)
+        home.engine.calls[-1].emit_text("text", 100)
+        await sleep(1)
+        home.engine.calls[-1].finish()
+        await sleep(1.5)
+    (state,) = home.router.get_states()
+    assert state.mean_used_slots == pytest.approx(0.5, rel=0.05)
+    assert state.inflow_tokens_per_s == pytest.approx(600 / 3, rel=0.05)
+
+
+def fill_cache(fingerprints, cache=None):
+    cache = cache or CacheModel(context_tokens=2000)
+    for fingerprint in fingerprints:
+        cache.add_prefixes([Prefix(fingerprint, 1000)])
+    return cache
+
+
+def report_reuse(cache, fingerprint, cached_tokens):
+    cache.learn_reuse(cache.find_match(1000, [Prefix(fingerprint, 1000)]), cached_tokens)
+
+
+def test_cache_size_is_learned_from_the_distances_of_hits_and_misses():
+    cache = fill_cache(range(8))
+    report_reuse(cache, 3, cached_tokens=0)
+    assert cache.list_fingerprints(100) == [4, 5, 6, 7]
+    report_reuse(cache, 2, cached_tokens=1000)
+    assert cache.list_fingerprints(100) == [2, 3, 4, 5, 6, 7]
+
+
+def test_misses_of_one_tenants_prefixes_leave_the_others_cached():
+    cache = fill_cache(range(8))
+    report_reuse(cache, 0, cached_tokens=1000)
+    for fingerprint in (7, 5, 5):
+        report_reuse(cache, fingerprint, cached_tokens=0)
+    assert cache.list_fingerprints(100) == [0, 1, 2, 3, 4, 6]
+
+
+def test_conversation_counts_once_whichever_of_its_prefixes_are_listed():
+    cache = fill_cache([0])
+    for turn in range(1, 11):
+        cache.add_prefixes([Prefix(index, 100 * index) for index in (turn - 1, turn) if index])
+    assert cache.find_match(1000, [Prefix(0, 1000)]).distance_tokens == 2000
+
+
+def test_prefix_count_is_bounded():
+    cache = fill_cache(range(MAX_PREFIX_COUNT + 1))
+    assert [cache.find_match(1000, [Prefix(f, 1000)]).cached_tokens for f in (0, 1)] == [0, 1000]
+
+
+@pytest.mark.parametrize(("version", "expected_messages"), [(1, []), (2, [Cached(0, [8, 7])])])
+@with_home()
+async def test_new_link_receives_the_cached_prefixes(home, version, expected_messages):
+    await serve_request(home, 1.0, prefixes=[Prefix(7, 500), Prefix(8, 1000)])
+    router = home.other_router
+    router.close()
+    router.version, router.received = version, []
+    await sleep(3)
+    assert [message for message in router.received if type(message) is Cached] == expected_messages
+
+
+@with_home()
+async def test_deferred_announcement_is_flushed_when_its_request_ends(home):
+    home.other_router.get_states()
+    home.router.start_attempt(prompt_tokens=500, prefixes=[Prefix(7, 500)])
+    home.engine.calls[0].finish()
+    assert [type(message) for message in home.other_router.received[-2:]] == [Cached, Report]

@@ -1,0 +1,205 @@
+"""The order and pacing of prefills, and flex work."""
+
+import json
+from asyncio import sleep
+
+import pytest
+
+from hearthline.node.attempts import FLEX_WAIT_TIMEOUT_S
+from hearthline.protocol import parameters
+from hearthline.protocol.messages import (
+    Cancel,
+    Decline,
+    Finish,
+    Grant,
+    Prefix,
+    Priority,
+    Pull,
+    StopReason,
+)
+from tests.support.node import with_home
+
+LONG = {"prompt_tokens": 4000, "time_left_ms": 12_000}
+FLEX = {"prompt_tokens": 0, "priority": Priority.FLEX, "queue_ms": 30_000}
+
+
+def start_flex(home, prompt_tokens=10):
+    pull = home.router.reserve(**FLEX)
+    assert isinstance(pull, Pull)
+    home.router.deliver(
+        Grant(pull.handle, f"flex-{pull.handle}", 1, b"{}", False, prompt_tokens=prompt_tokens)
+    )
+    return pull.handle
+
+
+def build_usage(prompt_tokens, cached_tokens):
+    details = {"cached_tokens": cached_tokens}
+    return {
+        "prompt_tokens": prompt_tokens,
+        "completion_tokens": 1,
+        "prompt_tokens_details": details,
+    }
+
+
+@with_home()
+async def test_engine_gets_one_prefill_at_a_time_by_due_time(home):
+    handles = [home.router.start_attempt(target_ms=target_ms) for target_ms in (700, 600, 500)]
+    finished_handles = []
+    for _ in handles:
+        (call,) = home.engine.get_open_calls()
+        call.finish()
+        finished_handles.append(home.router.received[-1].handle)
+    assert finished_handles == [handles[0], handles[2], handles[1]]
+
+
+@with_home()
+async def test_gpu_holds_one_long_prefill(home):
+    assert [type(home.router.reserve(1000, time_left_ms=60_000)) for _ in "ab"] == [Pull, Decline]
+
+
+@with_home()
+async def test_overtaken_prefill_is_resubmitted_and_its_own_work_is_not_a_cache_hit(home):
+    handle = home.router.start_attempt(prefixes=[Prefix(7, 4000)], **LONG)
+    await sleep(1)
+    home.router.start_attempt()
+    cancelled_call, short_call = home.engine.calls
+    assert cancelled_call.is_cancelled
+    cancelled_call.emit_text("discarded")
+    await sleep(0.02)
+    short_call.finish()
+    expected_rate = home.router.get_states()[0].prefill_tokens_per_s
+    await sleep(0.1)
+    home.engine.calls[2].finish(build_usage(4000, cached_tokens=1024))
+    (_, finish) = home.router.get_messages(handle)
+    assert len(finish.events) == 1
+    assert json.loads(finish.usage)["prompt_tokens_details"] == {"cached_tokens": 0}
+    assert home.router.get_states()[0].prefill_tokens_per_s == expected_rate
+
+
+@pytest.mark.parametrize(("kept_tokens", "reply_type"), [(0, Decline), (2560, Pull)])
+@with_home()
+async def test_prefill_is_overtaken_only_if_its_resubmission_is_on_time(
+    home, kept_tokens, reply_type
+):
+    home.router.start_attempt(**LONG)
+    await sleep(3)
+    home.router.start_attempt()
+    await sleep(0.02)
+    home.engine.calls[1].finish()
+    home.engine.calls[2].finish(build_usage(4000, kept_tokens))
+    home.router.start_attempt(prompt_tokens=4000, time_left_ms=6000)
+    await sleep(3)
+    assert type(home.router.reserve()) is reply_type
+
+
+@with_home()
+async def test_unexpected_cache_miss_does_not_delay_the_next_prefill(home):
+    prefixes = [Prefix(7, 4000)]
+    home.router.start_attempt(prefixes=prefixes, **LONG)
+    await sleep(4)
+    home.engine.calls[0].finish()
+    home.router.start_attempt(prefixes=prefixes, **LONG)
+    home.router.start_attempt()
+    await sleep(0.3)
+    assert [call.is_cancelled for call in home.engine.calls[1:]] == [True, False]
+
+
+@with_home()
+async def test_stream_keeps_its_mean_time_per_token_beside_a_flood_of_prompts(home):
+    home.router.start_attempt()
+    (stream,), started_at, token_count = home.engine.calls, home.runtime.get_time(), 500
+    for _ in range(token_count):
+        stream.emit_text()
+        if isinstance(reply := home.router.reserve(500), Pull):
+            home.router.grant(reply.handle)
+        while (call := home.engine.get_open_calls()[-1]) is not stream:
+            await sleep(0.51)
+            call.finish()
+        await sleep(0.01)
+    token_s = (home.runtime.get_time() - started_at) / token_count
+    assert token_s == pytest.approx(parameters.PACED_TOKEN_S, rel=0.05)
+
+
+@with_home()
+async def test_waiting_attempt_stops_without_an_engine_call(home):
+    home.router.start_attempt()
+    home.router.start_attempt("cancelled")
+    handle = home.router.start_attempt()
+    home.router.deliver(Cancel(70, "cancelled", 1, revision=1))
+    home.engine.set_health(False)
+    home.engine.calls[0].close()
+    await sleep(1.1)
+    assert home.router.get_stop_reasons(70) == [StopReason.CANCELLED]
+    assert home.router.get_stop_reasons(handle) == [StopReason.ENGINE_FAILED]
+    assert len(home.engine.calls) == 1
+
+
+@with_home()
+async def test_crash_is_an_engine_failure_in_protocol_1(home):
+    home.router.version = 1
+    handle = home.router.start_attempt()
+    home.engine.calls[0].listener.handle_failure(StopReason.ENGINE_CRASHED, "")
+    await sleep(0.02)
+    assert home.router.get_stop_reasons(handle) == [StopReason.ENGINE_FAILED]
+
+
+@with_home()
+async def test_flex_pulls_in_arrival_order_while_no_interactive_work_or_prefill_runs(home):
+    home.router.start_attempt()
+    home.engine.calls[0].emit_text()
+    first, second = home.other_router.reserve(**FLEX), home.router.reserve(**FLEX)
+    assert first.is_queued
+    home.engine.calls[0].finish()
+    assert home.other_router.get_messages(first.handle, Pull)
+    home.other_router.grant(first.handle)
+    assert not home.router.get_messages(second.handle, Pull)
+    home.engine.calls[1].emit_text()
+    assert home.router.get_messages(second.handle, Pull)
+
+
+@with_home()
+async def test_interactive_request_preempts_the_newest_flex_attempt(home):
+    handles = []
+    for _ in range(4):
+        handles.append(start_flex(home))
+        home.engine.calls[-1].emit_text()
+    pull = home.router.reserve()
+    assert (pull.preempts_flex, pull.states[0].used_slots, pull.states[0].flex_slots) == (
+        True,
+        0,
+        4,
+    )
+    home.router.grant(pull.handle)
+    assert len(home.engine.calls) == 4
+    await sleep(0.02)
+    assert len(home.engine.calls) == 5
+    assert [home.router.get_stop_reasons(h) for h in handles] == [
+        [],
+        [],
+        [],
+        [StopReason.PREEMPTED],
+    ]
+
+
+@with_home()
+async def test_flex_hold_gives_way_to_an_interactive_request(home):
+    pull = home.router.reserve(**FLEX)
+    assert all(isinstance(home.router.reserve(), Pull) for _ in range(4))
+    home.router.grant(pull.handle)
+    assert home.router.get_stop_reasons(pull.handle) == [StopReason.REJECTED]
+
+
+@pytest.mark.parametrize("stream_s", [3, round(FLEX_WAIT_TIMEOUT_S) + 2])
+@with_home()
+async def test_flex_prefill_waits_for_interactive_work_until_its_timeout(home, stream_s):
+    handle = start_flex(home, prompt_tokens=8000)
+    home.router.start_attempt()
+    for _ in range(stream_s):
+        home.engine.calls[1].emit_text()
+        await sleep(1)
+        assert home.engine.get_open_calls() == [home.engine.calls[1]]
+    for _ in range(2):
+        home.engine.calls[-1].finish()
+    is_finished = bool(home.router.get_messages(handle, Finish))
+    assert is_finished == (stream_s < FLEX_WAIT_TIMEOUT_S)
+    assert home.router.get_stop_reasons(handle) == ([] if is_finished else [StopReason.PREEMPTED])
