@@ -134,6 +134,15 @@ async def test_waiting_attempt_stops_without_an_engine_call(home):
     assert len(home.engine.calls) == 1
 
 
+@pytest.mark.parametrize(("max_overrun_ms", "reasons"), [(-200, []), (-500, [StopReason.REJECTED])])
+@with_home()
+async def test_max_overrun_limits_the_start_of_the_engine_call(home, max_overrun_ms, reasons):
+    home.router.start_attempt(prompt_tokens=400)
+    handle = home.router.reserve().handle
+    home.router.deliver(Grant(handle, "request", 1, b"{}", True, max_overrun_ms=max_overrun_ms))
+    assert home.router.get_stop_reasons(handle) == reasons
+
+
 @with_home()
 async def test_crash_is_an_engine_failure_in_protocol_1(home):
     home.router.version = 1

@@ -16,6 +16,8 @@ class Job:
     prefixes: Sequence[Prefix]
     target_at: float = math.inf
     deadline_at: float = math.inf
+    start_deadline_at: float = math.inf
+    """When the engine must have the request, by `Grant.max_overrun_ms`."""
     is_flex: bool = False
     is_suspect: bool = False
     is_granted: bool = False

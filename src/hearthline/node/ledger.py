@@ -276,7 +276,7 @@ class SlotLedger:
 
     def _remove_hold(self, hold: Reservation) -> None:
         self._holds.remove(hold)
-        if not hold.job.is_granted and not hold.job.is_flex:
+        if not hold.job.is_granted and hold.job in hold.gpu.scheduler.queue:
             hold.gpu.scheduler.queue.remove(hold.job)
 
     def _remove_reservation(self, reservation: Reservation) -> None:
@@ -307,19 +307,23 @@ def _check_deadline(
 ) -> None:
     """Raise `GrantRejectedError` unless the job is in its GPU's queue and can be on time."""
     scheduler, job = reservation.gpu.scheduler, reservation.job
-    if max_overrun_ms is not None and now > job.deadline_at + max_overrun_ms / 1000:
-        raise GrantRejectedError(f"the grant exceeds its max_overrun_ms of {max_overrun_ms}")
+    if max_overrun_ms is not None:
+        job.start_deadline_at = job.deadline_at + max_overrun_ms / 1000
     # The router has allowed for a round trip within the hold; only time beyond it is lost.
     extension_s = min(now, reservation.expires_at) - pulled_at + _GRANT_TOLERANCE_S
     time_left_s = job.deadline_at + extension_s - now
+    first_token_s: float | None
     if job in scheduler.queue:
-        is_feasible = scheduler.predict_granted_s(job, now) <= time_left_s
+        first_token_s = scheduler.predict_granted_s(job, now)
     else:
         job.target_at += extension_s
         job.deadline_at += extension_s
-        is_feasible = scheduler.admit_job(job, now) is not None
-    if not is_feasible:
+        first_token_s = scheduler.admit_job(job, now)
+    if first_token_s is None or first_token_s > time_left_s:
         raise GrantRejectedError(f"the first token needs more than the {time_left_s:.2f} s left")
+    if now + first_token_s - job.prefill_s > job.start_deadline_at:
+        scheduler.remove_job(job, now)
+        raise GrantRejectedError(f"the start would exceed max_overrun_ms of {max_overrun_ms}")
 
 
 def _can_wait(reservation: Reservation, now: float) -> bool:

@@ -91,8 +91,10 @@ class PrefillScheduler:
         delay_s = (job.prefill_s * self._get_stall_fraction() - credit_s) / credit_rate
         job.start_by, backlog_s = min(job.start_by, now + max(0.0, delay_s)), 0.0
         for other in jobs:
-            backlog_s += other.prefill_s
-            job.start_by = min(job.start_by, other.due_at - parameters.SAFETY_FACTOR * backlog_s)
+            if not other.call_count:
+                job.start_by = min(job.start_by, other.start_deadline_at - backlog_s)
+            backlog_s += parameters.SAFETY_FACTOR * other.prefill_s
+            job.start_by = min(job.start_by, other.due_at - backlog_s)
             if other is not job:
                 other.start_by = math.inf
         return job, job.start_by
