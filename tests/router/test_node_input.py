@@ -48,7 +48,7 @@ def connect_node(fleet, gpu_count=1, **fields):
 
 async def test_output_limit_applies_to_chunks_as_reencoded(fleet):
     node = connect_node(fleet)
-    Attempt(node, 1, lambda: None)
+    Attempt(node, 1, None, float, 0.0, 0.0)
     # Each `{}` becomes `{"index":0,"function":{}}`.
     calls = b"{}," * (MAX_OUTPUT_BYTES // 20)
     chunk = Chunk(b'{"choices":[{"delta":{"tool_calls":[%b{}]}}]}' % calls)

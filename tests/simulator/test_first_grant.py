@@ -9,8 +9,9 @@ from hearthline.journal import keys
 from hearthline.journal.requests import RequestJournal
 from hearthline.router.admission.saturation import LoopLag
 from hearthline.router.fleet.node_link import NodeLink
-from hearthline.router.requests.lifecycle import OwnedRequest
-from hearthline.router.requests.submissions import SubmissionHandler
+from hearthline.router.requests.driver import OwnedRequest
+from hearthline.router.requests.events import Offered
+from hearthline.router.service import RouterService
 from hearthline.testbed.scenario import Journal, Metro
 from hearthline.testbed.simulator.scheduler import Process
 from tests.support.simulator import (
@@ -38,7 +39,11 @@ def create_stalling_cluster(monkeypatch, step, stall_s, **scenario_fields):
     )
     cluster = create_cluster(**scenario_fields)
     scheduler = cluster.scheduler
-    run_new, create, send_grant = OwnedRequest.run_new, RequestJournal.create, NodeLink.send_grant
+    handle_event, create, send_grant = (
+        OwnedRequest.handle_event,
+        RequestJournal.create,
+        NodeLink.send_grant,
+    )
 
     def try_stall(current_step):
         if current_step != step or resume_times:
@@ -49,9 +54,10 @@ def create_stalling_cluster(monkeypatch, step, stall_s, **scenario_fields):
         scheduler.main_process.call_later(stall_s, process.resume)
         return True
 
-    def run_new_with_stall(*arguments):
-        try_stall("acceptance")
-        return run_new(*arguments)
+    def handle_event_with_stall(request, event):
+        if isinstance(event, Offered):
+            try_stall("acceptance")
+        handle_event(request, event)
 
     async def create_with_stall(*arguments):
         current = await create(*arguments)
@@ -66,7 +72,7 @@ def create_stalling_cluster(monkeypatch, step, stall_s, **scenario_fields):
             send_grant(*arguments)
             try_stall("after_send")
 
-    monkeypatch.setattr(OwnedRequest, "run_new", run_new_with_stall)
+    monkeypatch.setattr(OwnedRequest, "handle_event", handle_event_with_stall)
     monkeypatch.setattr(RequestJournal, "create", create_with_stall)
     monkeypatch.setattr(NodeLink, "send_grant", send_grant_with_stall)
     return cluster
@@ -164,9 +170,9 @@ def test_keyed_request_is_not_refused_for_a_slow_commit(monkeypatch):
 @pytest.mark.parametrize("waited_s", [0.5, 0.6])
 def test_timely_grants_of_a_backlog_are_not_rejected(monkeypatch, waited_s):
     """A backlog is a burst, whose reservations ask for less time than the deadline leaves."""
-    submit = SubmissionHandler.submit
+    submit = RouterService.submit
     monkeypatch.setattr(
-        SubmissionHandler,
+        RouterService,
         "submit",
         lambda handler, submission: submit(handler, replace(submission, waited_s=waited_s)),
     )

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 
 import pytest
 
@@ -13,7 +12,7 @@ from hearthline.node.ledger import SlotLedger
 from hearthline.node.watchdog.enforcer import Enforcer
 from hearthline.router.cluster.recovery import Recovery
 from hearthline.router.placement.search import Placer
-from hearthline.router.requests import lifecycle
+from hearthline.router.requests import driver, events, state
 from hearthline.testbed.scenario import Event
 from hearthline.testbed.simulator.audit import Audit
 from hearthline.testbed.simulator.network import Host
@@ -29,13 +28,12 @@ def skip_recovery(monkeypatch):
 
 
 def acknowledge_before_commit(monkeypatch):
-    run_new = lifecycle.OwnedRequest.run_new
-
-    def run_early(self, *arguments):
-        arguments[-1].set_result(None)
-        return run_new(self, *arguments)
-
-    monkeypatch.setattr(lifecycle.OwnedRequest, "run_new", run_early)
+    check_grant = state.TRANSITIONS[state.Phase.GRANTING][events.GrantSent]
+    monkeypatch.setitem(
+        state.TRANSITIONS[state.Phase.GRANTING],
+        events.GrantSent,
+        lambda *arguments: [events.AnswerSubmitter(None), *check_grant(*arguments)],
+    )
 
 
 def drop_condition(monkeypatch, prefix, revision):
@@ -53,12 +51,12 @@ def ignore_idempotency_key(monkeypatch):
 
 
 def bill_without_a_client(monkeypatch):
-    build_outcome = lifecycle.build_outcome
+    settle_request = driver.settle_request
 
-    def build_billed_outcome(*arguments, has_known_client):
-        return build_outcome(*arguments, has_known_client=True)
+    def settle_with_reader(*arguments, **fields):
+        return settle_request(*arguments, **fields | {"has_reader": True})
 
-    monkeypatch.setattr(lifecycle, "build_outcome", build_billed_outcome)
+    monkeypatch.setattr(driver, "settle_request", settle_with_reader)
 
 
 def skip_deferred_billing(monkeypatch):
@@ -66,7 +64,7 @@ def skip_deferred_billing(monkeypatch):
 
 
 def continue_stream_on_next_attempt(monkeypatch):
-    monkeypatch.setattr(lifecycle, "find_cursor_conflict", lambda *arguments, **fields: None)
+    monkeypatch.setattr(driver, "find_cursor_conflict", lambda *arguments, **fields: None)
 
 
 def ignore_power_cut(monkeypatch):
@@ -75,12 +73,12 @@ def ignore_power_cut(monkeypatch):
 
 
 def disable_watchdog(monkeypatch):
-    monkeypatch.setattr(Enforcer, "run", lambda self: asyncio.Event().wait())
-    monkeypatch.setattr("hearthline.node.tracked_engine.WATCHDOG_TIMEOUT_S", math.inf)
+    monkeypatch.setattr(Enforcer, "_suspend_excess", lambda *arguments: None)
 
 
 def pull_without_free_slot(monkeypatch):
     monkeypatch.setattr(SlotLedger, "_count_free_slots", lambda *arguments: 1)
+    monkeypatch.setattr(SlotLedger, "can_start_call", lambda *arguments: True, raising=False)
 
 
 def queue_before_refusing(monkeypatch):

@@ -6,6 +6,7 @@ import pytest
 
 from hearthline.journal import keys
 from hearthline.protocol.messages import Cancel, Directory, Hello, Ping, Report, Welcome
+from hearthline.router.requests.events import ClientLeft
 from hearthline.testbed.history import FaultRecord
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.scenario import Event, Metro
@@ -121,7 +122,7 @@ def test_router_that_wakes_changes_nothing(monkeypatch, wake_delay_s):
         request_id = record_key.removeprefix(keys.RECORD).decode()
         owner.pause()
         await asyncio.sleep(wake_delay_s)
-        owner.process.deliver(owner.router.service.abandon, request_id)
+        owner.process.deliver(owner.router.requests.by_id[request_id].handle_event, ClientLeft())
 
         def observe_transaction(sender, transaction, result):
             if sender is owner.process and any(

@@ -10,7 +10,7 @@ from hearthline.journal.records import Mode
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.store import QueueTimeoutError
 from hearthline.protocol.messages import Finish
-from hearthline.router.requests.submissions import SubmissionHandler
+from hearthline.router.service import RouterService
 from hearthline.testbed.scenario import Event, Links, Metro
 from hearthline.testbed.simulator.journal import SimulatedStore
 from tests.support.simulator import (
@@ -47,7 +47,7 @@ def test_router_whose_ticks_are_all_late_keeps_its_links():
     links = []
 
     async def starve_router():
-        links.extend(program.router.context.fleet.nodes.values())
+        links.extend(program.router.fleet.nodes.values())
         for _ in range(30):
             await cluster.pause("router", router_id)
             await asyncio.sleep(0.5)
@@ -94,13 +94,13 @@ def test_request_that_waited_in_its_socket_past_its_deadline_is_not_started(
     monkeypatch, mode, deadline_ms, waited_s, arrival_s, expected_code
 ):
     """At 8 s the stalls are over, so the wait is that of a pipelined request."""
-    submit = SubmissionHandler.submit
+    submit = RouterService.submit
 
     def submit_after_wait(handler, submission):
         changes = {"mode": mode, "deadline_ms": deadline_ms, "waited_s": waited_s}
         return submit(handler, replace(submission, **changes))
 
-    monkeypatch.setattr(SubmissionHandler, "submit", submit_after_wait)
+    monkeypatch.setattr(RouterService, "submit", submit_after_wait)
     cluster = create_cluster()
     request = create_request(0, 1000 * arrival_s, output_tokens=5, prompt_tokens=50)
     run = run_requests(cluster, [request], lambda: starve_routers(cluster, 0.11))

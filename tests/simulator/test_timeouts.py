@@ -6,8 +6,7 @@ import contextlib
 import pytest
 
 from hearthline.journal import keys
-from hearthline.router.requests.moves import MOVE_TIMEOUT_S
-from hearthline.router.requests.readers import READER_TIMEOUT_S
+from hearthline.router.requests.state import READER_TIMEOUT_S
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import Engines, Event
@@ -56,15 +55,16 @@ def test_journal_outage_does_not_count_as_a_client_s_absence():
     assert trace.finished_at - left_at > 40 + READER_TIMEOUT_S
 
 
-def test_request_without_a_node_fails_explicitly_after_the_move_timeout():
+def test_request_without_a_node_fails_explicitly_after_its_total_time(monkeypatch):
+    monkeypatch.setattr("hearthline.router.requests.table.REQUEST_TIMEOUT_S", 90.0)
     cluster = create_cluster(events=(Event(1, "reclaim", share=1),))
     run = run_requests(cluster, [create_request(output_tokens=600)])
     (trace,) = run.audit.traces.values()
     assert (run.violations, run.leaks, trace.outcome.failure.code) == ([], {}, "no_capacity")
-    assert trace.finished_at - trace.records[-1][0] == pytest.approx(MOVE_TIMEOUT_S, abs=2)
+    assert trace.finished_at - trace.records[0][0] == pytest.approx(90, abs=2)
 
 
-def test_journal_outage_does_not_count_toward_the_move_timeout():
+def test_journal_outage_during_a_move_costs_only_one_rejected_grant():
     """The journal stops between the two writes of a move, so the pull has expired by the grant."""
     cluster = create_cluster()
     journal = cluster.journals[METRO]
@@ -83,7 +83,7 @@ def test_journal_outage_does_not_count_toward_the_move_timeout():
         await asyncio.sleep(0.015)
         for replica_id in journal.replicas:
             await cluster.pause("journal", replica_id)
-        await asyncio.sleep(MOVE_TIMEOUT_S + 5)
+        await asyncio.sleep(65)
         for replica_id in journal.replicas:
             await cluster.resume("journal", replica_id)
 

@@ -92,14 +92,11 @@ class ScriptedService:
     def list_models(self) -> list[str]:
         return [MODEL]
 
-    async def submit(self, submission: Submission) -> RequestInfo:
+    async def submit(self, submission: Submission) -> "ScriptedHandle":
         if self.refusal:
             raise RequestError(self.refusal)
         self.submissions.append(submission)
-        return await self.describe(submission.tenant, REQUEST_ID)
-
-    def abandon(self, request_id: str) -> None:
-        self.is_abandoned.set()
+        return ScriptedHandle(self, await self.describe(submission.tenant, REQUEST_ID))
 
     async def describe(
         self, tenant: str, request_id: str, cursor: Cursor | None = None
@@ -134,3 +131,20 @@ class ScriptedService:
             failure = replace(self.failure, request_id=request_id, attempt=self.attempt)
             return Outcome(*common, failure=failure)
         return Outcome(*common, events=self.events, usage=json.dumps(USAGE).encode())
+
+
+class ScriptedHandle:
+    def __init__(self, service: ScriptedService, info: RequestInfo) -> None:
+        self.info = self.state = info
+        self.abandon = service.is_abandoned.set
+        self._service = service
+
+    async def stream_events(self, cursor: Cursor, sink: Sink) -> Outcome:
+        return await self._service.follow(self.info.tenant, REQUEST_ID, cursor, sink)
+
+    async def wait_for_outcome(self) -> Outcome:
+        try:
+            return await self._service.fetch(self.info.tenant, REQUEST_ID, None)
+        except asyncio.CancelledError:
+            self.abandon()
+            raise

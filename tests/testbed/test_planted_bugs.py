@@ -7,7 +7,9 @@ import pytest
 
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
+from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.interfaces import Cursor
+from hearthline.router.requests.readers import Stream
 from hearthline.router.service import RouterService
 from hearthline.testbed.simulator.configs import SimulationSettings
 from hearthline.testbed.simulator.panel import PanelClient
@@ -34,16 +36,16 @@ def plant_lossy_journal(monkeypatch):
 
 
 def plant_transparent_restart(monkeypatch):
-    original_follow = RouterService.follow
+    wait_for_outcome = OwnedRequest.wait_for_outcome
 
-    async def follow(service, tenant, request_id, cursor, sink):
+    async def wait_across_attempts(request, stream):
         while True:
             try:
-                return await original_follow(service, tenant, request_id, cursor, sink)
+                return await wait_for_outcome(request, stream)
             except RequestError as error:
-                cursor = Cursor(error.failure.next_attempt)
+                stream = Stream(Cursor(error.failure.next_attempt), stream.sink)
 
-    monkeypatch.setattr(RouterService, "follow", follow)
+    monkeypatch.setattr(OwnedRequest, "wait_for_outcome", wait_across_attempts)
 
 
 def plant_stale_budget(monkeypatch):

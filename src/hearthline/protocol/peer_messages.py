@@ -41,4 +41,15 @@ class Abort(Fields, frozen=True, tag=35):
     handle: int
 
 
-PeerMessage: TypeAlias = Call | Relay | Reply | Abort
+class Transfer(Fields, frozen=True, tag=48):
+    """Protocol 2, within a metro: take over this record, if the callee can reach its home.
+
+    The `Reply` holds a boolean. With an empty `request_id`, it says whether any home is linked.
+    """
+
+    handle: int
+    request_id: str
+    revision: int
+
+
+PeerMessage: TypeAlias = Call | Transfer | Relay | Reply | Abort

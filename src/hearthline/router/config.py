@@ -61,8 +61,8 @@ class RouterConfig(Config, frozen=True):
     enrolment: EnrolmentConfig | None = None
     tenants: tuple[TenantConfig, ...] = ()
     metros: tuple[MetroConfig, ...] = ()
-    drain_timeout_s: PositiveFloat = 30.0
-    """After SIGTERM, how long streams may run before other routers adopt them."""
+    drain_timeout_s: PositiveFloat = 3600.0
+    """After SIGTERM, how long connected streams may run before other routers adopt them."""
     prefix_affinity: bool = True
 
     def __post_init__(self) -> None:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.events import MAX_OUTPUT_BYTES
 
 _RETRY_AFTER_S = 0.8
 
@@ -28,6 +29,9 @@ KEY_EXPIRED = Failure(
 METRO_UNAVAILABLE = Failure(
     503, "metro_unavailable", "No router of the metro that accepted this request is reachable."
 )
+OWNER_UNREACHABLE = Failure(
+    503, "owner_unreachable", "This router reaches neither the request's router nor its home."
+)
 DRAINING = Failure(503, "router_draining", "This router is stopping. Use another router.")
 NOT_READY = Failure(
     503, "not_ready", "The router is starting or draining, or has no journal session or no node."
@@ -42,6 +46,12 @@ KEY_RELEASED = Failure(
 )
 FLEET_BUSY = Failure(429, "fleet_busy", "No GPU can start this request within its deadline.")
 RATE_LIMITED = Failure(429, "rate_limit_exceeded", "The tenant is above its request rate limit.")
+CRASH_LIMIT_EXCEEDED = Failure(
+    429,
+    "crash_limit_exceeded",
+    "Several recent requests of this tenant crashed engines. Fix them, and wait a few minutes.",
+    retry_after_ms=60_000,
+)
 
 # The rest are final outcomes.
 CANCELLED = Failure(409, "request_cancelled", "The request was cancelled.")
@@ -49,13 +59,19 @@ CLIENT_GONE = Failure(409, "request_cancelled", "The request was cancelled after
 NEVER_ACKNOWLEDGED = Failure(
     503, "request_not_acknowledged", "The request was refused, although the journal committed it."
 )
-NO_CAPACITY = Failure(503, "no_capacity", "The request had to move, and no GPU took it in time.")
+NO_CAPACITY = Failure(503, "no_capacity", "The request had to wait, and no GPU took it in time.")
+ENGINE_CRASHED = Failure(
+    400, "engine_crashed", "The request crashes engines. Check its schema, tools and parameters."
+)
+OUTPUT_TOO_LARGE = Failure(
+    400, "output_too_large", f"The output exceeds {MAX_OUTPUT_BYTES} bytes. Lower max_tokens."
+)
 TIMED_OUT = Failure(504, "request_timeout", "The request ran longer than the limit.")
 
 
 def create_client_error(failure: Failure, add_jitter: Callable[[float], float]) -> RequestError:
     """A refusal gets a retry delay. SDKs obey the delay exactly, so it carries the jitter."""
-    if failure.status in (429, 503):
+    if failure.status in (429, 503) and failure.retry_after_ms is None:
         failure = replace(failure, retry_after_ms=round(1000 * add_jitter(_RETRY_AFTER_S)))
     return RequestError(failure)
 

@@ -29,6 +29,7 @@ class Metrics:
             buckets=_FIRST_TOKEN_BUCKETS_S,
             registry=registry,
         )
+        self.completions = self.outcomes.labels("completed")
         # Prometheus sees no increase in a series that first appears with the value 1.
         for status in ("no_capacity", "attempts_exhausted"):
             self.outcomes.labels(status)

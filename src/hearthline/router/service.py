@@ -1,68 +1,90 @@
-"""The `RequestService` of a router."""
+"""The `RequestService` of a router. The API, the simulator and forwarding routers all call it."""
+
+import asyncio
+import math
 
 from msgspec.structs import replace
 
 from hearthline.journal.records import Outcome, RequestInfo
-from hearthline.protocol.errors import RequestError
+from hearthline.journal.requests import OwnershipLostError
+from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.cluster.queries import Operation, Query
 from hearthline.router.cluster.resolver import Resolver
-from hearthline.router.requests.context import RouterContext
-from hearthline.router.requests.interfaces import Cursor, Sink, Submission
+from hearthline.router.requests import events
+from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.requests.driver import OwnedRequest
+from hearthline.router.requests.idempotency import KeyLookups, hash_idempotency_key
+from hearthline.router.requests.interfaces import Cursor, RequestHandle, Sink, Submission
 from hearthline.router.requests.outcomes import was_refused
-from hearthline.router.requests.readers import find_cursor_conflict
-from hearthline.router.requests.submissions import SubmissionHandler
+from hearthline.router.requests.readers import Stream, find_cursor_conflict
+from hearthline.router.requests.table import RequestTable
 
 
 class RouterService:
     def __init__(
         self,
-        context: RouterContext,
+        dependencies: Dependencies,
         tenants: Tenants,
-        submissions: SubmissionHandler,
+        requests: RequestTable,
         resolver: Resolver,
     ) -> None:
-        self._context = context
+        self.submitted_at = -math.inf
+        """When the latest request arrived."""
+        self._runtime = dependencies.runtime
+        self._readiness = dependencies.readiness
+        self._membership = dependencies.membership
+        self._fleet = dependencies.fleet
+        self._metrics = dependencies.metrics
+        self._key_lookups = KeyLookups(dependencies.runtime, dependencies.journal)
         self._tenants = tenants
-        self._submissions = submissions
+        self._requests = requests
         self._resolver = resolver
 
     @property
     def is_ready(self) -> bool:
-        context = self._context
         return (
-            not context.readiness.is_draining
+            not self._readiness.is_withdrawn
             and self._tenants.is_loaded
-            and context.readiness.is_discovery_complete
-            and context.membership.is_journal_available
-            and any(not node.health.is_unresponsive for node in context.fleet.nodes.values())
+            and self._readiness.is_discovery_complete
+            and self._membership.is_journal_available
+            and any(not node.health.is_unresponsive for node in self._fleet.nodes.values())
         )
 
     def authenticate(self, api_key: str) -> str:
         try:
             return self._tenants.authenticate(api_key)
         except RequestError as error:
-            raise failures.create_client_error(
-                error.failure, self._context.runtime.add_jitter
-            ) from None
+            raise failures.create_client_error(error.failure, self._runtime.add_jitter) from None
 
     def list_models(self) -> list[str]:
-        return self._context.fleet.list_models()
+        return self._fleet.list_models()
 
-    async def submit(self, submission: Submission) -> RequestInfo | Outcome:
-        accepted = await self._submissions.submit(submission)
-        if isinstance(accepted, RequestInfo):
-            return accepted
-        state = await self.describe(submission.tenant, accepted)
-        if isinstance(state, Outcome) and was_refused(state):
-            raise failures.create_client_error(
-                failures.KEY_RELEASED, self._context.runtime.add_jitter
-            )
-        return state
-
-    def abandon(self, request_id: str) -> None:
-        self._submissions.abandon(request_id)
+    async def submit(self, submission: Submission) -> RequestHandle:
+        self.submitted_at, key = submission.received_at, submission.idempotency_key
+        idempotency_hash = b"" if key is None else hash_idempotency_key(submission.tenant, key)
+        request = self._requests.submit_request(submission, idempotency_hash)
+        if isinstance(request, OwnedRequest):
+            try:
+                if not (failure := await request.answer):
+                    return _Handle(self, request.info, request.info, request)
+            except asyncio.CancelledError:
+                _Handle(self, request.info, request.info, request).abandon()
+                raise
+            may_be_repeat = key is not None
+        else:
+            failure, may_be_repeat = request, key is not None and self._key_lookups.take_budget()
+        failure = self._readiness.classify_refusal(failure)
+        if may_be_repeat:
+            state = await self._find_first_request(submission, idempotency_hash, failure)
+            if not isinstance(state, Failure):
+                return _Handle(
+                    self, state.info if isinstance(state, Outcome) else state, state, None
+                )
+            failure = state
+        self._metrics.refusals.labels(failure.code).inc()
+        raise failures.create_client_error(failure, self._runtime.add_jitter)
 
     async def describe(
         self, tenant: str, request_id: str, cursor: Cursor | None = None
@@ -96,10 +118,67 @@ class RouterService:
     async def delete(self, tenant: str, request_id: str) -> None:
         await self._resolver.resolve_query(Query(Operation.DELETE, tenant, request_id))
 
+    async def _find_first_request(
+        self, submission: Submission, idempotency_hash: bytes, failure: Failure
+    ) -> RequestInfo | Outcome | Failure:
+        found = await self._key_lookups.resolve_refusal(submission, idempotency_hash, failure)
+        if isinstance(found, Failure):
+            return found
+        state = await self.describe(submission.tenant, found)
+        is_released = isinstance(state, Outcome) and was_refused(state)
+        return failures.KEY_RELEASED if is_released else state
+
     async def _get_outcome(self, query: Query, sink: Sink | None = None) -> Outcome:
         answer = await self._resolver.resolve_query(query, sink)
         assert answer.outcome, f"{query.operation.name} was answered without an outcome"
         return answer.outcome
+
+
+class _Handle:
+    """Reads from memory for as long as this router owns the request, and by ID afterwards."""
+
+    __slots__ = ("_request", "_service", "info", "state")
+
+    def __init__(
+        self,
+        service: RouterService,
+        info: RequestInfo,
+        state: RequestInfo | Outcome,
+        request: OwnedRequest | None,
+    ) -> None:
+        """`request` is None for a repeat of an idempotency key."""
+        self.info = info
+        self.state = state
+        self._service = service
+        self._request = request
+
+    def confirm(self) -> None:
+        if self._request:
+            self._request.record_client()
+
+    def abandon(self) -> None:
+        if self._request:
+            self._request.is_submitter_expected = False
+            self._request.handle_event(events.ClientLeft())
+
+    async def stream_events(self, cursor: Cursor, sink: Sink) -> Outcome:
+        if self._request:
+            try:
+                return await self._request.wait_for_outcome(Stream(cursor, sink))
+            except OwnershipLostError:
+                self._request = None
+        return await self._service.follow(self.info.tenant, self.info.request_id, cursor, sink)
+
+    async def wait_for_outcome(self) -> Outcome:
+        if self._request:
+            try:
+                return await self._request.wait_for_outcome(None)
+            except OwnershipLostError:
+                self._request = None
+            except asyncio.CancelledError:
+                self.abandon()
+                raise
+        return await self._service.fetch(self.info.tenant, self.info.request_id, None)
 
 
 def _check_cursor(cursor: Cursor, outcome: Outcome) -> None:

@@ -18,8 +18,10 @@ _MAX_START_S = 5.0
 class Readiness:
     def __init__(self, runtime: Runtime, membership: Membership, commit_lag: CommitLag) -> None:
         self.has_journal_space = True
+        self.is_withdrawn = False
+        """The router reports that it is not ready, so that balancers stop choosing it."""
         self.is_draining = False
-        """The router takes no new work."""
+        """The router also takes no new work."""
         self.is_stopping = False
         """The router also ends the calls in progress."""
         self.resumed_at = -math.inf

@@ -23,7 +23,13 @@ from hearthline.router.api.event_stream import EventStream, Renderer
 from hearthline.router.api.parsing import ParsedRequest, build_engine_request
 from hearthline.router.api.socket_wait import measure_socket_wait_s
 from hearthline.router.placement.prompts import build_prompt
-from hearthline.router.requests.interfaces import Cursor, RequestService, Submission, get_info
+from hearthline.router.requests.interfaces import (
+    Cursor,
+    RequestHandle,
+    RequestService,
+    Submission,
+    get_info,
+)
 from hearthline.router.requests.readers import write_new_events
 from hearthline.runtime import Runtime
 
@@ -80,13 +86,12 @@ class Endpoints(abc.ABC):
         except RecursionError:
             message = "The request body is nested too deeply."
             raise create_invalid_request_error(message, code="invalid_json") from None
-        state = await self._service.submit(submission)
-        info = get_info(state)
+        handle = await self._service.submit(submission)
         if is_streaming:
-            return await self._serve_stream(request, info, Cursor(is_fresh=True), -1)
-        if info.mode is Mode.BACKGROUND:
-            return await self._create_state_response(state)
-        return await self._wait_for_outcome(info)
+            return await self._serve_stream(request, handle.info, Cursor(is_fresh=True), -1, handle)
+        if handle.info.mode is Mode.BACKGROUND:
+            return await self._create_state_response(handle.state)
+        return await self._wait_for_outcome(handle)
 
     async def _handle_retrieve(self, request: web.Request) -> web.StreamResponse:
         tenant = authenticate(self._service, request)
@@ -129,6 +134,8 @@ class Endpoints(abc.ABC):
             api_context=parsed.api_context,
             idempotency_key=headers.idempotency_key,
             body_hash=self._hash_request(fields) if headers.idempotency_key else b"",
+            is_flex=parsed.options.service_tier == "flex",
+            is_stored=parsed.options.store is not False,
         )
         return submission, bool(parsed.options.stream)
 
@@ -136,12 +143,10 @@ class Endpoints(abc.ABC):
         """Hash the request's meaning: key order and white space do not matter."""
         return hashlib.sha256(msgspec.json.encode((self.path, fields), order="sorted")).digest()
 
-    async def _wait_for_outcome(self, info: RequestInfo) -> web.Response:
+    async def _wait_for_outcome(self, handle: RequestHandle) -> web.Response:
+        info = handle.info
         try:
-            outcome = await self._service.fetch(info.tenant, info.request_id, None)
-        except asyncio.CancelledError:
-            self._service.abandon(info.request_id)
-            raise
+            outcome = await handle.wait_for_outcome()
         except RequestError as error:
             # The request goes on. Without an idempotency key, a retry would run it twice.
             failure = attribute_failure(error.failure, info.request_id, None)
@@ -154,6 +159,7 @@ class Endpoints(abc.ABC):
         state: RequestInfo | Outcome,
         cursor: Cursor,
         starting_after: int,
+        handle: RequestHandle | None = None,
     ) -> web.StreamResponse:
         info = get_info(state)
         renderer = self._create_renderer(info, starting_after)
@@ -161,22 +167,29 @@ class Endpoints(abc.ABC):
             stream = EventStream(request, _get_acknowledgement(info), renderer, self._runtime)
             await stream.open()
         except (ConnectionError, asyncio.CancelledError):
-            if cursor.is_fresh:
-                self._service.abandon(info.request_id)
+            if handle:
+                handle.abandon()
             raise
         try:
-            await stream.finish(await self._relay_events(state, cursor, stream, renderer))
+            await stream.finish(await self._relay_events(state, cursor, stream, renderer, handle))
         finally:
             stream.close()
         return stream.response
 
     async def _relay_events(
-        self, state: RequestInfo | Outcome, cursor: Cursor, stream: EventStream, renderer: Renderer
+        self,
+        state: RequestInfo | Outcome,
+        cursor: Cursor,
+        stream: EventStream,
+        renderer: Renderer,
+        handle: RequestHandle | None,
     ) -> bytes:
         """Write the attempt's events to `stream`, and return the frames that end it."""
         info, is_final = get_info(state), False
         try:
-            if isinstance(state, RequestInfo):
+            if handle:
+                outcome = await handle.stream_events(cursor, stream)
+            elif isinstance(state, RequestInfo):
                 outcome = await self._service.follow(info.tenant, info.request_id, cursor, stream)
             else:
                 outcome = state

@@ -12,10 +12,10 @@ from hearthline.protocol.errors import Failure, ProtocolError, RequestError
 from hearthline.protocol.events import Event
 from hearthline.protocol.link import Link, Message, Network
 from hearthline.protocol.messages import PROTOCOL_VERSION, Ping, Report, TenantCounts, Welcome
-from hearthline.protocol.peer_messages import Abort, Call, Relay, Reply
+from hearthline.protocol.peer_messages import Abort, Call, Relay, Reply, Transfer
 from hearthline.router.cluster.queries import Answer, Query
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
-from hearthline.router.requests.interfaces import Sink
+from hearthline.router.requests.interfaces import Cursor, Sink
 from hearthline.runtime import Runtime
 
 _DIAL_TIMEOUT_S = 1.0
@@ -26,6 +26,7 @@ _IDLE_TICK_COUNT = round(10.0 / TICK_INTERVAL_S)
 
 QueryHandler: TypeAlias = Callable[[Query, Sink, str], Awaitable[Answer]]
 """Answers a query from a router of the given metro."""
+TransferHandler: TypeAlias = Callable[[str, int], Awaitable[bool]]
 CountsHandler: TypeAlias = Callable[[Sequence[TenantCounts]], None]
 
 
@@ -35,7 +36,7 @@ class PeerUnavailableError(Exception):
 
 @dataclass(frozen=True, slots=True)
 class _PendingCall:
-    query: Query
+    cursor: Cursor | None
     sink: Sink | None
     reply: asyncio.Future[Reply]
 
@@ -49,13 +50,17 @@ class _CallerLink:
         self._last_handle = 0
         self._silent_tick_count = 0
         self._idle_tick_count = 0
+        self.has_negotiated = asyncio.Event()
+        """Set once `link.version` is final, or the link is closed."""
         link.send(Ping(0, max_version=PROTOCOL_VERSION))
 
-    async def call(self, query: Query, sink: Sink | None) -> Reply:
+    async def call(
+        self, message: Call | Transfer, cursor: Cursor | None = None, sink: Sink | None = None
+    ) -> Reply:
         self._last_handle = handle = self._last_handle + 1
-        call = _PendingCall(query, sink, asyncio.get_running_loop().create_future())
+        call = _PendingCall(cursor, sink, asyncio.get_running_loop().create_future())
         self._calls[handle] = call
-        self.link.send(Call(handle, msgspec.msgpack.encode(query)))
+        self.link.send(msgspec.structs.replace(message, handle=handle))
         try:
             return await call.reply
         finally:
@@ -77,7 +82,7 @@ class _CallerLink:
         self._silent_tick_count = 0
         if isinstance(message, Relay):
             call = self._calls.get(message.handle)
-            if call and call.sink and (cursor := call.query.cursor):
+            if call and call.sink and (cursor := call.cursor):
                 cursor.attempt = message.attempt
                 cursor.next_sequence = message.sequence + len(message.events)
                 call.sink.write_events(message.attempt, message.sequence, message.events)
@@ -87,11 +92,14 @@ class _CallerLink:
                 call.reply.set_result(message)
         elif isinstance(message, Welcome):
             self.link.version = message.version
-        elif not isinstance(message, Report):
+        elif isinstance(message, Report):
+            self.has_negotiated.set()
+        else:
             raise ProtocolError(f"unexpected {type(message).__name__} from a called router")
 
     def handle_close(self, reason: str) -> None:
         self.is_open = False
+        self.has_negotiated.set()
         for handle in list(self._calls):
             self.handle_message(Reply(handle, None, None))
 
@@ -107,12 +115,18 @@ class _RelaySink:
 
 class _CalleeLink:
     def __init__(
-        self, link: Link, runtime: Runtime, answer_query: QueryHandler, record_counts: CountsHandler
+        self,
+        link: Link,
+        runtime: Runtime,
+        answer_query: QueryHandler,
+        accept_transfer: TransferHandler,
+        record_counts: CountsHandler,
     ) -> None:
         self.link = link
         self.is_open = True
         self._runtime = runtime
         self._answer_query = answer_query
+        self._accept_transfer = accept_transfer
         self._record_counts = record_counts
         self._tasks: dict[int, asyncio.Task[None]] = {}
         self._silent_tick_count = 0
@@ -126,6 +140,8 @@ class _CalleeLink:
         self._silent_tick_count = 0
         if isinstance(message, Call):
             self._tasks[message.handle] = self._runtime.spawn_task(self._serve_call(message))
+        elif isinstance(message, Transfer):
+            self._runtime.spawn_task(self._serve_transfer(message))
         elif isinstance(message, Abort):
             if task := self._tasks.pop(message.handle, None):
                 task.cancel()
@@ -139,8 +155,14 @@ class _CalleeLink:
             raise ProtocolError(f"unexpected {type(message).__name__} from a calling router")
 
     def handle_close(self, reason: str) -> None:
-        """The caller's clients did not leave, so their requests must not count as abandoned."""
+        """The caller's clients stop counting as readers, and have the usual time to resume."""
         self.is_open = False
+        while self._tasks:
+            self._tasks.popitem()[1].cancel()
+
+    async def _serve_transfer(self, transfer: Transfer) -> None:
+        is_accepted = await self._accept_transfer(transfer.request_id, transfer.revision)
+        self.link.send(Reply(transfer.handle, msgspec.msgpack.encode(is_accepted), None))
 
     async def _serve_call(self, call: Call) -> None:
         answer: bytes | None = None
@@ -171,23 +193,37 @@ class Peers:
         self._links: list[_CallerLink | _CalleeLink] = []
 
     def accept_link(
-        self, link: Link, answer_query: QueryHandler, record_counts: CountsHandler
+        self,
+        link: Link,
+        answer_query: QueryHandler,
+        accept_transfer: TransferHandler,
+        record_counts: CountsHandler,
     ) -> _CalleeLink:
-        callee = _CalleeLink(link, self._runtime, answer_query, record_counts)
+        callee = _CalleeLink(link, self._runtime, answer_query, accept_transfer, record_counts)
         self._links.append(callee)
         return callee
 
     async def call(self, address: str, query: Query, sink: Sink | None) -> Answer:
         """Ask the router at `address`. The query's cursor advances with each relayed event."""
-        if not self._get_open_caller(address):
-            await asyncio.shield(self._start_dial(address))
-        if caller := self._get_open_caller(address):
-            reply = await caller.call(query, sink)
+        if caller := await self._open_caller(address):
+            reply = await caller.call(Call(0, msgspec.msgpack.encode(query)), query.cursor, sink)
             if reply.failure:
                 raise RequestError(reply.failure)
             if reply.answer:
                 return msgspec.msgpack.decode(reply.answer, type=Answer)
         raise PeerUnavailableError
+
+    async def offer_transfer(self, address: str, request_id: str, revision: int) -> bool | None:
+        """Return the answer to a `Transfer`, or None if there is none."""
+        if not (caller := await self._open_caller(address)):
+            return None
+        await caller.has_negotiated.wait()
+        if not caller.is_open:
+            return None
+        if caller.link.version < 2:
+            return False
+        answer = (await caller.call(Transfer(0, request_id, revision))).answer
+        return msgspec.msgpack.decode(answer, type=bool) if answer else None
 
     def send_counts(self, address: str, counts: Sequence[TenantCounts]) -> None:
         """Add `counts` to this tick's ping. Without a link, drop them and open one."""
@@ -204,6 +240,11 @@ class Peers:
     def close_links(self, reason: str) -> None:
         for peer in self._links:
             peer.link.close(reason)
+
+    async def _open_caller(self, address: str) -> _CallerLink | None:
+        if not self._get_open_caller(address):
+            await asyncio.shield(self._start_dial(address))
+        return self._get_open_caller(address)
 
     def _get_open_caller(self, address: str) -> _CallerLink | None:
         caller = self._callers.get(address)

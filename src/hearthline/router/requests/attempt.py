@@ -1,7 +1,9 @@
-"""The router's side of one attempt: it validates and collects what the node sends."""
+"""The router's side of one attempt: it validates, collects and relays what the node sends."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+import math
+from collections.abc import Callable, Collection
+from typing import Protocol
 
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.events import (
@@ -12,133 +14,189 @@ from hearthline.protocol.events import (
     get_event_size,
     sanitize_usage,
 )
-from hearthline.protocol.messages import Cancel, Events, Finish, Stopped
+from hearthline.protocol.messages import BYTES_PER_TOKEN, Cancel, Events, Finish, Stopped
 from hearthline.router.fleet.node_link import NodeLink, NodeReply
-from hearthline.router.requests.outcomes import Completion, Ending, Loss
+from hearthline.router.requests.events import AttemptLost, AttemptStopped, Completed
+from hearthline.router.requests.outcomes import Progress
 from hearthline.router.requests.readers import Stream, write_new_events
+from hearthline.router.requests.stalls import StallDetector
+from hearthline.router.requests.state import LINK_CLOSED
 
-_CANCEL_TIMEOUT_S = 2.0
+_CANCEL_TIMEOUT_S = 3.4
+"""An honest node reports a stop within 3 s. Time in which its link does not answer is extra."""
 _CANCEL_POLL_INTERVAL_S = 0.2
+_TOO_LARGE_MESSAGE = f"the attempt's output exceeds {MAX_OUTPUT_BYTES} bytes"
+
+
+class AttemptListener(Protocol):
+    def handle_first_event(self, now: float) -> None: ...
+
+    def handle_attempt_end(self, attempt: "Attempt", result: Completed | AttemptLost) -> None: ...
 
 
 class Attempt:
-    """Receives on one handle until `ending` is set. After that `events` never changes."""
+    """Receives on one handle until `end`. After that `events` never changes."""
 
     __slots__ = (
+        "_get_time",
         "_handle",
-        "_handle_first_event",
-        "_number",
+        "_listener",
         "_output_bytes",
+        "_relayed_event_count",
+        "_relayed_token_count",
         "_sanitizer",
-        "_streams",
-        "ending",
+        "_token_count",
+        "ended_at",
         "events",
+        "gpu_index",
         "node",
+        "number",
+        "predicted_at",
+        "stall_detector",
+        "started_at",
+        "streams",
     )
 
-    def __init__(self, node: NodeLink, handle: int, handle_first_event: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        node: NodeLink,
+        handle: int,
+        listener: AttemptListener,
+        get_time: Callable[[], float],
+        now: float,
+        predicted_at: float,
+    ) -> None:
+        """`predicted_at` is the time of the first token, and infinite for an adopted attempt."""
         self.node = node
+        self.gpu_index: int | None = None
+        """Unknown for an adopted attempt."""
         self.events: list[Event] = []
         """Everything but the event with the finish reason, which waits for the commit."""
-        self.ending: asyncio.Future[Ending] = asyncio.get_running_loop().create_future()
+        self.streams: Collection[Stream] = ()
+        """They get each event, as the attempt `number`. Empty until the relay may start."""
+        self.number = 0
+        self.started_at, self.predicted_at, self.ended_at = now, predicted_at, math.inf
+        self.stall_detector = StallDetector(node, now, predicted_at)
         self._handle = handle
-        self._handle_first_event = handle_first_event
-        self._output_bytes = 0
+        self._listener: AttemptListener | None = listener
+        self._get_time = get_time
         self._sanitizer = ChunkSanitizer()
-        self._number = 0
-        self._streams: Sequence[Stream] = ()
+        self._output_bytes = self._token_count = 0
+        self._relayed_event_count = self._relayed_token_count = 0
         node.receivers[handle] = self
-        if not node.is_open:
-            self.handle_link_close("closed before the grant")
 
-    def end(self, ending: Ending) -> None:
+    @property
+    def was_relayed(self) -> bool:
+        return self._relayed_event_count > 0
+
+    def end(self, result: Completed | AttemptLost | None) -> None:
         """Stop receiving, without telling the node. Only the first call has an effect."""
-        self.node.receivers.pop(self._handle, None)
-        if not self.ending.done():
-            self.ending.set_result(ending)
+        if listener := self._listener:
+            self._listener, self.ended_at = None, self._get_time()
+            self.node.receivers.pop(self._handle, None)
+            if result:
+                listener.handle_attempt_end(self, result)
 
-    def relay_to(self, streams: Sequence[Stream], number: int) -> None:
-        """Write the events so far, and all later ones, to `streams` as the attempt `number`."""
-        self._streams, self._number = streams, number
-        self._relay_events()
+    def relay_events(self) -> None:
+        for stream in self.streams:
+            self._relayed_event_count = len(self.events)
+            self._relayed_token_count = self._token_count
+            write_new_events(stream.cursor, stream.sink, self.number, self.events)
+
+    def measure_progress(self) -> Progress:
+        """Call this after `end`."""
+        token_count, relayed_count = self._token_count, self._relayed_token_count
+        if not token_count:  # A protocol 1 node reports no counts before the end.
+            token_count = _estimate_tokens(self.events)
+        if self.was_relayed and not relayed_count:
+            relayed_estimate = _estimate_tokens(self.events[: self._relayed_event_count])
+            relayed_count = max(1, token_count * relayed_estimate // _estimate_tokens(self.events))
+        gpu_s = max(0.0, self.ended_at - self.started_at - self.node.health.rtt_s)
+        return Progress(token_count, relayed_count, self._output_bytes, math.ceil(1000 * gpu_s))
 
     def handle_reply(self, reply: NodeReply) -> None:
         if type(reply) is Events:
-            self._append_events(reply.sequence, reply.events)
+            self._append_events(reply.sequence, reply.events, reply.token_count)
         elif type(reply) is Finish:
-            self._finish(reply)
+            self._finish_attempt(reply)
         elif isinstance(reply, Stopped):
-            self.end(Loss(reply.reason.name.lower(), reply.message, reply.reason))
+            self.end(AttemptLost(reply.reason.name.lower(), reply.message, reply.reason))
         else:
             raise ProtocolError(f"{type(reply).__name__} for an attempt that was already granted")
 
     def handle_link_close(self, reason: str) -> None:
-        self.end(Loss("link_closed", reason))
+        self.end(AttemptLost(LINK_CLOSED, reason))
 
-    def _append_events(self, sequence: int, events: list[Event]) -> None:
+    def _append_events(self, sequence: int, events: list[Event], token_count: int) -> None:
         if sequence != len(self.events):
             raise ProtocolError(f"got event {sequence}, expected {len(self.events)}")
         for event in events:
             # Counted after the re-encoding, which can lengthen a chunk's numbers.
-            sanitized = (
-                event
-                if isinstance(event, str)
-                else self._sanitizer.sanitize_chunk(event, is_last=False)
-            )
-            self._count_output(sanitized)
-            self.events.append(sanitized)
-        if sequence:
-            self._relay_events()
-        elif events:
-            self._handle_first_event()
+            if not isinstance(event, str):
+                event = self._sanitizer.sanitize_chunk(event, is_last=False)
+            self._output_bytes += get_event_size(event)
+            if self._output_bytes > MAX_OUTPUT_BYTES:
+                raise ProtocolError(_TOO_LARGE_MESSAGE)
+            self.events.append(event)
+        if self._token_count < token_count <= self._output_bytes:
+            self._token_count = token_count
+        self.relay_events()
+        if events and not sequence and self._listener:
+            now = self._get_time()
+            self.stall_detector.record_first_event(now)
+            self._listener.handle_first_event(now)
 
-    def _relay_events(self) -> None:
-        for stream in self._streams:
-            write_new_events(stream.cursor, stream.sink, self._number, self.events)
-
-    def _finish(self, finish: Finish) -> None:
+    def _finish_attempt(self, finish: Finish) -> None:
         last_event = finish.events[-1]
         if not isinstance(last_event, Chunk):
             raise ProtocolError("the last event has no finish_reason")
+        _, counts = sanitize_usage(finish.usage, self.node.link.version)
+        self._append_events(finish.sequence, finish.events[:-1], counts.completion_tokens)
         last_event = self._sanitizer.sanitize_chunk(last_event, is_last=True)
-        usage, counts = sanitize_usage(finish.usage, self.node.link.version)
-        self._count_output(last_event)
-        self._append_events(finish.sequence, finish.events[:-1])
-        self.end(Completion([*self.events, last_event], self._output_bytes, usage, counts))
-
-    def _count_output(self, event: Event) -> None:
-        self._output_bytes += get_event_size(event)
+        self._output_bytes += get_event_size(last_event)
         if self._output_bytes > MAX_OUTPUT_BYTES:
-            raise ProtocolError(f"the attempt's output exceeds {MAX_OUTPUT_BYTES} bytes")
+            raise ProtocolError(_TOO_LARGE_MESSAGE)
+        self.end(Completed([*self.events, last_event], counts))
 
 
-class _Cancellation:
-    def __init__(self) -> None:
-        self.answered: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+def _estimate_tokens(events: list[Event]) -> int:
+    """Every event holds at least one token."""
+    text_bytes = sum(len(event.encode()) for event in events if isinstance(event, str))
+    return max(len(events), text_bytes // BYTES_PER_TOKEN)
 
-    def handle_reply(self, reply: NodeReply) -> None:
-        if not self.answered.done():
-            self.answered.set_result(None)
+
+class Cancellation:
+    """Tells a node to stop an attempt, and calls `handle_stop` once there is no use in waiting."""
+
+    def __init__(
+        self,
+        node: NodeLink,
+        request_id: str,
+        attempt: int,
+        revision: int,
+        handle_stop: Callable[[AttemptStopped], None],
+    ) -> None:
+        self._node = node
+        self._handle = node.allocate_handle()
+        self._handle_stop = handle_stop
+        node.receivers[self._handle] = self
+        node.link.send(Cancel(self._handle, request_id, attempt, revision))
+        self._check_timeout(_CANCEL_TIMEOUT_S)
+
+    def handle_reply(self, reply: NodeReply | None) -> None:
+        del self._node.receivers[self._handle]
+        self._handle_stop(AttemptStopped(is_link_lost=False))
 
     def handle_link_close(self, reason: str) -> None:
-        self.answered.cancel()
+        self._handle_stop(AttemptStopped(is_link_lost=True))
 
-
-def send_cancel(node: NodeLink, request_id: str, attempt: int, revision: int) -> int:
-    """Tell `node` to stop an attempt, and return the handle of its answer."""
-    handle = node.allocate_handle()
-    node.link.send(Cancel(handle, request_id, attempt, revision))
-    return handle
-
-
-async def cancel_attempt(node: NodeLink, request_id: str, attempt: int, revision: int) -> None:
-    """Stop an attempt, and wait a bounded time for a responsive node to confirm it."""
-    handle = send_cancel(node, request_id, attempt, revision)
-    cancellation = node.receivers[handle] = _Cancellation()
-    try:
-        for _ in range(round(_CANCEL_TIMEOUT_S / _CANCEL_POLL_INTERVAL_S)):
-            if cancellation.answered.done() or node.health.is_unresponsive:
-                return
-            await asyncio.wait([cancellation.answered], timeout=_CANCEL_POLL_INTERVAL_S)
-    finally:
-        node.receivers.pop(handle, None)
+    def _check_timeout(self, time_left_s: float) -> None:
+        if self._handle not in self._node.receivers:
+            return
+        if time_left_s <= 0:
+            self.handle_reply(None)
+            return
+        if not self._node.health.is_unresponsive:
+            time_left_s -= _CANCEL_POLL_INTERVAL_S
+        loop = asyncio.get_running_loop()
+        loop.call_later(_CANCEL_POLL_INTERVAL_S, self._check_timeout, time_left_s)

@@ -60,6 +60,35 @@ class Sink(Protocol):
         """
 
 
+class RequestHandle(Protocol):
+    """The submitter's view of an acknowledged request.
+
+    The submitter of a foreground request must read it, or else call `abandon`.
+    """
+
+    @property
+    def info(self) -> RequestInfo: ...
+
+    @property
+    def state(self) -> RequestInfo | Outcome:
+        """The outcome, if a repeat has found the request finished."""
+
+    def confirm(self) -> None:
+        """Report that the forwarder of a submission with `needs_confirmation` has taken the ID.
+
+        A read or any query by ID confirms too. An unconfirmed request fails after 5 s, unbilled.
+        """
+
+    def abandon(self) -> None:
+        """Report that the client left without learning the ID."""
+
+    async def stream_events(self, cursor: Cursor, sink: Sink) -> Outcome:
+        """Act as `RequestService.follow`, without reading the journal while this router owns it."""
+
+    async def wait_for_outcome(self) -> Outcome:
+        """Return the outcome. The client has no ID yet, so a cancellation acts as `abandon`."""
+
+
 class RequestService(Protocol):
     @property
     def is_ready(self) -> bool:
@@ -70,14 +99,11 @@ class RequestService(Protocol):
 
     def list_models(self) -> list[str]: ...
 
-    async def submit(self, submission: Submission) -> RequestInfo | Outcome:
+    async def submit(self, submission: Submission) -> RequestHandle:
         """Admit, place and commit a request. After the return, its ID may go to the client.
 
-        A repeated idempotency key returns the first request's current state, as `describe` does.
+        A repeated idempotency key gives a handle of the first request.
         """
-
-    def abandon(self, request_id: str) -> None:
-        """Report that the client of `submit` left without learning the ID."""
 
     async def describe(
         self, tenant: str, request_id: str, cursor: Cursor | None = None

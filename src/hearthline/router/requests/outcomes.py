@@ -1,53 +1,51 @@
-"""How an attempt ends, and the outcome and usage record that follow from it."""
+"""The outcome of a request, and what its tenant pays.
 
-from typing import TypeAlias
+A tenant pays for the prompt and the tokens that it received or ordered for later, and for nothing
+that we broke. The `usage` of a reply always has the counts of the usage record.
+"""
 
 import msgspec
 
-from hearthline.journal.records import Outcome, Record, UsageRecord, Work
+from hearthline.journal.records import Mode, Outcome, Prompt, Record, UsageRecord, Work
 from hearthline.protocol.errors import Failure
-from hearthline.protocol.events import MAX_OUTPUT_BYTES, Event, TokenCounts
-from hearthline.protocol.messages import BYTES_PER_TOKEN, StopReason
+from hearthline.protocol.events import TokenCounts, encode_usage
 from hearthline.router import failures
+from hearthline.router.requests.events import Completed
 
-_TEMPLATE_TOKENS = 2048
+_TEMPLATE_TOKENS = 1024
 """Allowance for what a chat template adds to a prompt."""
+_MEDIA_TOKENS = 16_384
+"""Allowance for each image or audio clip, however small its encoding."""
 _SPECIAL_TOKENS = 64
 """Allowance for generated tokens that have no text."""
+_MAX_REASONING_TOKENS_PER_S = 1000
+"""Allowance for reasoning tokens that an engine declares but does not send."""
+_BILLED_FAILURE_CODES = (failures.CANCELLED.code, failures.OUTPUT_TOO_LARGE.code)
 
 
-class Completion(msgspec.Struct, frozen=True):
-    events: list[Event]
-    output_bytes: int
-    usage: bytes
-    counts: TokenCounts
+class Progress(msgspec.Struct, frozen=True, gc=False):
+    """What the router has seen of the last attempt."""
+
+    token_count: int = 0
+    relayed_token_count: int = 0
+    output_bytes: int = 0
+    gpu_ms: int = 0
 
 
-class Loss(msgspec.Struct, frozen=True):
-    """The attempt will not complete, and the request has to move."""
-
-    cause: str
-    """A short label for metrics and logs."""
-    message: str = ""
-    stop_reason: StopReason | None = None
-    """Set if the node itself reported the end."""
+class Settlement(msgspec.Struct, frozen=True, gc=False):
+    outcome: Outcome
+    usage: UsageRecord | None
+    """Billed with the outcome."""
+    deferred_usage: UsageRecord | None = None
+    """The total that applies once a client fetches or resumes the completion."""
 
 
-Ending: TypeAlias = Completion | Loss | Failure
+class _Limits(msgspec.Struct, gc=False):
+    max_tokens: int | None = None
+    max_completion_tokens: int | None = None
 
 
-def find_final_failure(loss: Loss) -> Failure | None:
-    """Return the failure that `loss` stands for, if another node would do no better."""
-    match loss.stop_reason:
-        case StopReason.INVALID_REQUEST:
-            return Failure(400, "invalid_request", f"The engine refused it: {loss.message}")
-        case StopReason.CONTEXT_OVERFLOW:
-            return failures.describe_context_overflow(f"The prompt is too long: {loss.message}")
-        case StopReason.OUTPUT_TOO_LARGE:
-            message = f"The output exceeds {MAX_OUTPUT_BYTES} bytes. Lower max_tokens."
-            return Failure(400, "output_too_large", message)
-        case _:
-            return None
+_decode_limits = msgspec.json.Decoder(_Limits).decode
 
 
 def was_refused(outcome: Outcome) -> bool:
@@ -55,43 +53,88 @@ def was_refused(outcome: Outcome) -> bool:
     return outcome.failure is not None and outcome.failure.code == failures.NEVER_ACKNOWLEDGED.code
 
 
-def build_outcome(
+def settle_request(
     work: Work,
     record: Record,
-    ending: Completion | Failure,
+    result: Completed | Failure,
+    progress: Progress,
     finished_at: float,
     *,
+    has_reader: bool,
     has_known_client: bool,
-) -> tuple[Outcome, UsageRecord]:
-    """Only a completion is billed, and only for the attempt that completed."""
-    info = work.info
+) -> Settlement:
+    """Without `has_known_client`, a dead owner may have refused the request or cut its stream."""
+    info, history = work.info, record.abandoned_attempts
     common = (info, record.attempt, record.node_id, finished_at, record.was_restarted)
     billed = (info.request_id, info.tenant, info.model, record.node_id, finished_at)
-    history = record.abandoned_attempts
-    if isinstance(ending, Failure):
+    is_ordered = has_known_client and info.mode is Mode.BACKGROUND
+    if isinstance(result, Failure):
         failure = msgspec.structs.replace(
-            ending, request_id=info.request_id, attempt=record.attempt
+            result, request_id=info.request_id, attempt=record.attempt
         )
-        outcome = Outcome(*common, failure=failure, abandoned_attempts=history)
-        return outcome, UsageRecord(*billed, failure.code)
-    counts = ending.counts
-    # A token stands for at least one byte, so a home that claims more is inflating its usage.
-    is_plausible = (
-        counts.prompt_tokens <= len(work.prompt.body) + _TEMPLATE_TOKENS
-        and counts.completion_tokens <= ending.output_bytes + _SPECIAL_TOKENS
-    )
+        usage = UsageRecord(*billed, failure.code, key_id=info.key_id)
+        token_count = progress.token_count if is_ordered else progress.relayed_token_count
+        if has_known_client and progress.token_count and failure.code in _BILLED_FAILURE_CODES:
+            usage = msgspec.structs.replace(
+                usage,
+                prompt_tokens=work.prompt.token_count,
+                completion_tokens=_limit_output(token_count, work.prompt),
+                is_estimated=True,
+                gpu_ms=progress.gpu_ms * token_count // progress.token_count,
+            )
+        return Settlement(Outcome(*common, failure=failure, abandoned_attempts=history), usage)
+    counts = _correct_counts(result.counts, work.prompt, progress)
+    is_estimated = counts is not result.counts
     usage = UsageRecord(
         *billed,
         "completed",
-        counts.prompt_tokens if is_plausible else work.prompt.token_count,
-        counts.completion_tokens if is_plausible else ending.output_bytes // BYTES_PER_TOKEN,
-        is_estimated=not is_plausible,
+        counts.prompt_tokens,
+        counts.completion_tokens,
+        is_estimated,
+        key_id=info.key_id,
+        cached_tokens=counts.cached_tokens,
+        gpu_ms=progress.gpu_ms,
     )
-    outcome = Outcome(
-        *common,
-        ending.events,
-        ending.usage,
-        abandoned_attempts=history,
-        is_usage_deferred=not has_known_client,
+    outcome = Outcome(*common, result.events, encode_usage(counts), abandoned_attempts=history)
+    if has_reader or is_ordered:
+        return Settlement(outcome, usage)
+    return Settlement(outcome, _reduce_usage(usage, progress), usage)
+
+
+def _reduce_usage(usage: UsageRecord, progress: Progress) -> UsageRecord | None:
+    """Return the part of a completion's usage that was relayed before its last reader left."""
+    relayed_count, token_count = progress.relayed_token_count, progress.token_count
+    if not relayed_count:
+        return None
+    return msgspec.structs.replace(
+        usage,
+        completion_tokens=usage.completion_tokens * relayed_count // token_count,
+        gpu_ms=usage.gpu_ms * relayed_count // token_count,
     )
-    return outcome, usage
+
+
+def _correct_counts(claimed: TokenCounts, prompt: Prompt, progress: Progress) -> TokenCounts:
+    """Return `claimed` itself if it is possible. A token of text stands for at least one byte."""
+    prompt_tokens, completion_tokens = claimed.prompt_tokens, claimed.completion_tokens
+    excess_tokens = prompt_tokens - len(prompt.body) - _TEMPLATE_TOKENS
+    if excess_tokens > 0 and excess_tokens > _MEDIA_TOKENS * _count_media(prompt.body):
+        prompt_tokens = prompt.token_count
+    max_unsent_tokens = _MAX_REASONING_TOKENS_PER_S * (1 + progress.gpu_ms // 1000)
+    unsent_tokens = _SPECIAL_TOKENS + min(claimed.reasoning_tokens, max_unsent_tokens)
+    if completion_tokens > progress.output_bytes + unsent_tokens:
+        completion_tokens = progress.token_count
+    completion_tokens = _limit_output(completion_tokens, prompt)
+    if (prompt_tokens, completion_tokens) == (claimed.prompt_tokens, claimed.completion_tokens):
+        return claimed
+    return TokenCounts(prompt_tokens, completion_tokens, min(claimed.cached_tokens, prompt_tokens))
+
+
+def _limit_output(token_count: int, prompt: Prompt) -> int:
+    limits = _decode_limits(prompt.body)
+    max_tokens = max(limits.max_tokens or 0, limits.max_completion_tokens or 0)
+    return min(token_count, max_tokens) if max_tokens > 0 else token_count
+
+
+def _count_media(body: bytes) -> int:
+    """Inside a JSON string the quotes would be escaped, so text cannot match."""
+    return body.count(b'"image_url":') + body.count(b'"input_audio":')

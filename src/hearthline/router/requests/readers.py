@@ -11,9 +11,6 @@ from hearthline.protocol.events import Event
 from hearthline.router import failures
 from hearthline.router.requests.interfaces import Cursor, Sink
 
-READER_TIMEOUT_S = 30.0
-"""How long a request outlives its client, and how long a client waits for a stalled commit."""
-
 
 def find_cursor_conflict(
     cursor: Cursor, request_id: str, attempt: int, *, was_restarted: bool
@@ -37,7 +34,7 @@ def write_new_events(cursor: Cursor, sink: Sink, attempt: int, events: list[Even
         sink.write_events(attempt, sequence, events[sequence:])
 
 
-class Stream(msgspec.Struct, frozen=True):
+class Stream(msgspec.Struct, frozen=True, eq=False):
     cursor: Cursor
     sink: Sink
 
@@ -46,36 +43,33 @@ class Readers:
     """Each reader is a future for the outcome. One that follows the events also has a `Stream`."""
 
     def __init__(self) -> None:
-        self.streams: list[Stream] = []
+        self.streams: dict[Stream, None] = {}
         """Changed only in place, because the attempt that relays to it holds a reference."""
-        self._waiters: dict[asyncio.Future[Outcome], Stream | None] = {}
-
-    def __bool__(self) -> bool:
-        return bool(self._waiters)
+        self.waiters: dict[asyncio.Future[Outcome], Stream | None] = {}
 
     def add_reader(self, stream: Stream | None) -> asyncio.Future[Outcome]:
         waiter: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
-        self._waiters[waiter] = stream
+        self.waiters[waiter] = stream
         if stream:
-            self.streams.append(stream)
+            self.streams[stream] = None
         return waiter
 
     def remove_reader(self, waiter: asyncio.Future[Outcome]) -> None:
-        if stream := self._waiters.pop(waiter, None):
-            self.streams[:] = [other for other in self.streams if other is not stream]
+        if stream := self.waiters.pop(waiter, None):
+            del self.streams[stream]
 
     def finish_readers(self, outcome: Outcome) -> None:
-        for waiter in list(self._waiters):
+        for waiter in list(self.waiters):
             self.remove_reader(waiter)
             if not waiter.done():
                 waiter.set_result(outcome)
 
     def fail_readers(self, create_error: Callable[[], Exception]) -> None:
-        for waiter in list(self._waiters):
+        for waiter in list(self.waiters):
             self._fail_reader(waiter, create_error())
 
     def fail_streams(self, find_failure: Callable[[Cursor], Failure | None]) -> None:
-        for waiter, stream in list(self._waiters.items()):
+        for waiter, stream in list(self.waiters.items()):
             if stream and (failure := find_failure(stream.cursor)):
                 self._fail_reader(waiter, RequestError(failure))
 

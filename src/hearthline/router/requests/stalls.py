@@ -4,7 +4,6 @@ import enum
 import math
 
 from hearthline.router.fleet.node_link import NodeLink
-from hearthline.router.requests.outcomes import Completion, Ending, Loss, find_final_failure
 
 STALL_TIMEOUT_S = 120.0
 """The longest wait for an event, beyond the predicted one. A healthy node times out sooner."""
@@ -14,13 +13,12 @@ _SUSPECT_LATENESS_S = 1.5
 _PACE_WINDOW_S = 10.0
 _MIN_WINDOW_EVENT_COUNT = 5
 """A node sends an event at least once a second, except while its engine prefills."""
-_NODE_FAULTS = frozenset({"engine_failed", "stalled", "slow", "cancelled"})
 
 
-class Verdict(enum.Enum):
+class ProgressStatus(enum.Enum):
     HEALTHY = enum.auto()
     SUSPECT = enum.auto()
-    """Nothing has arrived yet, and another node would probably be faster."""
+    """Nothing has arrived yet, although the node answers and so can be told to stop."""
     STALLED = enum.auto()
 
 
@@ -51,22 +49,7 @@ class StallDetector:
         self._window_end_at = now + _PACE_WINDOW_S
         self._node.reputation.record_first_token(now - self._due_at, now)
 
-    def record_ending(self, ending: Ending, tenant: str, now: float) -> None:
-        reputation = self._node.reputation
-        if isinstance(ending, Completion):
-            reputation.record_completion(now)
-        elif not isinstance(ending, Loss):
-            return
-        elif ending.cause in _NODE_FAULTS:
-            reputation.record_fault(now)
-        elif ending.cause == "rejected":
-            reputation.record_rejection(now)
-        elif find_final_failure(ending):
-            reputation.record_refusal(tenant, now)
-        else:
-            reputation.record_loss(self._granted_at, now)
-
-    def check_progress(self, event_count: int, now: float) -> Verdict:
+    def check_progress(self, event_count: int, now: float) -> ProgressStatus:
         if now > self._window_end_at:
             # A link that does not answer is avoided anyway, and must be free to return.
             is_slow = event_count - self._window_start_count < _MIN_WINDOW_EVENT_COUNT
@@ -76,9 +59,9 @@ class StallDetector:
         if event_count > self._event_count:
             self._event_count, self._progress_at = event_count, now
         elif now - self._progress_at > STALL_TIMEOUT_S:
-            return Verdict.STALLED
+            return ProgressStatus.STALLED
         elif not event_count and now - self._due_at > _PROBE_LATENESS_S:
             self._node.send_ping(now)
-            if self._node.health.is_unresponsive or now > self._suspect_at:
-                return Verdict.SUSPECT
-        return Verdict.HEALTHY
+            if now > self._suspect_at and not self._node.health.is_unresponsive:
+                return ProgressStatus.SUSPECT
+        return ProgressStatus.HEALTHY

@@ -1,6 +1,5 @@
 """The clients' transport to simulated routers. It calls `RequestService` as `router.api` does."""
 
-import asyncio
 import hashlib
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from http import HTTPStatus
@@ -13,7 +12,13 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Event
 from hearthline.router.api.errors import create_error_response
 from hearthline.router.placement.prompts import build_prompt
-from hearthline.router.requests.interfaces import Cursor, RequestService, Submission, get_info
+from hearthline.router.requests.interfaces import (
+    Cursor,
+    RequestHandle,
+    RequestService,
+    Submission,
+    get_info,
+)
 from hearthline.router.requests.readers import write_new_events
 from hearthline.runtime import Runtime
 from hearthline.testbed.fake_engine.config import MODEL
@@ -55,14 +60,16 @@ class _Handler:
             deadline_ms=request.deadline_ms,
             idempotency_key=key,
             body_hash=hashlib.sha256(body).digest() if key else b"",
+            is_flex=request.is_flex,
         )
-        info = get_info(await self._service.submit(submission))
+        handle = await self._service.submit(submission)
+        info = handle.info
         if mode is Mode.STREAMING:
-            await self._serve_stream(info, Cursor(is_fresh=True))
+            await self._serve_stream(info, Cursor(is_fresh=True), handle)
         elif info.mode is Mode.BACKGROUND:
             self._write_acknowledgement(info)
         else:
-            await self._wait_for_outcome(info)
+            await self._wait_for_outcome(handle)
 
     async def resume(self, tenant: str, request_id: str, cursor: Cursor) -> None:
         try:
@@ -91,22 +98,24 @@ class _Handler:
         self._exchange.write(CallRecorder.record_retry_after, failure.retry_after_ms)
         self._exchange.write(_record_failure, failure, headers["x-should-retry"] == "false")
 
-    async def _wait_for_outcome(self, info: RequestInfo) -> None:
+    async def _wait_for_outcome(self, handle: RequestHandle) -> None:
+        info = handle.info
         try:
-            outcome = await self._service.fetch(info.tenant, info.request_id, None)
-        except asyncio.CancelledError:
-            self._service.abandon(info.request_id)
-            raise
+            outcome = await handle.wait_for_outcome()
         except RequestError as error:
             failure = msgspec.structs.replace(error.failure, request_id=info.request_id)
             self.write_error(failure, may_retry=bool(info.idempotency_hash))
         else:
             self._write_outcome(outcome)
 
-    async def _serve_stream(self, state: RequestInfo | Outcome, cursor: Cursor) -> None:
+    async def _serve_stream(
+        self, state: RequestInfo | Outcome, cursor: Cursor, handle: RequestHandle | None = None
+    ) -> None:
         self._write_acknowledgement(get_info(state))
         try:
-            if isinstance(state, RequestInfo):
+            if handle:
+                state = await handle.stream_events(cursor, self)
+            elif isinstance(state, RequestInfo):
                 state = await self._service.follow(state.tenant, state.request_id, cursor, self)
             if state.failure:
                 raise RequestError(state.failure)

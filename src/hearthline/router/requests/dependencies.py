@@ -1,0 +1,33 @@
+"""The components that carry out a request's effects. Each owns its state."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+
+from hearthline.journal.requests import RequestJournal
+from hearthline.journal.sessions import Membership
+from hearthline.router.admission.control import AdmissionControl
+from hearthline.router.admission.rate_limits import HedgeBudget
+from hearthline.router.admission.readiness import Readiness
+from hearthline.router.admission.saturation import CommitLag
+from hearthline.router.fleet.fleet import Fleet
+from hearthline.router.metrics import Metrics
+from hearthline.router.placement.search import Placer
+from hearthline.router.requests.blame import Blame
+from hearthline.runtime import Runtime
+
+
+@dataclass(frozen=True, slots=True)
+class Dependencies:
+    runtime: Runtime
+    journal: RequestJournal
+    membership: Membership
+    fleet: Fleet
+    placer: Placer
+    readiness: Readiness
+    admission: AdmissionControl
+    commit_lag: CommitLag
+    hedge_budget: HedgeBudget
+    blame: Blame
+    metrics: Metrics
+    transfer_request: Callable[[str, int], Awaitable[bool | None]]
+    """Offers a request ID and revision to other routers. True if one has taken it."""

@@ -1,0 +1,431 @@
+"""Connects a request's state machine to the search, the node's link, the journal and the readers.
+
+Their callbacks feed the events, so the common path needs no task.
+"""
+
+import asyncio
+import dataclasses
+import functools
+import logging
+import math
+from collections.abc import Awaitable, Callable
+from typing import Any, TypeVar
+
+from msgspec.structs import replace
+
+from hearthline.journal.records import Mode, Outcome, Work
+from hearthline.journal.requests import OwnershipLostError, VersionedRecord
+from hearthline.journal.store import BATCH_DELAY_S
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.messages import Adopt, Confirm, Grant, Priority
+from hearthline.router import failures
+from hearthline.router.admission.control import Ticket
+from hearthline.router.placement.reservations import Reservation
+from hearthline.router.placement.search import Search
+from hearthline.router.requests import events
+from hearthline.router.requests.attempt import Attempt, Cancellation
+from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.requests.first_grant import explain_missing_offer, plan_first_grant
+from hearthline.router.requests.interfaces import Cursor
+from hearthline.router.requests.outcomes import Progress, settle_request, was_refused
+from hearthline.router.requests.readers import Readers, Stream, find_cursor_conflict
+from hearthline.router.requests.stalls import ProgressStatus
+from hearthline.router.requests.state import LINK_CLOSED, Phase, RequestState
+from hearthline.router.requests.writer import Write
+
+_ADOPTION_LINK_TIMEOUT_S = 2.0
+"""A router that has just started or woken may claim a request before its home redials."""
+
+_T = TypeVar("_T")
+_logger = logging.getLogger(__name__)
+
+
+class OwnedRequest:
+    """It is listed in `table` until its state is `DONE`."""
+
+    def __init__(
+        self,
+        dependencies: Dependencies,
+        table: dict[str, "OwnedRequest"],
+        work: Work,
+        state: RequestState,
+        ticket: Ticket,
+        body_hash: bytes = b"",
+    ) -> None:
+        self.info = work.info
+        self.state = state
+        self.readers = Readers()
+        self.answer: asyncio.Future[Failure | None] = asyncio.get_running_loop().create_future()
+        """The submitter's refusal, or None for the acknowledgement."""
+        self.is_submitter_expected = False
+        """The submitter has the acknowledgement of a foreground request, and is not reading yet."""
+        self._dependencies = dependencies
+        self._table = table
+        self._work = work
+        self._ticket = ticket
+        self._body_hash = body_hash
+        self._pending_events: list[events.RequestEvent] = []
+        self._search: Search | None = None
+        self._offer: Reservation | None = None
+        self._max_overrun_ms: int | None = None
+        self._attempt: Attempt | None = None
+        self._adoption_timeout_at = math.inf
+        self._write: Write[Any] | None = None
+        self._progress = Progress()
+        self._outcome: Outcome | None = None
+        self._has_known_client = False
+        table[work.info.request_id] = self
+
+    def handle_event(self, event: events.RequestEvent) -> None:
+        """An event that an effect causes waits for the remaining effects."""
+        pending = self._pending_events
+        pending.append(event)
+        if len(pending) > 1:
+            return
+        try:
+            for next_event in pending:
+                now = self._dependencies.runtime.get_time()
+                for effect in self.state.handle_event(next_event, now):
+                    _EFFECT_HANDLERS[type(effect)](self, effect, now)
+        finally:
+            pending.clear()
+
+    def register_client(self) -> None:
+        """Note a query by ID or key. Raises `OwnershipLostError` if it has to be asked again.
+
+        A repeat must not attach while the request can still be refused and lose its key.
+        """
+        state = self.state
+        if state.phase < Phase.CONFIRMING or state.failure is failures.NEVER_ACKNOWLEDGED:
+            raise OwnershipLostError
+        self.record_client()
+
+    def record_client(self) -> None:
+        self._has_known_client = True
+        self.handle_event(events.ClientSeen())
+
+    def check_cursor(self, cursor: Cursor) -> None:
+        if failure := self._find_conflict(cursor):
+            raise RequestError(failure)
+
+    async def wait_for_outcome(self, stream: Stream | None) -> Outcome:
+        """Raises `OwnershipLostError` if another router has to be asked."""
+        self.is_submitter_expected = False
+        if self._outcome and self.state.phase is Phase.DONE:
+            return self._outcome
+        if self.state.phase is Phase.DONE:
+            raise OwnershipLostError
+        if stream:
+            self.check_cursor(stream.cursor)
+        waiter = self.readers.add_reader(stream)
+        if self.state.phase is Phase.CONFIRMING:
+            self.record_client()
+        if self._attempt and self._attempt.events:
+            self._attempt.relay_events()
+        try:
+            return await waiter
+        finally:
+            self.readers.remove_reader(waiter)
+            del waiter  # Its exception refers to this frame, which would make a reference cycle.
+
+    def handle_tick(self, now: float, tick: events.Tick) -> None:
+        if self._adoption_timeout_at < math.inf:
+            self._send_adopt(events.SendAdopt(), now)
+        elif (attempt := self._attempt) and attempt.ended_at == math.inf:
+            status = attempt.stall_detector.check_progress(len(attempt.events), now)
+            if status is ProgressStatus.STALLED:
+                attempt.end(events.AttemptLost("stalled", "the node sent no event in time"))
+            elif status is ProgressStatus.SUSPECT and self._take_hedge():
+                attempt.end(events.AttemptLost("slow", "the first token was long overdue"))
+        self.handle_event(tick)
+
+    def handle_first_event(self, now: float) -> None:
+        info, demand = self.info, self._ticket.demand
+        is_measured = info.mode is Mode.STREAMING and demand.priority is Priority.NEW
+        if is_measured and not self.state.record.was_restarted:
+            self._dependencies.metrics.first_token.observe(now - demand.started_at)
+
+    def handle_attempt_end(
+        self, attempt: Attempt, result: events.Completed | events.AttemptLost
+    ) -> None:
+        dependencies, retries, now = self._dependencies, self.state.retries, attempt.ended_at
+        refusing_ids = retries.refusing_node_ids if retries else ()
+        if isinstance(result, events.AttemptLost):
+            wall_time = dependencies.runtime.get_wall_time()
+            result = replace(result, was_relayed=attempt.was_relayed, wall_time=wall_time)
+            result = dependencies.blame.record_loss(result, attempt, self.info, refusing_ids, now)
+        else:
+            dependencies.blame.record_completion(attempt, self._work, result, refusing_ids)
+        self.handle_event(result)
+
+    def _start_search(self, effect: events.StartSearch, now: float) -> None:
+        demand = self._ticket.demand
+        if retries := self.state.retries:
+            demand = dataclasses.replace(
+                demand,
+                started_at=demand.started_at if self.info.is_flex else now,
+                deadline_at=math.inf,
+                priority=Priority.FLEX if self.info.is_flex else Priority.ACCEPTED,
+                min_context_tokens=retries.min_context_tokens,
+                excluded_node_ids=retries.refusing_node_ids,
+                is_suspect=bool(retries.crash_count),
+                is_above_share=False,
+                is_in_burst=False,
+                is_deadline_default=False,
+                expects_room=False,
+                waited_s=0.0,
+            )
+        elif self.info.is_flex:
+            self._dependencies.admission.record_placement(demand, now, is_placed=None)
+            demand = dataclasses.replace(demand, deadline_at=math.inf)
+        self._search = self._dependencies.placer.start_search(demand, self._handle_offer)
+
+    def _handle_offer(self, offer: Reservation | None) -> None:
+        dependencies, demand = self._dependencies, self._ticket.demand
+        readiness, now = dependencies.readiness, dependencies.runtime.get_time()
+        self._search, self._offer = None, offer
+        failure: Failure | None = None if offer else failures.NO_CAPACITY
+        send_by = math.inf
+        if self.state.phase is Phase.PLACING:
+            is_placed = bool(offer) if offer or readiness.is_discovery_complete else None
+            dependencies.admission.record_placement(demand, now, is_placed=is_placed)
+            failure = readiness.find_refusal(now) if offer else explain_missing_offer(demand, now)
+            if offer and dependencies.placer.sheds_load:
+                send_by, self._max_overrun_ms = plan_first_grant(offer, demand, now)
+            # Links that turned gray during the search may have stretched a default deadline.
+            deadline_ms = round(1000 * (demand.deadline_at - demand.started_at))
+            if deadline_ms != self.info.deadline_ms:
+                self.info = replace(self.info, deadline_ms=deadline_ms)
+                self._work = replace(self._work, info=self.info)
+        if failure:
+            self.handle_event(events.Failed(failure))
+        elif offer:
+            self.handle_event(events.Offered(offer.gpu.node.node_id, send_by))
+
+    def _send_grant(self, effect: events.SendGrant, now: float) -> None:
+        offer, self._offer, info = self._offer, None, self.info
+        assert offer, "SendGrant without an offer"
+        node, get_time = offer.gpu.node, self._dependencies.runtime.get_time
+        predicted_at = offer.predict_first_token(now)
+        self._attempt = Attempt(node, offer.handle, self, get_time, now, predicted_at)
+        node.send_grant(
+            Grant(
+                offer.handle,
+                info.request_id,
+                self.state.record.attempt,
+                self._work.prompt.body,
+                info.mode is Mode.STREAMING and not info.is_flex,
+                max_overrun_ms=self._max_overrun_ms if effect.has_deadline else None,
+            )
+        )
+        if effect.has_deadline:
+            self.handle_event(events.GrantSent())
+        if not node.is_open:
+            self._attempt.handle_link_close("closed before the grant")
+
+    def _send_adopt(self, effect: events.SendAdopt, now: float) -> None:
+        dependencies, state = self._dependencies, self.state
+        self._adoption_timeout_at = min(self._adoption_timeout_at, now + _ADOPTION_LINK_TIMEOUT_S)
+        if node := dependencies.fleet.nodes.get(state.record.node_id or ""):
+            self._adoption_timeout_at, handle = math.inf, node.allocate_handle()
+            self._attempt = Attempt(
+                node, handle, self, dependencies.runtime.get_time, now, math.inf
+            )
+            node.link.send(
+                Adopt(handle, self.info.request_id, state.record.attempt, state.revision)
+            )
+        elif now >= self._adoption_timeout_at:
+            self._adoption_timeout_at, wall_time = math.inf, dependencies.runtime.get_wall_time()
+            self.handle_event(
+                events.AttemptLost(LINK_CLOSED, "no link to the node", wall_time=wall_time)
+            )
+
+    def _start_relay(self, effect: events.StartRelay, now: float) -> None:
+        if attempt := self._attempt:
+            attempt.streams, attempt.number = self.readers.streams, self.state.record.attempt
+            attempt.relay_events()
+
+    def _drop_attempt(self, effect: events.Effect, now: float) -> None:
+        if self._attempt:
+            self._attempt.end(None)
+        self._attempt = None
+
+    def _stop_attempt(self, effect: events.StopAttempt, now: float) -> None:
+        if node := self._dependencies.fleet.nodes.get(effect.node_id):
+            revision = self.state.revision
+            Cancellation(node, self.info.request_id, effect.attempt, revision, self.handle_event)
+        else:
+            self.handle_event(events.AttemptStopped(is_link_lost=True))
+
+    def _start_transfer(self, effect: events.Transfer, now: float) -> None:
+        self._dependencies.runtime.spawn_task(self._transfer_request())
+
+    async def _transfer_request(self) -> None:
+        is_taken = await self._dependencies.transfer_request(
+            self.info.request_id, self.state.revision
+        )
+        self.handle_event(events.OwnershipLost() if is_taken else events.TransferDeclined())
+
+    def _create_record(self, effect: events.CreateRecord, now: float) -> None:
+        delay_s = 0.0
+        if self._attempt:
+            delay_s = min(BATCH_DELAY_S, (self._attempt.predicted_at - now) / 4)
+        create = self._dependencies.journal.create
+        send = functools.partial(create, self._work, self.state.record, self._body_hash, delay_s)
+        self._start_write(send, self._handle_record)
+
+    def _update_record(self, effect: events.UpdateRecord, now: float) -> None:
+        record = self.state.record
+        current = VersionedRecord(self.info.request_id, record, self.state.revision)
+        send = functools.partial(self._dependencies.journal.update, current, record)
+        self._start_write(send, self._handle_record)
+
+    def _handle_record(self, current: VersionedRecord) -> None:
+        dependencies = self._dependencies
+        has_stalled = self.state.is_keyed and dependencies.fleet.loop_lag.has_stalled_since(
+            self._ticket.demand.started_at, dependencies.runtime.get_time()
+        )
+        if not self.state.revision:
+            self._ticket.record_commit()
+        self.handle_event(events.Committed(current.revision, has_stalled))
+
+    def _commit_outcome(self, effect: events.CommitOutcome, now: float) -> None:
+        dependencies, state = self._dependencies, self.state
+        self._release_capacity(now)
+        if self._attempt:
+            self._progress = self._attempt.measure_progress()
+        settlement = settle_request(
+            self._work,
+            state.record,
+            effect.result,
+            self._progress,
+            dependencies.runtime.get_wall_time(),
+            has_reader=bool(self.readers.waiters) or self.is_submitter_expected,
+            has_known_client=self._has_known_client,
+        )
+        outcome = replace(settlement.outcome, is_usage_deferred=bool(settlement.deferred_usage))
+        usage = settlement.deferred_usage or settlement.usage
+        assert usage
+        send = functools.partial(
+            dependencies.journal.finalize,
+            VersionedRecord(self.info.request_id, state.record, state.revision),
+            outcome,
+            usage,
+            should_release_key=was_refused(outcome),
+        )
+        self._start_write(send, functools.partial(self._handle_outcome, outcome))
+
+    def _handle_outcome(self, outcome: Outcome, revision: int) -> None:
+        self._outcome = outcome
+        self.handle_event(events.Committed(revision))
+
+    def _start_write(
+        self, send: Callable[[], Awaitable[_T]], handle_commit: Callable[[_T], None]
+    ) -> None:
+        self._write = Write(
+            self._dependencies,
+            self.info.request_id,
+            send,
+            handle_commit,
+            self.handle_event,
+            is_creation=not self.state.revision,
+        )
+
+    def _answer_submitter(self, effect: events.AnswerSubmitter, now: float) -> None:
+        if self.answer.done():
+            return
+        self.answer.set_result(effect.refusal)
+        if not effect.refusal:
+            self._has_known_client = not self.state.needs_confirmation
+            self.is_submitter_expected = self.info.mode is not Mode.BACKGROUND
+            self._dependencies.metrics.accepted.inc()
+            self._dependencies.hedge_budget.record_acceptance()
+
+    def _announce_move(self, effect: events.AnnounceMove, now: float) -> None:
+        self.readers.fail_streams(self._find_conflict)
+        lost = self.state.record.abandoned_attempts[-1]
+        self._dependencies.metrics.moves.labels(lost.cause).inc()
+        fields = {"request_id": self.info.request_id, "attempt": lost.attempt, "node": lost.node_id}
+        _logger.info("attempt abandoned", extra={**fields, "cause": lost.cause})
+
+    def _fail_readers(self, effect: events.FailReaders, now: float) -> None:
+        failure = failures.JOURNAL_UNAVAILABLE
+        if effect.is_limited_to_started_streams:
+            self.readers.fail_streams(lambda cursor: failure if cursor.attempt else None)
+        else:
+            self.readers.fail_readers(lambda: RequestError(failure))
+
+    def _blame_tenant(self, effect: events.BlameTenant, now: float) -> None:
+        self._dependencies.admission.record_crash(self.info.tenant, now)
+        fields = {"request_id": self.info.request_id, "tenant": self.info.tenant}
+        _logger.warning("request is blamed for an engine crash", extra=fields)
+
+    def _publish_outcome(self, effect: events.PublishOutcome, now: float) -> None:
+        outcome, dependencies = self._outcome, self._dependencies
+        assert outcome, "PublishOutcome before CommitOutcome"
+        self.readers.finish_readers(outcome)
+        if outcome.failure:
+            dependencies.metrics.outcomes.labels(outcome.failure.code).inc()
+            return
+        dependencies.metrics.completions.inc()
+        if node := dependencies.fleet.nodes.get(outcome.node_id or ""):
+            node.link.defer(Confirm(self.info.request_id, outcome.attempt))
+
+    def _close_request(self, effect: events.Close, now: float) -> None:
+        del self._table[self.info.request_id]
+        self._release_capacity(now)
+        if self._write:
+            self._write.stop()
+        self._write = self._attempt = None
+        stored_bytes = self._progress.output_bytes + len(self.info.api_context)
+        self._ticket.release(self._progress.token_count, stored_bytes if self._outcome else 0)
+        if self.readers.waiters:
+            self.readers.fail_readers(OwnershipLostError)
+
+    def _release_capacity(self, now: float) -> None:
+        if self._search:
+            self._search.cancel()
+            if not self.state.revision:
+                admission = self._dependencies.admission
+                admission.record_placement(self._ticket.demand, now, is_placed=None)
+        if self._offer:
+            self._offer.release()
+        if self._attempt:
+            self._attempt.end(None)
+        self._search, self._offer, self._adoption_timeout_at = None, None, math.inf
+
+    def _find_conflict(self, cursor: Cursor) -> Failure | None:
+        record = self.state.record
+        # Until the abandonment commits, an adopter may yet continue the attempt.
+        is_uncommitted = self.state.phase is Phase.ABANDONING
+        if is_uncommitted and cursor.attempt in (None, record.attempt - 1, record.attempt):
+            return None
+        return find_cursor_conflict(
+            cursor, self.info.request_id, record.attempt, was_restarted=record.was_restarted
+        )
+
+    def _take_hedge(self) -> bool:
+        dependencies, history = self._dependencies, self.state.record.abandoned_attempts
+        if any(lost.cause == "slow" for lost in history) or len(dependencies.fleet.nodes) < 2:
+            return False
+        return dependencies.hedge_budget.take_hedge()
+
+
+_EFFECT_HANDLERS: dict[type[events.Effect], Callable[[OwnedRequest, Any, float], None]] = {
+    events.StartSearch: OwnedRequest._start_search,
+    events.SendGrant: OwnedRequest._send_grant,
+    events.SendAdopt: OwnedRequest._send_adopt,
+    events.StartRelay: OwnedRequest._start_relay,
+    events.DropAttempt: OwnedRequest._drop_attempt,
+    events.StopAttempt: OwnedRequest._stop_attempt,
+    events.Transfer: OwnedRequest._start_transfer,
+    events.CreateRecord: OwnedRequest._create_record,
+    events.UpdateRecord: OwnedRequest._update_record,
+    events.CommitOutcome: OwnedRequest._commit_outcome,
+    events.AnswerSubmitter: OwnedRequest._answer_submitter,
+    events.AnnounceMove: OwnedRequest._announce_move,
+    events.FailReaders: OwnedRequest._fail_readers,
+    events.BlameTenant: OwnedRequest._blame_tenant,
+    events.PublishOutcome: OwnedRequest._publish_outcome,
+    events.Close: OwnedRequest._close_request,
+}

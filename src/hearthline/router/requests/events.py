@@ -1,0 +1,224 @@
+"""The inputs and outputs of a request's state machine."""
+
+from typing import TypeAlias
+
+import msgspec
+
+from hearthline.protocol.errors import Failure
+from hearthline.protocol.events import Event, TokenCounts
+from hearthline.protocol.messages import StopReason
+
+
+class _Value(msgspec.Struct, frozen=True, gc=False):
+    pass
+
+
+class Submitted(_Value, frozen=True):
+    """Admission has let a new request in."""
+
+
+class Adopted(_Value, frozen=True):
+    """This router has claimed the record of another session."""
+
+
+class Offered(_Value, frozen=True):
+    """The search has found a node that holds a slot."""
+
+    node_id: str
+    send_by: float
+    """After this time a first grant would miss the deadline."""
+
+
+class GrantSent(_Value, frozen=True):
+    """The first grant has left. Its `now` shows whether the router stalled during the send."""
+
+
+class Completed(_Value, frozen=True):
+    """The attempt has sent its last event."""
+
+    events: list[Event]
+    counts: TokenCounts
+
+
+class AttemptLost(_Value, frozen=True):
+    """The attempt will not complete at this router."""
+
+    cause: str
+    """A short label for metrics and logs."""
+    message: str = ""
+    stop_reason: StopReason | None = None
+    """Set if the node itself reported the end."""
+    was_relayed: bool = False
+    """Whether this router has written one of its events to a client."""
+    wall_time: float = 0.0
+    is_node_distrusted: bool = False
+    """The node's last refusal was wrong, and it has completed nothing since."""
+    has_other_node: bool = True
+    """After a refusal: whether a usable node of the model has not refused the request yet."""
+    larger_context_tokens: int = 0
+    """After a context overflow: the least context worth trying, if some node has it."""
+    is_tenant_blocked: bool = False
+    """After a crash: whether the tenant has used up its crash budget."""
+
+
+class AttemptStopped(_Value, frozen=True):
+    """The wait for the previous attempt's node has ended."""
+
+    is_link_lost: bool
+
+
+class TransferDeclined(_Value, frozen=True):
+    """No other router can reach the node either."""
+
+
+class Committed(_Value, frozen=True):
+    revision: int
+    has_stalled: bool = False
+    """Whether the router has stalled since the submission."""
+
+
+class WriteStalled(_Value, frozen=True):
+    """A try has timed out. The write is repeated, since that try may still commit."""
+
+    duration_s: float
+
+
+class CreationDropped(_Value, frozen=True):
+    """The creation can never commit: its key is taken, or it never left the router."""
+
+    failure: Failure
+
+
+class OwnershipLost(_Value, frozen=True):
+    """The session has ended, or another router has changed the record."""
+
+
+class Failed(_Value, frozen=True):
+    """Refuse the request, or make `failure` its outcome."""
+
+    failure: Failure
+
+
+class ClientSeen(_Value, frozen=True):
+    """A confirmation, or a query by ID or key, shows that a client knows the request."""
+
+
+class ClientLeft(_Value, frozen=True):
+    """The submitter has left without learning the ID."""
+
+
+class Tick(_Value, frozen=True):
+    journal_time_s: float
+    may_have_reader: bool
+    """A reader is attached, or none could find the owner because the journal is unreachable."""
+
+
+RequestEvent: TypeAlias = (
+    Submitted
+    | Adopted
+    | Offered
+    | GrantSent
+    | Completed
+    | AttemptLost
+    | AttemptStopped
+    | TransferDeclined
+    | Committed
+    | WriteStalled
+    | CreationDropped
+    | OwnershipLost
+    | Failed
+    | ClientSeen
+    | ClientLeft
+    | Tick
+)
+
+
+class StartSearch(_Value, frozen=True):
+    """Answered by `Offered` or `Failed`."""
+
+
+class SendGrant(_Value, frozen=True):
+    has_deadline: bool
+    """Whether the node must reject it if it is late. If so, `GrantSent` follows."""
+
+
+class SendAdopt(_Value, frozen=True):
+    """Have the record's node replay its attempt."""
+
+
+class StartRelay(_Value, frozen=True):
+    """Write the attempt's events to the streams. They bypass the state machine from here on."""
+
+
+class DropAttempt(_Value, frozen=True):
+    """Forget the attempt and its events, without telling the node."""
+
+
+class StopAttempt(_Value, frozen=True):
+    """Answered by `AttemptStopped`."""
+
+    node_id: str
+    attempt: int
+
+
+class Transfer(_Value, frozen=True):
+    """Offer the request to other routers. Answered by `OwnershipLost` or `TransferDeclined`."""
+
+
+class CreateRecord(_Value, frozen=True):
+    """Write `RequestState.record`. Like the next two, answered by `Committed`."""
+
+
+class UpdateRecord(_Value, frozen=True):
+    pass
+
+
+class CommitOutcome(_Value, frozen=True):
+    result: Completed | Failure
+
+
+class AnswerSubmitter(_Value, frozen=True):
+    refusal: Failure | None
+    """None is the acknowledgement."""
+
+
+class AnnounceMove(_Value, frozen=True):
+    """End the streams that are bound to the abandoned attempt."""
+
+
+class FailReaders(_Value, frozen=True):
+    """Tell readers that the journal is unavailable. The request goes on."""
+
+    is_limited_to_started_streams: bool
+
+
+class BlameTenant(_Value, frozen=True):
+    """Draw on the tenant's crash budget."""
+
+
+class PublishOutcome(_Value, frozen=True):
+    pass
+
+
+class Close(_Value, frozen=True):
+    """Release everything. Remaining readers look for the new owner."""
+
+
+Effect: TypeAlias = (
+    StartSearch
+    | SendGrant
+    | SendAdopt
+    | StartRelay
+    | DropAttempt
+    | StopAttempt
+    | Transfer
+    | CreateRecord
+    | UpdateRecord
+    | CommitOutcome
+    | AnswerSubmitter
+    | AnnounceMove
+    | FailReaders
+    | BlameTenant
+    | PublishOutcome
+    | Close
+)

@@ -1,0 +1,88 @@
+"""Whether a lost attempt is retried, whether it counts, and who is to blame for it.
+
+Blame needs evidence from two engines. One refusal may be a broken home's, and one crash another
+request's doing.
+"""
+
+from hearthline.journal.records import Record, extend_history
+from hearthline.protocol.errors import Failure
+from hearthline.protocol.messages import StopReason
+from hearthline.router import failures
+from hearthline.router.requests.events import AttemptLost
+
+MAX_STARTED_ATTEMPTS = 5
+MAX_CRASH_COUNT = 2
+REFUSAL_REASONS = (StopReason.INVALID_REQUEST, StopReason.CONTEXT_OVERFLOW)
+
+_CRASH_CAUSE = StopReason.ENGINE_CRASHED.name.lower()
+
+
+class RetryHistory:
+    """What a request's lost attempts have shown. An adopter recovers only the crashes."""
+
+    __slots__ = (
+        "_reclaimed_node_ids",
+        "crash_count",
+        "min_context_tokens",
+        "refusal",
+        "refusing_node_ids",
+    )
+
+    def __init__(self, record: Record) -> None:
+        self.crash_count = sum(lost.cause == _CRASH_CAUSE for lost in record.abandoned_attempts)
+        self.min_context_tokens = 0
+        self.refusal: Failure | None = None
+        """A trusted node's refusal, which awaits a second node's."""
+        self.refusing_node_ids: tuple[str, ...] = ()
+        self._reclaimed_node_ids: set[str | None] = set()
+
+    def judge_loss(
+        self, record: Record, loss: AttemptLost, *, is_adopted: bool
+    ) -> Record | Failure:
+        """Return the record of the next attempt, which has no node yet, or the outcome."""
+        if failure := self._find_request_fault(record, loss):
+            return failure
+        started_count = record.started_count - self._is_exempt(record, loss)
+        if started_count >= MAX_STARTED_ATTEMPTS:
+            cause = f"{loss.cause} {loss.message}"
+            return self.refusal or failures.describe_exhausted_attempts(started_count, cause)
+        return Record(
+            record.owner,
+            record.attempt + 1,
+            node_id=None,
+            started_count=started_count,
+            was_restarted=record.was_restarted or loss.was_relayed or is_adopted,
+            previous_node_id=record.node_id,
+            abandoned_attempts=extend_history(record, loss.cause, loss.wall_time),
+        )
+
+    def _is_exempt(self, record: Record, loss: AttemptLost) -> bool:
+        """Return whether `loss` does not count toward `MAX_STARTED_ATTEMPTS`."""
+        if loss.stop_reason is StopReason.RECLAIMED:
+            is_first_cut = record.node_id not in self._reclaimed_node_ids
+            self._reclaimed_node_ids.add(record.node_id)
+            return is_first_cut
+        return loss.stop_reason in (StopReason.REJECTED, StopReason.PREEMPTED)
+
+    def _find_request_fault(self, record: Record, loss: AttemptLost) -> Failure | None:
+        if loss.stop_reason is StopReason.OUTPUT_TOO_LARGE:
+            return failures.OUTPUT_TOO_LARGE
+        if loss.stop_reason is StopReason.ENGINE_CRASHED:
+            self.crash_count += 1
+            if self.crash_count >= MAX_CRASH_COUNT or loss.is_tenant_blocked:
+                return failures.ENGINE_CRASHED
+        if loss.stop_reason not in REFUSAL_REASONS:
+            return None
+        if loss.larger_context_tokens > self.min_context_tokens:
+            self.min_context_tokens = loss.larger_context_tokens
+            return None
+        if loss.stop_reason is StopReason.CONTEXT_OVERFLOW:
+            failure = failures.describe_context_overflow(f"The prompt is too long: {loss.message}")
+        else:
+            failure = Failure(400, "invalid_request", f"The engine refused it: {loss.message}")
+        self.refusing_node_ids += (record.node_id or "",)
+        if not loss.has_other_node or (self.refusal and not loss.is_node_distrusted):
+            return failure
+        if not loss.is_node_distrusted:
+            self.refusal = failure
+        return None

@@ -1,0 +1,134 @@
+"""The requests that this router owns or is placing."""
+
+from hearthline.journal.records import Mode, Record, RequestInfo, Work
+from hearthline.journal.requests import VersionedRecord
+from hearthline.protocol.errors import Failure
+from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
+from hearthline.router import failures
+from hearthline.router.requests import events
+from hearthline.router.requests.blame import MAX_TENANT_CRASH_COUNT
+from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.requests.driver import OwnedRequest
+from hearthline.router.requests.interfaces import Submission
+from hearthline.router.requests.state import REQUEST_TIMEOUT_S, RequestState
+
+
+class RequestTable:
+    def __init__(self, metro: str, dependencies: Dependencies) -> None:
+        self.by_id: dict[str, OwnedRequest] = {}
+        """Each request adds and removes itself."""
+        self._metro = metro
+        self._dependencies = dependencies
+
+    def __len__(self) -> int:
+        return len(self.by_id)
+
+    def count_streams(self) -> int:
+        return sum(len(request.readers.streams) for request in self.by_id.values())
+
+    def has_clients(self) -> bool:
+        """Return whether any client waits for one of the requests."""
+        return any(
+            request.readers.waiters
+            or request.is_submitter_expected
+            or not request.state.is_answered
+            for request in self.by_id.values()
+        )
+
+    def submit_request(
+        self, submission: Submission, idempotency_hash: bytes
+    ) -> OwnedRequest | Failure:
+        """Start a request, unless admission refuses it. A refusal writes nothing."""
+        dependencies, tenant = self._dependencies, submission.tenant
+        runtime, admission = dependencies.runtime, dependencies.admission
+        now = runtime.get_time()
+        if failure := dependencies.readiness.find_refusal(now):
+            return failure
+        if admission.get_crash_count(tenant, now) > MAX_TENANT_CRASH_COUNT:
+            return failures.CRASH_LIMIT_EXCEEDED
+        ticket = admission.admit_request(
+            tenant,
+            submission.model,
+            submission.prompt,
+            submission.mode,
+            submission.received_at,
+            byte_count=len(submission.prompt.body) + len(submission.api_context),
+            deadline_ms=submission.deadline_ms,
+            waited_s=submission.waited_s,
+            is_flex=submission.is_flex,
+        )
+        if isinstance(ticket, Failure):
+            return ticket
+        created_at, secret = runtime.get_wall_time(), runtime.generate_secret(SECRET_BYTES)
+        info = RequestInfo(
+            format_request_id(self._metro, created_at, secret, tenant),
+            tenant,
+            submission.model,
+            created_at,
+            round(1000 * (ticket.demand.deadline_at - ticket.demand.started_at)),
+            submission.mode,
+            submission.include_usage,
+            submission.api_context,
+            idempotency_hash,
+            created_journal_s=self._get_journal_time_s(),
+            key_id=submission.key_id,
+            is_flex=submission.is_flex,
+            is_stored=submission.is_stored,
+        )
+        record = Record(dependencies.membership.session_id or "", 1, None, started_count=0)
+        state = self._create_state(
+            info, record, 0, needs_confirmation=submission.needs_confirmation
+        )
+        work = Work(info, submission.prompt)
+        request = OwnedRequest(dependencies, self.by_id, work, state, ticket, submission.body_hash)
+        request.handle_event(events.Submitted())
+        return request
+
+    def adopt_request(self, work: Work, current: VersionedRecord) -> None:
+        """Continue a claimed request, with its running attempt if the node still has it."""
+        dependencies, info = self._dependencies, work.info
+        if earlier := self.by_id.get(info.request_id):
+            if earlier.state.revision >= current.revision:
+                return
+            earlier.handle_event(events.OwnershipLost())
+        ticket = dependencies.admission.adopt_request(
+            info.tenant,
+            info.model,
+            work.prompt,
+            info.mode,
+            dependencies.runtime.get_time(),
+            byte_count=len(work.prompt.body) + len(info.api_context),
+            is_flex=info.is_flex,
+        )
+        state = self._create_state(info, current.record, current.revision, needs_confirmation=False)
+        OwnedRequest(dependencies, self.by_id, work, state, ticket).handle_event(events.Adopted())
+
+    def disown_requests(self) -> None:
+        """Call this when the session has ended."""
+        for request in list(self.by_id.values()):
+            request.handle_event(events.OwnershipLost())
+
+    def handle_tick(self, now: float) -> None:
+        journal_time_s = self._get_journal_time_s()
+        with_reader = events.Tick(journal_time_s, may_have_reader=True)
+        is_isolated = not self._dependencies.membership.is_session_certain
+        without_reader = events.Tick(journal_time_s, may_have_reader=is_isolated)
+        for request in list(self.by_id.values()):
+            request.handle_tick(now, with_reader if request.readers.waiters else without_reader)
+
+    def _get_journal_time_s(self) -> float:
+        return self._dependencies.runtime.get_time()
+
+    def _create_state(
+        self, info: RequestInfo, record: Record, revision: int, *, needs_confirmation: bool
+    ) -> RequestState:
+        created_s = self._get_journal_time_s()
+        return RequestState(
+            record,
+            revision,
+            created_s + REQUEST_TIMEOUT_S + (info.deadline_ms / 1000 if info.is_flex else 0.0),
+            is_keyed=bool(info.idempotency_hash),
+            is_background=info.mode is Mode.BACKGROUND,
+            is_flex=info.is_flex,
+            needs_confirmation=needs_confirmation,
+        )
