@@ -6,10 +6,11 @@ modelled.
 """
 
 import asyncio
+import contextlib
 import math
 from collections import deque
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
 from typing import Any
 
 from hearthline.protocol.errors import ProtocolError
@@ -37,7 +38,21 @@ class Host:
     """Probability that a packet is lost, in each direction."""
     uplink_bytes_per_s: float = math.inf
     is_partitioned: bool = False
+    unreachable_hosts: list["Host"] = field(default_factory=list)
+    """Its packets to these hosts are dropped."""
     uplink_free_at: float = 0.0
+
+
+@contextlib.contextmanager
+def cut_routes(host: Host, others: Sequence[Host]) -> Iterator[None]:
+    """Drop the packets between `host` and `others`, and no other packets."""
+    for other in others:
+        host.unreachable_hosts.append(other)
+        other.unreachable_hosts.append(host)
+    yield
+    for other in others:
+        host.unreachable_hosts.remove(other)
+        other.unreachable_hosts.remove(host)
 
 
 class Channel:
@@ -94,10 +109,15 @@ class Channel:
             timeout_s *= 2
         return delay_s
 
+    def _is_cut(self) -> bool:
+        source, destination = self._source, self._destination
+        is_partitioned = source.is_partitioned or destination.is_partitioned
+        return is_partitioned or destination in source.unreachable_hosts
+
     def _receive(self, callback: Callable[..., object], args: tuple[Any, ...]) -> None:
         if self._blocked is not None:
             self._blocked.append((callback, args))
-        elif self._source.is_partitioned or self._destination.is_partitioned:
+        elif self._is_cut():
             self._blocked = deque([(callback, args)])
             rtt_s = self._base_rtt_s + self._source.rtt_s + self._destination.rtt_s
             self._schedule_retransmission(rtt_s + _MIN_RETRANSMISSION_TIMEOUT_S)
@@ -108,7 +128,7 @@ class Channel:
         self._receiver.deliver_at(self._scheduler.now + timeout_s, self._retransmit, timeout_s)
 
     def _retransmit(self, timeout_s: float) -> None:
-        if self._source.is_partitioned or self._destination.is_partitioned:
+        if self._is_cut():
             self._schedule_retransmission(min(2 * timeout_s, _MAX_RETRANSMISSION_TIMEOUT_S))
             return
         while self._blocked and self._receiver.state is ProcessState.RUNNING:

@@ -33,14 +33,15 @@ class SimulatedRouter(Program):
         self._fabric = fabric
         self._journal = journal
         self._create_placer = create_placer
-        self._clock_skew_s = clock_skew_s
+        self.clock_offset_s = clock_skew_s
+        """Of the machine's wall clock. It may change at any time."""
         self.start()
 
     def start(self) -> None:
         config = self._config
-        self.process = process = Process(
-            self._fabric.scheduler, config.router_id, self._clock_skew_s
-        )
+        self.process = process = Process(self._fabric.scheduler, config.router_id)
+        get_true_time = process.runtime.get_wall_time
+        process.runtime.get_wall_time = lambda: get_true_time() + self.clock_offset_s
         identity = Identity(Role.ROUTER, config.router_id, config.metro)
         self.network = SimulatedNetwork(self._fabric, self.host, process, identity)
         store = SimulatedStore(self._journal, self.host, process)
