@@ -11,8 +11,15 @@ from aiohttp import test_utils, web
 from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
 from hearthline.journal.store import QueueTimeoutError, StoreUnavailableError, Transaction
+from hearthline.journal.witness.client import Witness
 
 SUCCESS = {"header": {"revision": "7"}, "responses": [{"response_txn": {"succeeded": True}}]}
+
+
+@pytest.fixture(autouse=True)
+def disable_witness(monkeypatch):
+    """Its search for the supervisors would add tries."""
+    monkeypatch.setattr(Witness, "run", lambda *_: asyncio.sleep(0))
 
 
 @pytest.fixture
@@ -32,7 +39,7 @@ async def open_mock_store():
                 application.router.add_post("/v3/kv/txn", record_try)
                 server = await stack.enter_async_context(test_utils.TestServer(application))
                 urls.append(f"http://{server.host}:{server.port}")
-            store = EtcdStore(urls, None, 1 << 30)
+            store = EtcdStore(urls, None, 1 << 30, Witness())
             stack.push_async_callback(store.close)
             return store, tried_indexes
 
@@ -98,39 +105,11 @@ async def test_long_stall_draws_few_tries(open_mock_store):
     assert len(tried_indexes) <= 15
 
 
-async def test_outage_names_its_cause_and_gives_no_watermark(open_mock_store):
+async def test_outage_names_its_cause(open_mock_store):
     store, tried_indexes = await open_mock_store(refuse, refuse, refuse)
     with pytest.raises(StoreUnavailableError, match="no leader"):
         await store.transact(Transaction())
     assert len(tried_indexes) < 150
-    assert await store.get_watermark() is None
-
-
-async def test_watermark_waits_for_a_response_in_flight(open_mock_store):
-    store, _ = await open_mock_store(succeed)
-    write = asyncio.ensure_future(store.transact(Transaction()))
-    await asyncio.sleep(0)
-    assert (await store.get_watermark()).revision == (await write).revision
-
-
-async def test_watermark_does_not_wait_for_a_later_batch(open_mock_store):
-    is_released = asyncio.Event()
-
-    async def answer_only_deletes(request):
-        if b"request_range" in await request.read():
-            is_released.set()
-            await hang(request)
-        await is_released.wait()
-        return await succeed(request)
-
-    store, _ = await open_mock_store(answer_only_deletes)
-    earlier = asyncio.ensure_future(store.transact(Transaction(deletes=[b"key"])))
-    watermark = asyncio.create_task(store.get_watermark())
-    await asyncio.sleep(0.01)
-    later = asyncio.ensure_future(store.transact(Transaction(reads=[b"key"], is_urgent=True)))
-    assert (await watermark).revision == (await earlier).revision
-    await asyncio.sleep(0.01)
-    assert later.cancel()
 
 
 async def test_slow_cluster_gets_one_copy_of_a_batch(open_mock_store):
@@ -182,7 +161,7 @@ async def test_cancelled_request_leaves_its_handshake_for_the_next():
 async def test_outage_leaves_no_reference_cycle_with_a_prompt():
     with socket.socket() as unused:
         unused.bind(("127.0.0.1", 0))
-        store = EtcdStore(["http://{}:{}".format(*unused.getsockname())], None, 1 << 30)
+        store = EtcdStore(["http://{}:{}".format(*unused.getsockname())], None, 1 << 30, Witness())
         gc.collect()
         gc.disable()
         with contextlib.suppress(StoreUnavailableError):

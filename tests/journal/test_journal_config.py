@@ -6,7 +6,7 @@ from hearthline.config import ConfigError, load_config
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.credentials import check_journal_credentials
-from hearthline.journal.supervisor.etcd_process import find_etcd
+from hearthline.journal.supervisor.programs import check_etcd_version, find_etcd
 from hearthline.protocol.authority import Authority
 from hearthline.protocol.link import Identity, Role
 
@@ -60,3 +60,23 @@ def test_credential_from_the_homes_authority_is_refused(tmp_path, hosts):
 def test_missing_etcd_is_a_config_error(tmp_path):
     with pytest.raises(ConfigError, match="install etcd"):
         find_etcd(str(tmp_path / "etcd"))
+
+
+@pytest.mark.parametrize(
+    ("output", "error"),
+    [
+        ("etcd Version: 3.6.18", None),
+        ("etcd Version: 3.7.5", "is etcd 3.7.5, and Hearthline does not support etcd 3.7;"),
+        ("etcd Version: 3.40.1", "does not support etcd 3.40;"),
+        ("etcd Version: 3.3.25", "does not support etcd 3.3;"),
+        ("hello", "printed no etcd version"),
+    ],
+)
+async def test_untested_etcd_version_is_refused_by_name(tmp_path, output, error):
+    (path := tmp_path / "etcd").write_text(f"#!/bin/sh\necho {output}\n")
+    path.chmod(0o700)
+    if error:
+        with pytest.raises(ConfigError, match=error):
+            await check_etcd_version(str(path))
+    else:
+        assert await check_etcd_version(str(path)) == "3.6"

@@ -10,15 +10,16 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+import msgspec
 import psutil
 import tomli_w
-from aiohttp import web
 
 from hearthline.config import load_config
 from hearthline.journal.config import JournalConfig
+from hearthline.journal.etcd.maintenance import call_method
 from hearthline.journal.store import (
     ABSENT,
     Store,
@@ -26,13 +27,26 @@ from hearthline.journal.store import (
     Transaction,
     select_prefix,
 )
-from hearthline.journal.stores import add_watermark_route, open_store
+from hearthline.journal.stores import open_store
 from hearthline.journal.supervisor import operations
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.credentials import issue_journal_credentials
-from hearthline.journal.supervisor.group import Group, Phase, SupervisorStatus
+from hearthline.journal.supervisor.group import Group
+from hearthline.journal.witness.messages import TICK_INTERVAL_S, Phase, SupervisorStatus
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
 from tests.support.waiting import wait_for_result
+
+WITNESS_DELAY_S = 3 * TICK_INTERVAL_S
+"""No witness knows of a replica's last moments, so a rollback must go back further than this."""
+
+
+class _KeyValue(msgspec.Struct):
+    key: bytes
+    value: bytes
+
+
+class _Range(msgspec.Struct):
+    kvs: list[_KeyValue] = []
 
 
 class ReplicaGroup:
@@ -44,16 +58,16 @@ class ReplicaGroup:
         self.directory = directory
         self.names = list("abcde"[:replica_count])
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.source_directories: dict[str, Path] = {}
-        """The `src` directory of each replica that runs another release."""
+        self.commands: dict[str, Sequence[str]] = {}
+        """The `hearthline` command of each replica that does not run this release's."""
         self._ports = PortReservations()
-        self._admin_port = self._ports.reserve_free_port()
+        self.admin_port = self._ports.reserve_free_port()
         self.config_path = directory / "journal.toml"
         table = {
             "name": "a",
             "data_directory": "a",
             "etcd_command": os.environ.get("HEARTHLINE_TEST_ETCD", "etcd"),
-            "router_admin_urls": [f"http://{LOOPBACK_HOST}:{self._admin_port}"],
+            "router_admin_urls": [f"http://{LOOPBACK_HOST}:{self.admin_port}"],
             "replicas": [self._describe_replica(name) for name in self.names],
             **settings,
         }
@@ -70,32 +84,45 @@ class ReplicaGroup:
             for kind in ("client", "peer", "supervisor")
         }
 
+    def get_config(self, name: str) -> SupervisorConfig:
+        return msgspec.structs.replace(self.config, name=name)
+
+    def list_children(self, name: str) -> list[psutil.Process]:
+        """Return the replica's etcd and its watchdog, in that order."""
+        children = psutil.Process(self.processes[name].pid).children()
+        return sorted(children, key=lambda child: child.name() != "etcd")
+
     def format_command(self, name: str, *arguments: str) -> list[str]:
         return [
-            *(sys.executable, "-m", "hearthline", "journal", f"--config={self.config_path}"),
+            *self.commands.get(name, (sys.executable, "-m", "hearthline")),
+            *("journal", f"--config={self.config_path}"),
             *(f"--name={name}", f"--data-directory={self.directory / name}", *arguments),
         ]
 
+    async def run_command(self, name: str, *arguments: str) -> subprocess.CompletedProcess[str]:
+        command = self.format_command(name, *arguments)
+        return await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+
     def start(self, *names: str) -> None:
         for name in names:
-            source_directory = self.source_directories.get(name)
-            variables = {"PYTHONPATH": str(source_directory)} if source_directory else {}
             with (self.directory / f"{name}.log").open("ab") as log:
                 self.processes[name] = subprocess.Popen(
                     self.format_command(name),
                     stdout=log,
                     stderr=log,
                     start_new_session=True,
-                    env=os.environ | variables,
                 )
 
     async def bootstrap(self) -> None:
         self.start(*self.names)
-        await operations.bootstrap_group(self.config)
+        if self.commands:
+            (await self.run_command("a", "bootstrap")).check_returncode()
+        else:
+            await operations.bootstrap_group(self.config)
         await self.wait_for_voters()
 
     def send_signal(self, name: str, signal_number: int) -> None:
-        with contextlib.suppress(ProcessLookupError):
+        with contextlib.suppress(KeyError, ProcessLookupError):
             os.killpg(self.processes[name].pid, signal_number)
 
     def kill(self, *names: str) -> None:
@@ -142,23 +169,27 @@ class ReplicaGroup:
     async def wait_for_leader(self) -> str:
         return await wait_for_result(lambda: operations.find_leader(self.config))
 
-    async def open_store(self, quota_bytes: int = 1 << 30) -> Store:
-        urls = tuple(self.config.format_url(item.client_address) for item in self.config.replicas)
-        credentials = self.directory / "router" if self.config.credentials_directory else None
-        return await open_store(JournalConfig(None, urls, credentials, quota_bytes=quota_bytes))
+    async def read_replica(self, name: str, prefix: bytes) -> dict[bytes, bytes]:
+        """Read one replica's own data, once it has caught up with the leader."""
+        selection = select_prefix(prefix, limit=0)
+        parameters = {"key": selection.start, "range_end": selection.end}
+        async with Group(self.config) as group:
+            endpoint = group.get_endpoint(name)
+            response = await wait_for_result(
+                lambda: call_method(endpoint, b"kv/range", parameters, _Range, timeout_s=10)
+            )
+        return {entry.key: entry.value for entry in response.kvs}
 
-    @contextlib.asynccontextmanager
-    async def serve_watermark(self, store: Store) -> AsyncIterator[None]:
-        """Serve the admin port of the group's only router."""
-        application = web.Application()
-        add_watermark_route(application, store)
-        runner = web.AppRunner(application, shutdown_timeout=0.1)
-        await runner.setup()
-        await web.TCPSite(runner, LOOPBACK_HOST, self._admin_port).start()
-        try:
-            yield
-        finally:
-            await runner.cleanup()
+    async def open_store(
+        self, quota_bytes: int = 1 << 30, router_id: str = "", names: Sequence[str] = ()
+    ) -> Store:
+        """With `router_id`, the store keeps the replicas' histories on disk, as a router does."""
+        replicas = map(self.config.get_replica, names or self.names)
+        urls = tuple(self.config.format_url(replica.client_address) for replica in replicas)
+        credentials = self.directory / "router" if self.config.credentials_directory else None
+        witness_directory = self.directory / "witnesses"
+        config = JournalConfig(None, urls, credentials, witness_directory, quota_bytes=quota_bytes)
+        return await open_store(config, router_id)
 
     def close(self) -> None:
         self.kill(*self.processes)
@@ -196,7 +227,7 @@ class WriteLoad:
                 assert result.is_applied or result.entries[0].value == value
                 self.acknowledged[key] = value
                 self.acknowledged_at.append(time.monotonic())
-            await asyncio.sleep(0.005)
+            await asyncio.sleep(0.01)
 
     async def wait_for_writes(self, write_count: int = 50) -> None:
         target_count = len(self.acknowledged) + write_count
@@ -211,6 +242,20 @@ class WriteLoad:
         stored = {entry.key: entry.value for entry in result.entries}
         return [key for key, value in expected.items() if stored.get(key) != value]
 
+    async def count_lost_writes(self, group: ReplicaGroup) -> dict[str, int]:
+        """Return how many acknowledged writes each running replica lacks, if it lacks any."""
+        expected, counts = dict(self.acknowledged), {}
+        for name in group.processes:
+            stored = await group.read_replica(name, b"load/")
+            if lost_count := len(expected.items() - stored.items()):
+                counts[name] = lost_count
+        return counts
+
+    def resume(self, store: Store) -> None:
+        """After `close`, continue through `store`, like a router that has restarted."""
+        self.store = store
+        self._tasks = [asyncio.create_task(self._write_keys()) for _ in self._tasks]
+
     async def close(self) -> None:
         for task in self._tasks:
             task.cancel()
@@ -218,3 +263,19 @@ class WriteLoad:
             with contextlib.suppress(asyncio.CancelledError):
                 await task
         await self.store.close()
+
+
+async def start_router_load(group: ReplicaGroup) -> WriteLoad:
+    """Return a load whose store every supervisor has counted as a witness."""
+    load = WriteLoad(await group.open_store(router_id="router"))
+    await wait_for_result(lambda: len(load.store.witness.statuses) == len(group.names))
+    await asyncio.sleep(TICK_INTERVAL_S)
+    await load.wait_for_writes()
+    return load
+
+
+async def assert_recovered(group: ReplicaGroup, load: WriteLoad) -> None:
+    """Wait until the running replicas vote and commit, and check the data of each."""
+    await group.wait_for_voters()
+    await load.wait_for_writes()
+    assert await load.count_lost_writes(group) == {}

@@ -9,7 +9,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -25,15 +25,18 @@ _TRANSITION_TIMEOUT_S = 2.0
 class ReplicaFaultInjector:
     """Appends every action to `faults.log`, beside the replicas' logs."""
 
-    def __init__(self, group: ReplicaGroup, rng: random.Random) -> None:
+    def __init__(
+        self, group: ReplicaGroup, rng: random.Random, is_witnessed: Callable[[Path], bool]
+    ) -> None:
+        """`is_witnessed` tells whether a witness could detect a rollback to a copy of a disk."""
         self._group = group
         self._rng = rng
         self._paused_names: set[str] = set()
         self._backups: dict[str, list[Path]] = {name: [] for name in group.names}
         self._backup_numbers = itertools.count()
-        self._max_bad_disk_count = 0
-        self.lost_disks: list[tuple[str, Path]] = []
-        """The replica name and the new path of each disk that this round has replaced."""
+        self._is_witnessed = is_witnessed
+        self.lost_disks: list[str] = []
+        """The replica name of each disk that this round has replaced. They are a minority."""
 
     def list_running_names(self) -> list[str]:
         return sorted(self._group.processes.keys() - self._paused_names)
@@ -42,10 +45,9 @@ class ReplicaFaultInjector:
         with (self._group.directory / "faults.log").open("a") as log:
             print(datetime.now(UTC).isoformat(timespec="milliseconds"), action, *names, file=log)
 
-    async def inject_round(self, max_bad_disk_count: int) -> None:
+    async def inject_round(self) -> None:
         """Run several steps without waiting for recovery, and leave some replicas down."""
         self._evict_backups()
-        self._max_bad_disk_count = max_bad_disk_count
         names, rng = self._group.names, self._rng
         for _ in range(rng.randint(1, 5)):
             self._back_up_disks(rng.sample(names, rng.randint(0, 2)))
@@ -70,11 +72,6 @@ class ReplicaFaultInjector:
                 self._group.start(name)
         self._paused_names -= set(names)
 
-    def restart_with_disk(self, name: str, backup: Path) -> None:
-        self._kill([name])
-        self._replace_disk(name, backup)
-        self.start_or_resume([name])
-
     def _pause(self, names: Sequence[str]) -> None:
         for name in names:
             target = self._rng.choice(["both", "both", "supervisor", "etcd"])
@@ -97,16 +94,19 @@ class ReplicaFaultInjector:
     def _damage_disks(self, names: Sequence[str]) -> None:
         probability = self._rng.choice([0, 0.5, 1])
         for name in names:
-            if self._rng.random() < probability and len(self.lost_disks) < self._max_bad_disk_count:
-                is_restored = self._backups[name] and self._rng.random() < 0.65
-                backup = self._rng.choice(self._backups[name]) if is_restored else None
+            is_minority = 2 * len({*self.lost_disks, name}) < len(self._group.names)
+            if self._rng.random() < probability and is_minority:
+                backups = list(filter(self._is_witnessed, self._backups[name]))
+                backup = (
+                    self._rng.choice(backups) if backups and self._rng.random() < 0.65 else None
+                )
                 self._replace_disk(name, backup)
 
     def _replace_disk(self, name: str, backup: Path | None) -> None:
         directory, destination = self._group.directory / name, self._add_backup_path(name)
         self.log_action(f"move to {destination.name}, restore {backup and backup.name}:", [name])
         directory.rename(destination)
-        self.lost_disks.append((name, destination))
+        self.lost_disks.append(name)
         if backup:
             _copy_directory(backup, directory)
         else:

@@ -7,15 +7,19 @@ from pathlib import Path
 import click
 
 from hearthline.config import ConfigError, load_config
-from hearthline.journal.supervisor import operations
+from hearthline.journal.supervisor import backups, operations
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.credentials import issue_journal_credentials
-from hearthline.journal.supervisor.group import Phase
 from hearthline.journal.supervisor.server import serve_replica
+from hearthline.journal.witness.messages import SupervisorStatus
 from hearthline.process import run_until_signal
 
 _ConfigLoader = Callable[[], SupervisorConfig]
 _DIRECTORY = click.Path(file_okay=False, resolve_path=True, path_type=Path)
+_FILE = click.Path(dir_okay=False, resolve_path=True, path_type=Path)
+_sqlite_option = click.option(
+    "--sqlite-path", type=_FILE, help="An SQLite journal, instead of the replicas of --config."
+)
 
 
 @click.group(invoke_without_command=True)
@@ -41,22 +45,55 @@ def bootstrap_group(load: _ConfigLoader) -> None:
 @command.command("status")
 @click.pass_obj
 def print_status(load: _ConfigLoader) -> None:
-    """Show each replica's phase, its log and why it waits. Exits 1 unless all are voters."""
+    """Show each replica's phase and log. Exits 1 unless all vote and their data agree."""
     config = load()
-    leader_name = asyncio.run(operations.find_leader(config))
-    descriptions = asyncio.run(operations.describe_replicas(config))
-    for replica, (status, report) in zip(config.replicas, descriptions, strict=True):
-        if not status:
+    group = asyncio.run(operations.describe_group(config))
+    for replica in config.replicas:
+        if status := group.statuses[replica.name]:
+            click.echo(_format_status(status, is_leader=replica.name == group.leader_name))
+        else:
             click.echo(f"{replica.name}  unreachable at {replica.supervisor_address}")
-            continue
-        role = "leader" if replica.name == leader_name else status.phase
-        position = report and report.position
-        log = f"term {position.term}, index {position.entry_index}" if position else "no voter log"
-        if report and report.has_marker:
-            log += ", has every acknowledged write"
-        click.echo(f"{replica.name}  {role:8}  {log}  {status.reason}".rstrip())
-    if not (leader_name and all(item and item.phase is Phase.VOTER for item, _ in descriptions)):
+    if error := group.inconsistency or group.comparison_error:
+        raise click.ClickException(error)
+    if not group.is_healthy:
         raise SystemExit(1)
+
+
+@command.command("backup")
+@click.argument("output_path", type=_FILE)
+@_sqlite_option
+@click.pass_obj
+def back_up_journal(load: _ConfigLoader, output_path: Path, sqlite_path: Path | None) -> None:
+    """Write a consistent copy of the running journal, with its prompts, to OUTPUT_PATH."""
+    try:
+        if sqlite_path:
+            backups.back_up_sqlite(sqlite_path, output_path)
+        else:
+            asyncio.run(backups.back_up_etcd(load(), output_path))
+    except OSError as error:
+        raise ConfigError(f"cannot write {output_path}: {error.strerror}") from error
+    click.echo(f"Wrote {output_path} ({output_path.stat().st_size:,} bytes)")
+
+
+@command.command("restore")
+@click.argument("backup_path", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@_sqlite_option
+@click.option("--accept-data-loss", is_flag=True, help="Required unless the journal is empty.")
+@click.pass_obj
+def restore_journal(
+    load: _ConfigLoader, backup_path: Path, sqlite_path: Path | None, accept_data_loss: bool
+) -> None:
+    """Replace the journal with the backup at BACKUP_PATH. Routers may keep running."""
+    try:
+        if sqlite_path:
+            backups.restore_sqlite(backup_path, sqlite_path, accept_data_loss)
+            click.echo(f"Restored {sqlite_path}")
+        else:
+            config = load()
+            asyncio.run(operations.restore_group(config, backup_path, accept_data_loss))
+            _announce_new_journal(config)
+    except OSError as error:
+        raise ConfigError(f"cannot restore {backup_path}: {error}") from error
 
 
 @command.command("force-recovery")
@@ -71,7 +108,7 @@ def force_recovery(load: _ConfigLoader, accept_data_loss: bool) -> None:
         )
     config = load()
     asyncio.run(operations.force_recovery(config))
-    click.echo(f"{config.name} restarts as the only voter. The others rejoin as learners.")
+    _announce_new_journal(config)
 
 
 @command.command("issue-credentials")
@@ -93,6 +130,21 @@ def issue_credentials(
     except (OSError, ValueError) as error:
         raise ConfigError(f"cannot issue credentials for {holder_name}: {error}") from error
     click.echo(f"Wrote {output_directory}")
+
+
+def _announce_new_journal(config: SupervisorConfig) -> None:
+    click.echo(f"{config.name} restarts as the only voter. The others rejoin as learners.")
+
+
+def _format_status(status: SupervisorStatus, is_leader: bool) -> str:
+    role = "leader" if is_leader else status.phase
+    log = "term {}, index {}".format(*status.position) if status.position else "no log position"
+    notes = [
+        status.reason,
+        "its disk is slow" * status.has_slow_disk,
+        "archived/ has data that may hold lost commits" * status.has_archived_data,
+    ]
+    return f"{status.name}  {role:8}  {log}  {'; '.join(filter(None, notes))}".rstrip()
 
 
 async def _serve_replica(config: SupervisorConfig) -> None:

@@ -46,9 +46,6 @@ class CommitScheduler:
         except (StoreUnavailableError, ValueError) as error:
             return create_failed_future(error.with_traceback(None))
 
-    async def wait_for_started_batches(self) -> None:
-        await asyncio.gather(*(queue.wait_for_started_batches() for queue in self._list_queues()))
-
     async def close(self) -> None:
         self._is_closed = True
         for queue in self._list_queues():

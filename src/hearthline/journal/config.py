@@ -21,6 +21,8 @@ class JournalConfig(Config, frozen=True):
     """The client URL of every replica."""
     credentials_directory: Path | None = None
     """A journal credential, required for `https` endpoints."""
+    witness_directory: Path | None = None
+    """Where the router stores the replicas' histories. The default is `credentials_directory`."""
     retention_s: PositiveFloat = DEFAULT_RETENTION_S
     quota_bytes: PositiveInt = DEFAULT_QUOTA_BYTES
 

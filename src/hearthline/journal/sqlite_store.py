@@ -48,7 +48,7 @@ class SqliteStore:
     def __init__(self, connection: sqlite3.Connection, quota_bytes: int) -> None:
         self._connection = connection
         self._quota_bytes = quota_bytes
-        (self._cluster_id,) = connection.execute("SELECT cluster_id FROM identity").fetchone()
+        self._cluster_id = 0
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         self._scheduler = CommitScheduler(
             lambda batch: self._run_in_thread(lambda: self._commit_batch(batch)),
@@ -92,7 +92,8 @@ class SqliteStore:
         has_writes = any(transaction.puts or transaction.deletes for transaction in batch)
         with self._connection as connection:
             connection.execute("BEGIN IMMEDIATE" if has_writes else "BEGIN")
-            (revision,) = connection.execute("SELECT revision FROM counter").fetchone()
+            query = "SELECT revision, cluster_id FROM counter, identity"
+            revision, self._cluster_id = connection.execute(query).fetchone()
             if has_writes:
                 revision += 1
                 connection.execute("UPDATE counter SET revision = ?", (revision,))

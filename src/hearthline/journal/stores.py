@@ -1,30 +1,28 @@
 """Selection of the store that a router's configuration names."""
 
-import msgspec
-from aiohttp import web
+import asyncio
 
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.etcd.security import create_client_context
 from hearthline.journal.etcd.store import EtcdStore
-from hearthline.journal.etcd.watermark import WATERMARK_PATH
 from hearthline.journal.sqlite_store import SqliteStore
 from hearthline.journal.store import Store
+from hearthline.journal.witness.client import Witness
 
 
-async def open_store(config: JournalConfig) -> Store:
-    """Open the store. This does not wait for etcd, which may have no majority yet."""
+async def open_store(config: JournalConfig, router_id: str = "") -> Store:
+    """Open the store. This does not wait for etcd, which may have no majority yet.
+
+    Without `router_id`, which names its file, the client is a witness only while it runs.
+    """
     if config.sqlite_path:
         return await SqliteStore.open(config.sqlite_path, config.quota_bytes)
     ssl_context = create_client_context(config.credentials_directory)
-    return EtcdStore(config.etcd_endpoints, ssl_context, config.quota_bytes)
+    directory = config.witness_directory or config.credentials_directory
+    state_path = directory / f"witness-{router_id}.db" if directory and router_id else None
+    witness = await asyncio.to_thread(Witness, state_path)
+    return EtcdStore(config.etcd_endpoints, ssl_context, config.quota_bytes, witness)
 
 
-def add_watermark_route(application: web.Application, store: Store) -> None:
-    """Let replica supervisors ask a router's admin port for the last write that it saw commit."""
-    if not isinstance(store, EtcdStore):
-        return
-
-    async def send_watermark(_: web.Request) -> web.Response:
-        return web.json_response(body=msgspec.json.encode(await store.get_watermark()))
-
-    application.router.add_get(WATERMARK_PATH, send_watermark)
+def add_watermark_route(*_: object) -> None:
+    """Unused."""

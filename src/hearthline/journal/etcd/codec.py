@@ -46,14 +46,14 @@ _batch_decoder = msgspec.json.Decoder(_BatchResponse, strict=False)
 _encoder = msgspec.json.Encoder()
 
 
-def encode_batch(batch: Sequence[Transaction], marker: bytes) -> bytes:
-    """Nest `batch` in one transaction that also deletes the nonexistent key `marker`.
+def encode_batch(batch: Sequence[Transaction]) -> bytes:
+    """Nest `batch` in one transaction that also deletes a nonexistent key.
 
     The delete changes nothing, but sends even a batch of reads through the Raft log. That avoids
     the stale reads that etcd before 3.4.42 and 3.5.28 can serve after a process pause.
     """
     operations: list[object] = [{"request_txn": _convert_transaction(item)} for item in batch]
-    operations.append({"request_delete_range": {"key": marker}})
+    operations.append({"request_delete_range": {"key": b"\0"}})
     # etcd checks its quota only for top-level puts, so add one to the branch that never runs.
     has_puts = any(transaction.puts for transaction in batch)
     failure = [{"request_put": {"key": b"\0"}}] if has_puts else []

@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
-from hearthline.journal.etcd.codec import Header
+from hearthline.journal.etcd.codec import Header, encode_batch
 from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.store import StoreUnavailableError
 
@@ -22,6 +22,7 @@ class MemberStatus(msgspec.Struct, rename="camel"):
     header: Header
     leader: int = 0
     db_size_in_use: int = 0
+    raft_term: int = 0
     raft_index: int = 0
     raft_applied_index: int = 0
     is_learner: bool = False
@@ -36,6 +37,10 @@ class MemberStatus(msgspec.Struct, rename="camel"):
         return any("NOSPACE" in error for error in self.errors)
 
 
+class _Response(msgspec.Struct):
+    header: Header
+
+
 class _Alarms(msgspec.Struct):
     alarms: Sequence[dict[str, str]] = ()
 
@@ -43,7 +48,7 @@ class _Alarms(msgspec.Struct):
 async def call_method(
     endpoint: Endpoint,
     method: bytes,
-    parameters: Mapping[str, object],
+    parameters: Mapping[str, object] | msgspec.Raw,
     response_type: type[_T],
     timeout_s: float = CALL_TIMEOUT_S,
 ) -> _T:
@@ -52,6 +57,12 @@ async def call_method(
         return msgspec.json.decode(body, type=response_type, strict=False)
     except msgspec.DecodeError as error:
         raise StoreUnavailableError(f"{endpoint.url}: not an etcd response: {error}") from error
+
+
+async def commit_barrier(endpoint: Endpoint, timeout_s: float) -> Header:
+    """Commit an entry that changes nothing. The member has then applied every earlier commit."""
+    parameters = msgspec.Raw(encode_batch([]))
+    return (await call_method(endpoint, b"kv/txn", parameters, _Response, timeout_s)).header
 
 
 async def fetch_status(endpoint: Endpoint) -> MemberStatus | None:

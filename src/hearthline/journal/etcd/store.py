@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import secrets
 import ssl
 from collections.abc import Sequence
 
@@ -14,7 +13,6 @@ from hearthline.journal.etcd import maintenance
 from hearthline.journal.etcd.codec import decode_batch, encode_batch
 from hearthline.journal.etcd.compaction import Compactor
 from hearthline.journal.etcd.endpoint import Endpoint
-from hearthline.journal.etcd.watermark import CommitWatermark
 from hearthline.journal.store import (
     Result,
     StoreFullError,
@@ -22,6 +20,7 @@ from hearthline.journal.store import (
     StoreUnavailableError,
     Transaction,
 )
+from hearthline.journal.witness.client import Witness
 from hearthline.runtime import Runtime
 
 MIN_TRY_TIMEOUT_S = 0.1
@@ -37,35 +36,40 @@ _REFUSAL_BACKOFF_S = 0.05
 _LATENCY_SMOOTHING = 0.1
 _LATENCY_MARGIN = 3
 
-_Tries = dict[asyncio.Future[bytearray], tuple[Endpoint, bytes, float]]
-"""The endpoint, marker and start time of each unanswered try."""
+_Tries = dict[asyncio.Future[bytearray], tuple[Endpoint, float]]
+"""The endpoint and start time of each unanswered try."""
 
 
 class EtcdStore:
     """Sends each batch to the preferred member, and to the next ones while it has no answer.
 
-    A try that times out stays open: if the cluster is merely slow, its answer comes first.
+    A try that times out stays open: if the cluster is merely slow, its answer comes first. The
+    preferred member is a healthy one, drawn again every second, because translating a request's
+    JSON costs a member more CPU than replicating it.
     """
 
     def __init__(
-        self, urls: Sequence[str], ssl_context: ssl.SSLContext | None, quota_bytes: int
+        self,
+        urls: Sequence[str],
+        ssl_context: ssl.SSLContext | None,
+        quota_bytes: int,
+        witness: Witness,
     ) -> None:
+        self.witness = witness
         self._endpoints = [Endpoint(url, ssl_context) for url in urls]
         """In order of preference."""
         self._quota_bytes = quota_bytes
         self._loop = asyncio.get_running_loop()
         self._runtime = Runtime()
         self._scheduler = CommitScheduler(self._commit_batch, self._get_try_timeout_s)
-        self._marker_prefix = b"\0" + secrets.token_bytes(12)
-        self._try_count = 0
-        self._watermark: CommitWatermark | None = None
-        self._watermark_updated_at = -math.inf
+        self._answered_at = -math.inf
         self._latency_s = 0.0
         self._stalled_at = math.inf
         """When a try first timed out since the last answer."""
         self._used_bytes = 0
         self._compactor = Compactor(self, quota_bytes)
         self._runtime.spawn_task(self._poll_status())
+        self._runtime.spawn_task(witness.run(self, urls, ssl_context))
 
     def transact(self, transaction: Transaction) -> asyncio.Future[Result]:
         # etcd's own quota is only a backstop: it limits the file, which needs a rewrite to shrink.
@@ -85,11 +89,6 @@ class EtcdStore:
             statuses = await maintenance.fetch_statuses(self._endpoints)
             if voters := [endpoint for endpoint in statuses if not statuses[endpoint].is_learner]:
                 await maintenance.clear_space_alarms(voters)
-
-    async def get_watermark(self) -> CommitWatermark | None:
-        """Return the latest commit seen, including any whose response is still on its way."""
-        await self._scheduler.wait_for_started_batches()
-        return self._watermark
 
     async def close(self) -> None:
         await self._runtime.cancel_tasks()
@@ -123,18 +122,19 @@ class EtcdStore:
         error = StoreUnavailableError("no etcd member responded in time")
         tries: _Tries = {}
         failure_count = 0
+        body, earlier_commit = encode_batch(batch), self.witness.get_last_commit()
         try:
             while (now := self._loop.time()) < deadline:
                 endpoint = self._endpoints[0]
-                self._try_count += 1
-                marker = self._marker_prefix + self._try_count.to_bytes(8)
-                tries[endpoint.send(b"kv/txn", encode_batch(batch, marker))] = endpoint, marker, now
+                tries[endpoint.send(b"kv/txn", body)] = endpoint, now
                 done, _ = await asyncio.wait(
                     tries, timeout=min(timeout_s, deadline - now), return_when="FIRST_COMPLETED"
                 )
                 for response in done:
                     try:
-                        return self._accept_response(response, *tries.pop(response), transfer_s)
+                        return self._accept_response(
+                            response, *tries.pop(response), transfer_s, earlier_commit
+                        )
                     except StoreFullError:
                         raise
                     except StoreUnavailableError as failure:
@@ -149,7 +149,7 @@ class EtcdStore:
                 elif failure_count >= len(self._endpoints):
                     failure_count = 0
                     await asyncio.sleep(self._runtime.add_jitter(_REFUSAL_BACKOFF_S))
-            if tries and self._watermark_updated_at > started_at:
+            if tries and self._answered_at > started_at:
                 # Other batches were answered meanwhile, so the cluster is slow and not down.
                 self._latency_s = TRANSACTION_TIMEOUT_S
             raise error
@@ -162,27 +162,21 @@ class EtcdStore:
         self,
         response: asyncio.Future[bytearray],
         endpoint: Endpoint,
-        marker: bytes,
         started_at: float,
         transfer_s: float,
+        earlier_commit: tuple[int, int],
     ) -> list[Result]:
         try:
             results = decode_batch(response.result())
         except msgspec.DecodeError as error:
             raise StoreUnavailableError(f"{endpoint.url}: not an etcd response: {error}") from error
-        now, revision = self._loop.time(), results[0].revision
+        self.witness.check_commit(results[0].cluster_id, results[0].revision, earlier_commit)
+        now = self._answered_at = self._loop.time()
         # One late answer shows a slow cluster, not a dead member, and more tries would harm it.
         latency_s = min(max(0.0, now - started_at - transfer_s), TRANSACTION_TIMEOUT_S)
         gain = 1 if latency_s > max(MIN_TRY_TIMEOUT_S, self._latency_s) else _LATENCY_SMOOTHING
         self._latency_s += gain * (latency_s - self._latency_s)
         self._stalled_at = math.inf
-        # Real-time order comes first, because a forced recovery can lower the revision.
-        if (
-            not self._watermark
-            or started_at > self._watermark_updated_at
-            or revision > self._watermark.revision
-        ):
-            self._watermark, self._watermark_updated_at = CommitWatermark(revision, marker), now
         self._prefer_endpoint(endpoint)
         return results
 
@@ -196,26 +190,35 @@ class EtcdStore:
         self._endpoints.append(endpoint)
 
     async def _poll_status(self) -> None:
+        previous_revision = 0
         while True:
-            await self._fetch_best_status()
+            _, revision = self.witness.get_last_commit()
+            await self._choose_member(previous_revision)
+            previous_revision = revision
             await asyncio.sleep(self._runtime.add_jitter(STATUS_INTERVAL_S))
 
+    async def _choose_member(self, min_revision: int) -> None:
+        """Prefer a random member that follows a leader, is at `min_revision` and is not slow."""
+        for endpoint in self._runtime.rng.sample(self._endpoints, len(self._endpoints)):
+            status = await self._fetch_voter_status(endpoint)
+            if (
+                status
+                and status.header.revision >= min_revision
+                and not self.witness.has_slow_disk(status.header.member_id)
+            ):
+                self._prefer_endpoint(endpoint)
+                return
+
     async def _refresh_status(self) -> maintenance.MemberStatus:
-        if status := await self._fetch_best_status():
-            return status
+        for endpoint in self._endpoints[:]:
+            if status := await self._fetch_voter_status(endpoint):
+                return status
         raise StoreUnavailableError("no etcd member reports a leader")
 
-    async def _fetch_best_status(self) -> maintenance.MemberStatus | None:
-        """Update the space in use, and prefer the leader, which saves a forwarding hop."""
-        status = await maintenance.fetch_status(self._endpoints[0])
-        if not (status and status.is_leader):
-            status = None
-            for endpoint, other in (await maintenance.fetch_statuses(self._endpoints[:])).items():
-                if other.is_leader:
-                    self._prefer_endpoint(endpoint)
-                    status = other
-                elif other.leader and not other.is_learner:
-                    status = status or other
-        if status:
-            self._used_bytes = status.db_size_in_use
+    async def _fetch_voter_status(self, endpoint: Endpoint) -> maintenance.MemberStatus | None:
+        """Return the status of a voter that knows a leader, and update the space in use."""
+        status = await maintenance.fetch_status(endpoint)
+        if not status or not status.leader or status.is_learner:
+            return None
+        self._used_bytes = status.db_size_in_use
         return status

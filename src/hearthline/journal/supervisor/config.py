@@ -24,7 +24,7 @@ class SupervisorConfig(Config, frozen=True):
     data_directory: Path
     replicas: tuple[ReplicaConfig, ...]
     router_admin_urls: tuple[Url, ...] = ()
-    """Every router of the metro, or none. An omitted router makes recovery by watermark unsafe."""
+    """Ignored, and accepted so that a file of release 0.6.0 loads."""
     credentials_directory: Path | None = None
     """A journal credential. Without one, every address must be on loopback."""
     etcd_command: str = "etcd"
@@ -61,6 +61,14 @@ class SupervisorConfig(Config, frozen=True):
     @property
     def own_replica(self) -> ReplicaConfig:
         return self.get_replica(self.name)
+
+    @property
+    def other_replicas(self) -> list[ReplicaConfig]:
+        return [replica for replica in self.replicas if replica.name != self.name]
+
+    @property
+    def supervisor_urls(self) -> tuple[str, ...]:
+        return tuple(self.format_url(replica.supervisor_address) for replica in self.replicas)
 
     def get_replica(self, name: str) -> ReplicaConfig:
         return next(replica for replica in self.replicas if replica.name == name)

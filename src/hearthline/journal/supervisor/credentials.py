@@ -38,13 +38,16 @@ def issue_journal_credentials(
     authority.issue_credentials(credentials_directory, identity, [_JOURNAL_HOSTNAME, *hosts])
 
 
+def read_alternative_names(credentials_directory: Path) -> list[x509.GeneralName]:
+    extensions = read_certificate(credentials_directory).extensions
+    return list(extensions.get_extension_for_class(x509.SubjectAlternativeName).value)
+
+
 def check_journal_credentials(credentials_directory: Path) -> None:
     """Raise `ConfigError` unless the directory came from `issue_journal_credentials`."""
     path = credentials_directory / CREDENTIAL_FILE
     try:
-        extensions = read_certificate(credentials_directory).extensions
-        names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-        if x509.DNSName(_JOURNAL_HOSTNAME) in names:
+        if x509.DNSName(_JOURNAL_HOSTNAME) in read_alternative_names(credentials_directory):
             return
     except x509.ExtensionNotFound:
         pass

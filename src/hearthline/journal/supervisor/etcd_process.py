@@ -4,27 +4,27 @@ import asyncio
 import contextlib
 import ctypes
 import os
-import shutil
 import signal
 import socket
 import sys
-import sysconfig
-from collections.abc import AsyncIterator, Mapping, Sequence
-from pathlib import Path
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 
-from hearthline.config import ConfigError
 from hearthline.journal.store import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
+from hearthline.journal.supervisor import watchdog
 from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.disk import ReplicaDisk
+from hearthline.journal.supervisor.peer_tls import prepare_peer_credentials
+from hearthline.journal.supervisor.programs import build_environment, find_etcd
+from hearthline.journal.supervisor.state import ReplicaState
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
 
-RESTART_FLAG = "--initial-cluster-state=existing"
+__all__ = ["find_etcd"]
+RESTART_FLAGS = ("--initial-cluster-state=existing",)
 """For a start from a log. With this state, etcd cannot create a group if it finds none."""
 
 _PR_SET_PDEATHSIG = 1
 _STOP_TIMEOUT_S = 1.0
-_INHERITED_VARIABLES = ("GOMAXPROCS", "GOGC", "GOMEMLIMIT", "ETCD_UNSUPPORTED_ARCH")
-"""Any other `ETCD_` variable could override the supervisor's decisions."""
 _TUNING_VARIABLES = {
     "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "2000",
     "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE": "map",
@@ -33,26 +33,21 @@ _TUNING_VARIABLES = {
 of etcd has renamed does not stop it from starting."""
 
 
-def find_etcd(etcd_command: str = "etcd") -> str:
-    """Return the path of etcd, from PATH or this Python environment's programs."""
-    if sys.platform != "linux":
-        raise ConfigError("journal replicas need Linux; use the SQLite journal on this system")
-    search_path = os.pathsep.join([*os.get_exec_path(), sysconfig.get_path("scripts")])
-    if not (path := shutil.which(etcd_command, path=search_path)):
-        raise ConfigError(f"{etcd_command} not found; install etcd 3.4 or later (etcd-server)")
-    return path
+def format_peer_url(address: str, is_plain: bool = False) -> str:
+    return f"{'http' if is_plain else 'https'}://{address}"
 
 
-def format_membership_flags(state: str, peer_urls: Mapping[str, str]) -> list[str]:
+def format_membership_flags(cluster_state: str, peer_urls: Mapping[str, str]) -> list[str]:
     """Return the flags for a first start. `peer_urls` maps member names to URLs."""
     members = ",".join(f"{name}={url}" for name, url in peer_urls.items())
-    return [f"--initial-cluster-state={state}", f"--initial-cluster={members}"]
+    return [f"--initial-cluster-state={cluster_state}", f"--initial-cluster={members}"]
 
 
 @contextlib.asynccontextmanager
 async def run_etcd(
-    config: SupervisorConfig, etcd_directory: Path, extra_flags: Sequence[str]
+    config: SupervisorConfig, disk: ReplicaDisk, state: ReplicaState, extra_flags: Sequence[str]
 ) -> AsyncIterator[asyncio.subprocess.Process]:
+    """Run etcd in the epoch of `state`."""
     supervisor_pid = os.getpid()
     set_process_option = ctypes.CDLL(None).prctl
 
@@ -63,10 +58,9 @@ async def run_etcd(
 
     process = await asyncio.create_subprocess_exec(
         find_etcd(config.etcd_command),
-        *await asyncio.to_thread(_format_flags, config, etcd_directory),
+        *await asyncio.to_thread(_prepare_flags, config, disk, state),
         *extra_flags,
-        env=_TUNING_VARIABLES
-        | {name: os.environ[name] for name in _INHERITED_VARIABLES if name in os.environ},
+        env=_TUNING_VARIABLES | build_environment(),
         preexec_fn=bind_to_supervisor,
     )
     try:
@@ -82,15 +76,37 @@ async def run_etcd(
         await process.wait()
 
 
-def _format_flags(config: SupervisorConfig, etcd_directory: Path) -> list[str]:
-    replica = config.own_replica
+@contextlib.asynccontextmanager
+async def run_watchdog(etcd_pid: int) -> AsyncIterator[Callable[[], None]]:
+    """Yield the function that reports a tick. It raises `OSError` if the watchdog has ended."""
+    read_descriptor, write_descriptor = os.pipe()
+    os.set_blocking(write_descriptor, False)
+    with os.fdopen(write_descriptor, "wb", buffering=0) as writer:
+        with os.fdopen(read_descriptor, "rb") as reader:
+            process = await asyncio.create_subprocess_exec(
+                sys.executable, "-I", "-S", watchdog.__file__, str(etcd_pid), stdin=reader
+            )
+
+        def report_tick() -> None:
+            writer.write(b"\0")
+
+        try:
+            yield report_tick
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+            await process.wait()
+
+
+def _prepare_flags(config: SupervisorConfig, disk: ReplicaDisk, state: ReplicaState) -> list[str]:
+    replica, is_plain = config.own_replica, state.has_plain_peer_url
     flags: dict[str, object] = {
         "name": replica.name,
-        "data-dir": etcd_directory,
+        "data-dir": disk.etcd_directory,
         "listen-client-urls": config.format_url(_resolve_address(replica.client_address)),
         "advertise-client-urls": config.format_url(replica.client_address),
-        "listen-peer-urls": config.format_url(_resolve_address(replica.peer_address)),
-        "initial-advertise-peer-urls": config.format_url(replica.peer_address),
+        "listen-peer-urls": format_peer_url(_resolve_address(replica.peer_address), is_plain),
+        "initial-advertise-peer-urls": format_peer_url(replica.peer_address, is_plain),
         "heartbeat-interval": config.heartbeat_interval_ms,
         "election-timeout": config.election_timeout_ms,
         "pre-vote": "true",
@@ -98,13 +114,14 @@ def _format_flags(config: SupervisorConfig, etcd_directory: Path) -> list[str]:
         "quota-backend-bytes": config.backend_quota_bytes,
         "max-request-bytes": 2 * MAX_TRANSACTION_BYTES,
         "max-txn-ops": 3 * MAX_TRANSACTION_OPERATIONS,
-        # The check refuses to add a learner while any member is down. `decisions` has our own.
+        # The check refuses to add a learner while any member is down.
         "strict-reconfig-check": "false",
         "logger": "zap",
         "log-level": "error",
     }
-    if directory := config.credentials_directory:
-        for prefix in ("", "peer-"):
+    peer_directory = prepare_peer_credentials(config, state.epoch, disk.peer_tls_directory)
+    for prefix, directory in (("", config.credentials_directory), ("peer-", peer_directory)):
+        if directory:
             flags[f"{prefix}cert-file"] = flags[f"{prefix}key-file"] = directory / CREDENTIAL_FILE
             flags[f"{prefix}trusted-ca-file"] = directory / AUTHORITY_FILE
             flags[f"{prefix}client-cert-auth"] = "true"

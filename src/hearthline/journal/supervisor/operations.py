@@ -1,21 +1,43 @@
 """What an operator can do to a group of replicas. A refusal is a `ConfigError`."""
 
 import asyncio
-import secrets
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
 
 from hearthline.config import ConfigError
 from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.decisions import DiskReport
-from hearthline.journal.supervisor.group import Group, SupervisorStatus
+from hearthline.journal.supervisor.consistency import ComparisonError, find_inconsistency
+from hearthline.journal.supervisor.group import Group
+from hearthline.journal.supervisor.state import create_first_epoch
+from hearthline.journal.supervisor.supervisor import draw_entropy
+from hearthline.journal.witness.messages import Phase, SupervisorStatus
 
 BOOTSTRAP_TIMEOUT_S = 30.0
 _POLL_INTERVAL_S = 0.05
+
+
+@dataclass(frozen=True, slots=True)
+class GroupStatus:
+    leader_name: str | None
+    statuses: dict[str, SupervisorStatus | None]
+    inconsistency: str | None
+    """How the voters' data differ from each other, or from what a router has seen."""
+    comparison_error: str | None
+
+    @property
+    def is_healthy(self) -> bool:
+        do_all_vote = all(item and item.phase is Phase.VOTER for item in self.statuses.values())
+        error = self.inconsistency or self.comparison_error
+        return bool(self.leader_name and do_all_vote and not error)
 
 
 async def bootstrap_group(config: SupervisorConfig) -> None:
     """Create a new, empty journal. Every supervisor must be running, with an empty disk."""
     async with Group(config) as group:
         deadline = asyncio.get_running_loop().time() + BOOTSTRAP_TIMEOUT_S
+        generation = 0
         for replica in config.replicas:
             while not (status := await group.fetch_supervisor_status(replica)):
                 if asyncio.get_running_loop().time() > deadline:
@@ -26,24 +48,47 @@ async def bootstrap_group(config: SupervisorConfig) -> None:
                 await asyncio.sleep(_POLL_INTERVAL_S)
             if not status.is_empty:
                 raise ConfigError(f"{replica.name} has data, so the group is already bootstrapped")
-        token = secrets.token_hex(8)
-        refusals = await asyncio.gather(
-            *(group.send_command(replica, "bootstrap", token) for replica in config.replicas)
+            generation = max(generation, status.generation)
+        body = msgspec.json.encode(create_first_epoch(generation, draw_entropy()))
+        errors = await asyncio.gather(
+            *(group.send_command(replica, "bootstrap", body) for replica in config.replicas),
+            return_exceptions=True,
         )
-    if any(refusals):
-        raise ConfigError("; ".join(filter(None, refusals)))
+    if any(errors):
+        raise ConfigError("; ".join(str(error) for error in errors if error))
 
 
 async def force_recovery(config: SupervisorConfig) -> None:
-    """Make replica `config.name` the only voter. Writes that its log lacks are lost."""
-    async with Group(config) as group:
-        reports = await asyncio.gather(*map(group.fetch_disk_report, config.replicas))
-        positions = {item.name: item.position for item in reports if item and item.position}
+    """Start a new journal from replica `config.name`. Commits that it lacks are lost."""
+    description = await describe_group(config)
+    if description.leader_name and not description.inconsistency:
+        raise ConfigError(f"{description.leader_name} is the leader, so no recovery is needed")
+    if (own := description.statuses[config.name]) and not description.inconsistency:
+        # Replicas that stay in different epochs have forked, and then the operator chooses.
+        positions = {
+            name: (status.generation, status.position)
+            for name, status in description.statuses.items()
+            if status and status.position and status.epoch_number == own.epoch_number
+        }
         if config.name in positions and positions[config.name] < max(positions.values()):
             best_name = max(positions, key=positions.__getitem__)
             raise ConfigError(f"{best_name} has a more advanced log; pass --name {best_name}")
-        if refusal := await group.send_command(config.own_replica, "force-recovery", {}):
-            raise ConfigError(refusal)
+    async with Group(config) as group:
+        await group.send_command(config.own_replica, "force-recovery", b"{}")
+
+
+async def restore_group(config: SupervisorConfig, backup_path: Path, may_replace: bool) -> None:
+    """Start a new journal from a backup, on replica `config.name`. The others then rejoin."""
+    with backup_path.open("rb") as backup:
+        async with Group(config) as group:
+            for replica in () if may_replace else config.replicas:
+                status = await group.fetch_supervisor_status(replica)
+                if not (status and status.is_empty):
+                    raise ConfigError(
+                        f"{replica.name} {'has data' if status else 'is unreachable'}; pass "
+                        "--accept-data-loss to discard every write since the backup"
+                    )
+            await group.send_command(config.own_replica, "restore", backup)
 
 
 async def find_leader(config: SupervisorConfig) -> str | None:
@@ -52,16 +97,20 @@ async def find_leader(config: SupervisorConfig) -> str | None:
     return leader[0] if leader else None
 
 
-async def describe_replicas(
-    config: SupervisorConfig,
-) -> list[tuple[SupervisorStatus | None, DiskReport | None]]:
-    """Return what each supervisor reports, in the order of `config.replicas`."""
+async def describe_group(config: SupervisorConfig) -> GroupStatus:
     async with Group(config) as group:
-        # With a leader, the marker would be out of date at once.
-        watermark = None if await group.find_leader() else await group.fetch_watermark()
-        marker = watermark.marker if watermark else b""
-        statuses, reports = await asyncio.gather(
+        leader, responses = await asyncio.gather(
+            group.find_leader(),
             asyncio.gather(*map(group.fetch_supervisor_status, config.replicas)),
-            asyncio.gather(*(group.fetch_disk_report(item, marker) for item in config.replicas)),
         )
-    return list(zip(statuses, reports, strict=True))
+        present = [status for status in responses if status]
+        inconsistency = next((status.regression for status in present if status.regression), None)
+        comparison_error = None
+        if leader and not inconsistency:
+            voter_names = [status.name for status in present if status.phase is Phase.VOTER]
+            try:
+                inconsistency = await find_inconsistency(config, group, voter_names)
+            except ComparisonError as error:
+                comparison_error = str(error)
+    statuses = dict(zip((replica.name for replica in config.replicas), responses, strict=True))
+    return GroupStatus(leader[0] if leader else None, statuses, inconsistency, comparison_error)

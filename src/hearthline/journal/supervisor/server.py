@@ -1,8 +1,9 @@
-"""A replica process: the supervisor and its HTTP endpoint for peers and operators."""
+"""A replica process: the supervisor and its HTTP endpoint for peers, routers and operators."""
 
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator
+from functools import partial
 
 import msgspec
 from aiohttp import web
@@ -12,98 +13,130 @@ from hearthline.config import ConfigError
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.credentials import check_journal_credentials
 from hearthline.journal.supervisor.disk import ReplicaDisk
-from hearthline.journal.supervisor.etcd_process import find_etcd
-from hearthline.journal.supervisor.group import Group
-from hearthline.journal.supervisor.manifest import FILE_PATTERN, read_manifest
-from hearthline.journal.supervisor.supervisor import CommandRefusedError, Supervisor
+from hearthline.journal.supervisor.group import SNAPSHOT_CONTENT_TYPE, Group
+from hearthline.journal.supervisor.programs import check_etcd_version
+from hearthline.journal.supervisor.replica import Replica
+from hearthline.journal.supervisor.state import PeerEpoch, PeerReport
+from hearthline.journal.supervisor.supervisor import Supervisor
+from hearthline.journal.witness.messages import WITNESS_PATH, WitnessRequest, WitnessResponse
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.credentials import create_server_context
 
-_MAX_BODY_BYTES = 1024
-_FILE_CHUNK_BYTES = 1 << 20
+_MAX_JSON_BYTES = 256 << 10
+_SNAPSHOT_CHUNK_BYTES = 1 << 20
 _SHUTDOWN_TIMEOUT_S = 0.1
 
 
 async def serve_replica(config: SupervisorConfig) -> None:
     """Run until cancelled, or until a signal from elsewhere ends etcd."""
-    find_etcd(config.etcd_command)
+    await check_etcd_version(config.etcd_command)
     if config.credentials_directory:
         check_journal_credentials(config.credentials_directory)
-    disk = ReplicaDisk(config.data_directory)
-    with disk.hold_lock():
-        async with Group(config) as group:
-            supervisor = Supervisor(config, disk, group)
-            async with _serve_endpoint(config, _create_application(supervisor, disk)):
-                await supervisor.run()
+    disk, addresses = ReplicaDisk(config.data_directory), config.own_replica
+    async with contextlib.AsyncExitStack() as stack:
+        stack.enter_context(disk.hold_lock())
+        replica = Replica(config, disk, await stack.enter_async_context(Group(config)))
+        supervisor = Supervisor(replica)
+        serve_address = partial(_serve_endpoint, config, _Endpoints(replica, supervisor))
+        try:
+            await stack.enter_async_context(serve_address(addresses.supervisor_address))
+        except OSError as error:
+            message = f"supervisor_address {addresses.supervisor_address}: {error}"
+            raise ConfigError(message) from error
+        tasks = [
+            asyncio.create_task(supervisor.run(partial(serve_address, addresses.client_address))),
+            *(
+                asyncio.create_task(replica.exchange.run_exchanges(replica.group, other))
+                for other in config.other_replicas
+            ),
+        ]
+        stack.push_async_callback(asyncio.wait, tasks)
+        for task in tasks:
+            stack.callback(task.cancel)
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        done.pop().result()
+
+
+class _Endpoints:
+    def __init__(self, replica: Replica, supervisor: Supervisor) -> None:
+        self._replica = replica
+        self._exchange = replica.exchange
+        self._supervisor = supervisor
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/status", self._send_status),
+            web.post("/exchange", self._exchange_reports),
+            web.post(WITNESS_PATH, self._exchange_histories),
+            web.post("/bootstrap", self._run_bootstrap),
+            web.post("/force-recovery", self._run_forced_recovery),
+            web.post("/restore", self._run_restore),
+        ]
+
+    async def _send_status(self, _: web.Request) -> web.Response:
+        return _create_response(self._replica.get_status())
+
+    async def _exchange_reports(self, request: web.Request) -> web.Response:
+        report = msgspec.json.decode(await request.read(), type=PeerReport)
+        await self._exchange.receive_report(report)
+        return _create_response(self._exchange.build_own_report())
+
+    async def _exchange_histories(self, request: web.Request) -> web.Response:
+        body = msgspec.json.decode(await request.read(), type=WitnessRequest)
+        await self._exchange.receive_witness_request(body)
+        histories, urls = (
+            self._exchange.build_own_report().histories,
+            self._replica.config.supervisor_urls,
+        )
+        return _create_response(WitnessResponse(histories, urls, self._replica.get_status()))
+
+    async def _run_bootstrap(self, request: web.Request) -> web.Response:
+        await self._supervisor.bootstrap(msgspec.json.decode(await request.read(), type=PeerEpoch))
+        return web.Response()
+
+    async def _run_forced_recovery(self, _: web.Request) -> web.Response:
+        await self._supervisor.force_recovery()
+        return web.Response()
+
+    async def _run_restore(self, request: web.Request) -> web.Response:
+        max_bytes = 2 * self._replica.config.backend_quota_bytes
+        if not 0 < (request.content_length or 0) <= max_bytes:
+            size = request.content_length
+            raise ValueError(f"the backup has {size} bytes, expected 1 to {max_bytes}")
+        await self._supervisor.restore(request.content.iter_chunked(_SNAPSHOT_CHUNK_BYTES))
+        return web.Response()
 
 
 @contextlib.asynccontextmanager
 async def _serve_endpoint(
-    config: SupervisorConfig, application: web.Application
+    config: SupervisorConfig, endpoints: _Endpoints, address: str
 ) -> AsyncIterator[None]:
+    application = web.Application(middlewares=[_guard_request], client_max_size=_MAX_JSON_BYTES)
+    application.add_routes(endpoints.list_routes())
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=_SHUTDOWN_TIMEOUT_S)
     await runner.setup()
-    address, directory = config.own_replica.supervisor_address, config.credentials_directory
+    directory = config.credentials_directory
     ssl_context = create_server_context(directory) if directory else None
     try:
-        try:
-            await web.TCPSite(runner, *split_address(address), ssl_context=ssl_context).start()
-        except OSError as error:
-            raise ConfigError(f"supervisor_address {address}: {error}") from error
+        await web.TCPSite(runner, *split_address(address), ssl_context=ssl_context).start()
         yield
     finally:
         await runner.cleanup()
 
 
-def _create_application(supervisor: Supervisor, disk: ReplicaDisk) -> web.Application:
-    async def send_status(_: web.Request) -> web.Response:
-        return web.json_response(body=msgspec.json.encode(supervisor.get_status()))
-
-    async def send_disk_report(request: web.Request) -> web.Response:
-        report = await supervisor.report_disk(_parse_marker(request))
-        return web.json_response(body=msgspec.json.encode(report))
-
-    async def send_manifest(request: web.Request) -> web.Response:
-        try:
-            manifest = await asyncio.to_thread(read_manifest, disk, _parse_marker(request))
-        except FileNotFoundError as error:
-            raise web.HTTPNotFound(text=str(error)) from error
-        return web.json_response(body=msgspec.json.encode(manifest))
-
-    async def send_file(request: web.Request) -> web.FileResponse:
-        path = disk.etcd_directory / request.match_info["path"]
-        return web.FileResponse(path, chunk_size=_FILE_CHUNK_BYTES)
-
-    async def accept_bootstrap(request: web.Request) -> web.Response:
-        supervisor.request_bootstrap(msgspec.json.decode(await request.read(), type=str))
-        return web.Response()
-
-    async def accept_forced_recovery(_: web.Request) -> web.Response:
-        await supervisor.request_forced_recovery()
-        return web.Response()
-
-    application = web.Application(middlewares=[_guard_request], client_max_size=_MAX_BODY_BYTES)
-    application.router.add_get("/status", send_status)
-    application.router.add_get("/disk", send_disk_report)
-    application.router.add_get("/files", send_manifest)
-    application.router.add_get(f"/files/{{path:{FILE_PATTERN}}}", send_file)
-    application.router.add_post("/bootstrap", accept_bootstrap)
-    application.router.add_post("/force-recovery", accept_forced_recovery)
-    return application
-
-
-def _parse_marker(request: web.Request) -> bytes:
-    return bytes.fromhex(request.query.get("marker", ""))
+def _create_response(body: object) -> web.Response:
+    return web.json_response(body=msgspec.json.encode(body))
 
 
 @web.middleware
 async def _guard_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-    # A web page cannot send this content type to a loopback port without a preflight.
-    if request.method == "POST" and request.content_type != "application/json":
-        raise web.HTTPUnsupportedMediaType(text="expected Content-Type: application/json")
+    # A web page cannot send these content types to a loopback port without a preflight.
+    content_types = ("application/json", SNAPSHOT_CONTENT_TYPE)
+    if request.method == "POST" and request.headers.get("Content-Type") not in content_types:
+        raise web.HTTPUnsupportedMediaType(text=f"expected a Content-Type in {content_types}")
     try:
         return await handler(request)
-    except CommandRefusedError as error:
+    except (ConfigError, OSError) as error:
         raise web.HTTPConflict(text=str(error)) from error
     except (ValueError, msgspec.DecodeError) as error:
         raise web.HTTPBadRequest(text=str(error)) from error

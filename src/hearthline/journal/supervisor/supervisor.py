@@ -1,211 +1,231 @@
-"""The control loop of one replica: observe the group, decide, run etcd until it exits.
+"""The control loop of one replica: it carries out the decisions of `rules`, and commands.
 
-The loop keeps no state across a crash except what `ReplicaDisk` holds, and every step may be
-repeated. It restarts a running voter only on an operator's command, or if it stops replicating.
+Only `ReplicaState` and the directories survive a crash, and every step may be repeated.
 """
 
 import asyncio
 import contextlib
 import logging
+import secrets
+import shutil
 import signal
+import time
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Sequence
+from functools import partial
+from pathlib import Path
 
-from hearthline.journal.etcd.endpoint import Endpoint
-from hearthline.journal.etcd.maintenance import MemberStatus, fetch_status
+from msgspec.structs import replace
+
+from hearthline.config import ConfigError
 from hearthline.journal.store import StoreUnavailableError
-from hearthline.journal.supervisor import membership
-from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.decisions import EMPTY_LOG, DiskReport
-from hearthline.journal.supervisor.disk import ReplicaDisk
+from hearthline.journal.supervisor import membership, rules, snapshots
 from hearthline.journal.supervisor.etcd_process import (
-    RESTART_FLAG,
+    RESTART_FLAGS,
     format_membership_flags,
-    run_etcd,
+    format_peer_url,
 )
-from hearthline.journal.supervisor.group import Group, Phase, SupervisorStatus
-from hearthline.journal.supervisor.log_edits import commit_whole_log
-from hearthline.journal.supervisor.progress import ProgressMonitor
-from hearthline.journal.supervisor.recovery import LeaderlessRecovery
-from hearthline.runtime import Runtime
+from hearthline.journal.supervisor.member import MemberRunner
+from hearthline.journal.supervisor.replica import Replica
+from hearthline.journal.supervisor.state import (
+    CREDENTIAL_EPOCH,
+    Entropy,
+    PeerEpoch,
+    ReplicaState,
+    create_first_epoch,
+)
+from hearthline.journal.witness.histories import get_generation
+from hearthline.journal.witness.messages import Phase
 
 _logger = logging.getLogger(__name__)
-_RETRY_INTERVAL_S = 0.2
-_POLL_INTERVAL_S = 0.05
+_RETRY_INTERVAL_S = 0.1
 _RESTART_BACKOFF_S = 1.0
-_LEARNER_TIMEOUT_S = 3.0
-"""A learner stops after this long without a leader. It may have been promoted, and then be needed
-with a complete log."""
 _STOP_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT)
 
 
-class CommandRefusedError(Exception):
-    """An operator's command does not apply in the replica's state."""
+def draw_entropy() -> Entropy:
+    return Entropy(secrets.token_bytes(35), time.time_ns() // 1_000_000)
 
 
 class Supervisor:
-    def __init__(self, config: SupervisorConfig, disk: ReplicaDisk, group: Group) -> None:
-        self._config = config
-        self._disk = disk
-        self._group = group
-        self._runtime = Runtime()
-        self._phase = Phase.WAITING
-        self._reason = "the supervisor has just started"
-        self._etcd_pid: int | None = None
-        self._bootstrap_token: str | None = None
-        self._is_recovery_forced = False
-        self._recovery = LeaderlessRecovery(config, disk, group, self.report_disk, self._set_phase)
-        self._progress = ProgressMonitor(config, disk, group)
+    """A command that does not apply in the replica's state raises `ConfigError`."""
 
-    async def run(self) -> None:
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._config, self._disk, self._exchange = replica.config, replica.disk, replica.exchange
+        self._step_lock = asyncio.Lock()
+        """Held by the control loop during each step, and by a command while it changes the disk."""
+        self._restore_lock = asyncio.Lock()
+        self._is_stop_requested = False
+        self._runner = MemberRunner(replica, lambda: self._is_stop_requested)
+        self._first_start_flags: Sequence[str] | None = None
+
+    async def run(
+        self, serve_client_address: Callable[[], contextlib.AbstractAsyncContextManager[None]]
+    ) -> None:
         """Supervise etcd, and return if a signal from elsewhere ends it."""
         while True:
-            if (flags := await self._plan_start()) is None:
-                await self._sleep(_RETRY_INTERVAL_S)
-                continue
-            if (exit_code := await self._run_member(flags)) is None:
-                continue
-            if -exit_code in _STOP_SIGNALS:
-                return
-            await self._sleep(_RESTART_BACKOFF_S)
-
-    def get_status(self) -> SupervisorStatus:
-        return SupervisorStatus(
-            self._config.name, self._phase, self._reason, self._etcd_pid, self._disk.is_empty()
-        )
-
-    async def report_disk(self, marker: bytes) -> DiskReport:
-        tail = await asyncio.to_thread(self._disk.read_voter_log, marker)
-        status = await self._fetch_own_status() if self._phase is Phase.VOTER else None
-        position = tail.position if tail else None
-        return DiskReport(
-            self._config.name,
-            position or (EMPTY_LOG if self._phase is Phase.STARTING else None),
-            has_marker=bool(tail and tail.has_marker),
-            is_started=self._phase is not Phase.WAITING,
-            is_serving=bool(status),
-            member_id=tail.member_id if tail else 0,
-        )
-
-    def request_bootstrap(self, token: str) -> None:
-        if self._phase is not Phase.WAITING or not self._disk.is_empty():
-            raise CommandRefusedError("this replica already has data")
-        self._bootstrap_token = token
-
-    async def request_forced_recovery(self) -> None:
-        if leader := await self._group.find_leader():
-            raise CommandRefusedError(f"{leader[0]} is the leader, so no recovery is needed")
-        if not await self._has_voter_log():
-            raise CommandRefusedError("this replica has no voter's log")
-        self._is_recovery_forced = True
-
-    async def _plan_start(self) -> list[str] | None:
-        """Return etcd's extra flags if it may start now. Otherwise record the reason."""
-        if token := self._bootstrap_token:
-            self._bootstrap_token = None
-            return self._plan_bootstrap(token)
-        leader = await self._group.find_leader()
-        is_recovery_forced, self._is_recovery_forced = self._is_recovery_forced, False
-        if leader:
-            self._recovery.reset()
-            return await self._plan_rejoin(self._group.get_endpoint(leader[0]))
-        if is_recovery_forced and await self._has_voter_log():
-            self._set_phase(Phase.STARTING, "an operator forced recovery from this disk")
-            await asyncio.to_thread(commit_whole_log, self._disk.etcd_directory)
-            return ["--force-new-cluster"]
-        return await self._recovery.plan_start()
-
-    def _plan_bootstrap(self, token: str) -> list[str] | None:
-        if not self._disk.is_empty():
-            return None
-        self._set_phase(Phase.STARTING, "an operator bootstrapped the group")
-        peer_urls = {
-            replica.name: self._config.format_url(replica.peer_address)
-            for replica in self._config.replicas
-        }
-        return [*format_membership_flags("new", peer_urls), f"--initial-cluster-token={token}"]
-
-    async def _plan_rejoin(self, leader: Endpoint) -> list[str] | None:
-        try:
-            await membership.remove_own_member(leader, self._config)
-            await asyncio.to_thread(self._disk.prepare_learner)
-            member_id, cluster_id = await membership.add_own_learner(leader, self._config)
-            await asyncio.to_thread(self._disk.create_learner_log, member_id, cluster_id)
-        except (OSError, StoreUnavailableError, membership.RejoinBlockedError) as error:
-            self._set_phase(Phase.WAITING, f"cannot rejoin yet: {error}")
-            return None
-        self._set_phase(Phase.LEARNER, "catching up with the leader")
-        return [RESTART_FLAG]
-
-    async def _run_member(self, flags: list[str]) -> int | None:
-        """Run etcd and return its exit code, or None if this supervisor stops it."""
-        async with run_etcd(self._config, self._disk.etcd_directory, flags) as process:
-            self._etcd_pid = process.pid
             try:
-                reason, exit_code = await self._monitor_member(process), process.returncode
-            finally:
-                self._etcd_pid = None
-        if self._phase is Phase.STARTING:
-            self._recovery.record_failed_start()
-        else:
-            self._recovery.reset()
-        self._set_phase(Phase.WAITING, reason)
+                async with self._step_lock:
+                    exit_code = await self._run_step(serve_client_address)
+            except (OSError, StoreUnavailableError) as error:
+                self._replica.set_phase(Phase.WAITING, f"cannot start yet: {error}")
+                exit_code = 1
+            if exit_code is not None:
+                if -exit_code in _STOP_SIGNALS:
+                    return
+                await asyncio.sleep(_RESTART_BACKOFF_S)
+
+    async def bootstrap(self, epoch: PeerEpoch) -> None:
+        self._check_empty()
+        async with self._stop_control_loop():
+            self._check_empty()
+            urls = {item.name: format_peer_url(item.peer_address) for item in self._config.replicas}
+            token_flag = f"--initial-cluster-token={epoch.generation}"
+            state = self._exchange.state.start_generation(epoch, draw_entropy())
+            await self._start_member(state, [*format_membership_flags("new", urls), token_flag])
+
+    async def force_recovery(self) -> None:
+        """Make this replica's data the start of a new generation."""
+        if self._exchange.state.is_learner or not self._disk.has_data():
+            raise ConfigError("this replica has no voter's log")
+        async with self._use_restore_directory() as directory, self._stop_control_loop():
+            self._replica.set_phase(Phase.WAITING, "an operator forced recovery from this disk")
+            path = await snapshots.replay_log(
+                self._config, self._disk, self._replica.group, self._exchange.state
+            )
+            data_directory = directory / "etcd"
+            await snapshots.restore_database(self._config, path, data_directory, has_checksum=False)
+            await self._install_generation(data_directory)
+
+    async def restore(self, chunks: AsyncIterable[bytes]) -> None:
+        """Make a backup the start of a new generation. An invalid backup changes nothing."""
+        async with self._use_restore_directory() as directory:
+            path, data_directory = directory / "backup", directory / "etcd"
+            with path.open("wb") as file:
+                async for chunk in chunks:
+                    await asyncio.to_thread(file.write, chunk)
+            try:
+                await snapshots.restore_database(
+                    self._config, path, data_directory, has_checksum=True
+                )
+            except ConfigError as error:
+                raise ConfigError(f"cannot restore the backup: {error}") from error
+            async with self._stop_control_loop():
+                await self._install_generation(data_directory)
+
+    async def _run_step(
+        self, serve_client_address: Callable[[], contextlib.AbstractAsyncContextManager[None]]
+    ) -> int | None:
+        """Carry out one decision. Return etcd's exit code, if it ran and ended by itself."""
+        exchange = self._exchange
+        flags, self._first_start_flags = self._first_start_flags, None
+        if flags and not exchange.state.stale_reason:
+            return await self._run_member(flags)
+        decision, view = await self._wait_for_decision(serve_client_address)
+        match decision:
+            case rules.Announce(needs_gate):
+                state = exchange.state.add_incarnation(draw_entropy())
+                exchange.state = state.advance_epoch(draw_entropy()) if needs_gate else state
+                exchange.check = rules.Check.ANNOUNCED
+            case rules.AdvanceEpoch():
+                exchange.state = exchange.state.advance_epoch(draw_entropy())
+            case rules.Rejoin():
+                await self._rejoin(decision, view)
+            case rules.Run():
+                exchange.check = rules.Check.VERIFIED
+                return await self._run_member(RESTART_FLAGS)
+        await exchange.save_state()
+        return None
+
+    async def _wait_for_decision(
+        self, serve_client_address: Callable[[], contextlib.AbstractAsyncContextManager[None]]
+    ) -> tuple[rules.Decision, rules.View]:
+        """Return a decision that is current, or a `Wait` that has been carried out."""
+        decision, view = await self._decide_action()
+        if not isinstance(decision, rules.Wait):
+            return decision, view
+        self._replica.set_phase(Phase.WAITING, decision.reason)
+        await asyncio.sleep(_RETRY_INTERVAL_S)
+        if decision.needs_router:
+            # A router that has lost its own state knows only etcd's addresses.
+            async with serve_client_address():
+                while not self._is_stop_requested and (await self._decide_action())[0] == decision:
+                    await asyncio.sleep(_RETRY_INTERVAL_S)
+        return decision, view
+
+    async def _decide_action(self) -> tuple[rules.Decision, rules.View]:
+        view = await self._replica.observe_group(should_probe=True)
+        return rules.decide_action(self._exchange.state, view), view
+
+    async def _run_member(self, flags: Sequence[str]) -> int | None:
+        exit_code = await self._runner.run_member(flags)
+        self._replica.failed_start_count += exit_code is not None
         return exit_code
 
-    async def _monitor_member(self, process: asyncio.subprocess.Process) -> str:
-        """Return why etcd has ended or must end."""
-        leader_seen_at = self._runtime.get_time()
-        while process.returncode is None:
-            if self._is_recovery_forced:
-                return "stopped etcd for a forced recovery"
-            is_voter = self._phase is Phase.VOTER
-            if not is_voter:
-                await self._advance_to_voter()
-            if self._phase is not Phase.LEARNER or await self._group.find_leader():
-                leader_seen_at = self._runtime.get_time()
-            elif self._runtime.get_time() - leader_seen_at > _LEARNER_TIMEOUT_S:
-                return "stopped etcd, because there is no leader"
-            if await self._progress.detect_stall(self._runtime.get_time(), process.pid, is_voter):
-                return "stopped etcd, because it made no progress"
-            with contextlib.suppress(TimeoutError):
-                interval_s = _RETRY_INTERVAL_S if is_voter else _POLL_INTERVAL_S
-                await asyncio.wait_for(process.wait(), self._runtime.add_jitter(interval_s))
-        return f"etcd exited with code {process.returncode}"
+    async def _rejoin(self, decision: rules.Rejoin, view: rules.View) -> None:
+        """The data is moved only after the removal, which commits without this replica."""
+        config, exchange = self._config, self._exchange
+        if view.has_data:
+            self._replica.set_phase(
+                Phase.WAITING, f"replacing this disk, because {decision.reason}"
+            )
+        voter = self._replica.group.get_endpoint(decision.source)
+        should_remove = partial(rules.should_remove_member, state=exchange.state, view=view)
+        await membership.remove_members(voter, config, should_remove)
+        state = exchange.state.mark_stale(decision.reason)
+        exchange.state = replace(state, has_forked=decision.should_archive)
+        await exchange.save_state()
+        await asyncio.to_thread(self._disk.move_data_aside, decision.should_archive)
+        if decision.should_archive:
+            fields = {"reason": decision.reason}
+            _logger.warning("archived data that may hold lost commits", extra=fields)
+        source = view.reports.get(decision.source)
+        has_epoch = source and source.epoch != CREDENTIAL_EPOCH
+        is_plain = not (has_epoch or config.credentials_directory)
+        peer_url = format_peer_url(config.own_replica.peer_address, is_plain)
+        join_index, flags = await membership.add_learner(voter, config, peer_url)
+        state = exchange.state.join_group(join_index, source, draw_entropy())
+        await self._start_member(replace(state, has_plain_peer_url=is_plain), flags)
 
-    async def _advance_to_voter(self) -> None:
-        # etcd responds only once it has applied a proposal that it made after starting.
-        if not (status := await self._fetch_own_status()):
-            return
-        if status.is_learner:
-            await self._promote_if_caught_up(status)
-        else:
-            await asyncio.to_thread(self._disk.mark_as_voter)
-            self._set_phase(Phase.VOTER, "")
-            await asyncio.to_thread(self._disk.delete_replaced_data)
+    async def _install_generation(self, data_directory: Path) -> None:
+        exchange = self._exchange
+        exchange.state = exchange.state.mark_stale("a restore was interrupted")
+        await exchange.save_state()
+        await asyncio.to_thread(self._disk.install_data, data_directory)
+        epoch = create_first_epoch(get_generation(exchange.state.histories), draw_entropy())
+        state = exchange.state.start_generation(epoch, draw_entropy())
+        await self._start_member(state, RESTART_FLAGS)
 
-    async def _promote_if_caught_up(self, status: MemberStatus) -> None:
-        """Promote only at the leader's commit index: etcd itself accepts 90% of the log."""
-        if not (leader := await self._group.find_leader()):
-            return
-        leader_name, leader_status = leader
-        await self._sleep(_POLL_INTERVAL_S)
-        progress = await self._fetch_own_status()
-        if progress and progress.raft_applied_index >= leader_status.raft_index:
-            await asyncio.to_thread(self._disk.mark_as_voter)
+    async def _start_member(self, state: ReplicaState, flags: Sequence[str]) -> None:
+        """A new member has no past to compare, so the next step starts it."""
+        self._exchange.state, self._exchange.check = state, rules.Check.VERIFIED
+        self._first_start_flags, self._replica.failed_start_count = flags, 0
+        await self._exchange.save_state()
+
+    def _check_empty(self) -> None:
+        if self._first_start_flags or self._replica.etcd_pid or not self._disk.is_empty():
+            raise ConfigError("this replica already has data")
+
+    @contextlib.asynccontextmanager
+    async def _stop_control_loop(self) -> AsyncIterator[None]:
+        if self._is_stop_requested:
+            raise ConfigError("another command is running")
+        self._is_stop_requested = True
+        try:
+            async with self._step_lock:
+                yield
+        finally:
+            self._is_stop_requested = False
+
+    @contextlib.asynccontextmanager
+    async def _use_restore_directory(self) -> AsyncIterator[Path]:
+        if self._restore_lock.locked():
+            raise ConfigError("another restore or forced recovery is running")
+        directory = self._disk.restore_directory
+        async with self._restore_lock:
+            await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
+            directory.mkdir(mode=0o700)
             try:
-                endpoint = self._group.get_endpoint(leader_name)
-                await membership.promote_learner(endpoint, status.header.member_id)
-            except StoreUnavailableError as error:
-                self._set_phase(Phase.LEARNER, f"cannot be promoted yet: {error}")
-
-    async def _has_voter_log(self) -> bool:
-        return (await self.report_disk(b"")).position not in (None, EMPTY_LOG)
-
-    async def _fetch_own_status(self) -> MemberStatus | None:
-        return await fetch_status(self._group.get_endpoint(self._config.name))
-
-    async def _sleep(self, delay_s: float) -> None:
-        await asyncio.sleep(self._runtime.add_jitter(delay_s))
-
-    def _set_phase(self, phase: Phase, reason: str) -> None:
-        if (phase, reason) != (self._phase, self._reason):
-            self._phase, self._reason = phase, reason
-            _logger.info("replica phase changed", extra={"phase": phase, "reason": reason})
+                yield directory
+            finally:
+                await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)

@@ -8,8 +8,9 @@ from typing import TypeVar
 import aiohttp
 
 from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
-from hearthline.journal.supervisor.group import Group, Phase, SupervisorStatus
+from hearthline.journal.supervisor.group import Group
 from hearthline.journal.supervisor.operations import bootstrap_group
+from hearthline.journal.witness.messages import Phase, SupervisorStatus
 from hearthline.protocol.addresses import split_address
 from hearthline.testbed.cluster.layout import MetroLayout, RouterLayout
 

@@ -18,13 +18,14 @@ from hearthline.journal.store import (
     StoreUnavailableError,
     Transaction,
 )
-from hearthline.journal.supervisor.decisions import count_majority
+from hearthline.journal.supervisor.rules import WITNESS_TIMEOUT_S, count_majority
 from hearthline.testbed.simulator.database import MemoryDatabase
 from hearthline.testbed.simulator.network import Host
 from hearthline.testbed.simulator.scheduler import Process, ProcessState, Scheduler
 
 _HEARTBEAT_INTERVAL_S = 0.05
 _ELECTION_RANGE_S = (0.15, 0.3)
+_RESTART_RANGE_S = (0.5, 1.5)
 _CATCH_UP_RANGE_S = (1.0, 4.0)
 _MEDIAN_LATENCY_S = 0.005
 _LATENCY_SIGMA = 0.4
@@ -43,6 +44,7 @@ class Replica:
     is_voter: bool = True
     has_intact_disk: bool = True
     promoted_at: float | None = None
+    restarted_at: float | None = None
 
     @property
     def is_reachable(self) -> bool:
@@ -51,6 +53,7 @@ class Replica:
     def restart(self, *, has_intact_disk: bool) -> None:
         self.state = ProcessState.RUNNING
         self.is_voter = False
+        self.promoted_at = self.restarted_at = None
         self.has_intact_disk &= has_intact_disk
 
 
@@ -105,7 +108,7 @@ class SimulatedJournal:
         if not self._has_quorum():
             self.leader = None
             self._elect_leader()
-        self._promote_learners()
+        self._start_replicas()
 
     def _elect_leader(self) -> None:
         now, rng, voters = self.process.time(), self.process.runtime.rng, self.list_voters()
@@ -119,22 +122,26 @@ class SimulatedJournal:
             for commit in proposals:
                 commit()
 
-    def _promote_learners(self) -> None:
-        """A learner catches up from a leader, or in the supervisors' recovery of a majority."""
-        reachable = [replica for replica in self.replicas.values() if replica.is_reachable]
-        can_catch_up = (
-            self.leader is not None
-            or len(reachable) >= min(self._majority + 1, len(self.replicas))
-            or sum(replica.has_intact_disk for replica in reachable) >= self._majority
-        )
+    def _start_replicas(self) -> None:
         now = self.process.time()
         for replica in self.replicas.values():
-            if replica.is_voter or not (can_catch_up and replica.is_reachable):
+            if replica.is_voter or not (replica.is_reachable and self._can_start(replica, now)):
                 replica.promoted_at = None
             elif replica.promoted_at is None:
-                replica.promoted_at = now + self.process.runtime.rng.uniform(*_CATCH_UP_RANGE_S)
+                range_s = _RESTART_RANGE_S if replica.has_intact_disk else _CATCH_UP_RANGE_S
+                replica.promoted_at = now + self.process.runtime.rng.uniform(*range_s)
             elif now >= replica.promoted_at:
                 replica.is_voter = replica.has_intact_disk = True
+
+    def _can_start(self, replica: Replica, now: float) -> bool:
+        """A stale disk needs a leader. Another needs a majority, and waits a while for the rest."""
+        if not replica.has_intact_disk:
+            return self.leader is not None
+        if replica.restarted_at is None:
+            replica.restarted_at = now
+        is_overdue = now - replica.restarted_at >= WITNESS_TIMEOUT_S
+        reachable_count = sum(other.is_reachable for other in self.replicas.values())
+        return reachable_count >= (self._majority if is_overdue else len(self.replicas))
 
 
 class SimulatedStore:

@@ -7,7 +7,7 @@ import resource
 import pytest
 
 from hearthline.journal.store import StoreUnavailableError, Transaction
-from hearthline.journal.supervisor.group import Phase
+from hearthline.journal.witness.messages import Phase
 from tests.support.journal import ReplicaGroup, WriteLoad
 
 

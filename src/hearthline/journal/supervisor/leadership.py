@@ -1,0 +1,32 @@
+"""When a leader with a slow disk hands over its role. No I/O.
+
+Every commit waits for the leader's fsync, but only for the faster half of the followers'.
+"""
+
+from collections.abc import Mapping, Sequence
+
+SAMPLE_INTERVAL_S = 0.5
+SAMPLE_COUNT = 3
+SLOW_FSYNC_S = 0.03
+MIN_SPEEDUP = 3
+"""If every disk is slow, a transfer only adds an election."""
+MIN_TRANSFER_INTERVAL_S = 10.0
+
+
+def is_disk_slow(samples_s: Sequence[float]) -> bool:
+    """`samples_s` are the mean fsync times of the latest intervals. One stall is not enough."""
+    return len(samples_s) >= SAMPLE_COUNT and min(samples_s) >= SLOW_FSYNC_S
+
+
+def choose_successor(
+    leader_samples_s: Sequence[float], voter_samples_s: Mapping[str, Sequence[float]]
+) -> str | None:
+    """Return the name of the voter that should lead instead, if any."""
+    if not is_disk_slow(leader_samples_s):
+        return None
+    candidates = [
+        (max(samples_s), name)
+        for name, samples_s in voter_samples_s.items()
+        if len(samples_s) >= SAMPLE_COUNT and MIN_SPEEDUP * max(samples_s) <= min(leader_samples_s)
+    ]
+    return min(candidates)[1] if candidates else None

@@ -1,0 +1,134 @@
+"""One run of etcd: its ticks, its way to becoming a voter, and the checks that end it."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Sequence
+
+from msgspec.structs import replace
+
+from hearthline.journal.etcd.maintenance import MemberStatus, call_method, fetch_status
+from hearthline.journal.store import StoreUnavailableError
+from hearthline.journal.supervisor import membership, rules
+from hearthline.journal.supervisor.etcd_process import run_etcd, run_watchdog
+from hearthline.journal.supervisor.replica import Replica
+from hearthline.journal.supervisor.state import PeerEpoch
+from hearthline.journal.witness.messages import SUPERVISORS_KEY, TICK_INTERVAL_S, Phase
+from hearthline.runtime import Runtime
+
+START_TIMEOUT_S = 60.0
+"""How long etcd may take to become a voter while the group has a leader. Each timeout doubles
+it, because the time to load or receive a database has no bound."""
+
+_POLL_INTERVAL_S = 0.05
+
+
+class MemberRunner:
+    def __init__(self, replica: Replica, has_command: Callable[[], bool]) -> None:
+        self._replica = replica
+        self._exchange = replica.exchange
+        self._endpoint = replica.group.get_endpoint(replica.config.name)
+        self._has_command = has_command
+        self._runtime = Runtime()
+        self._start_timeout_s = START_TIMEOUT_S
+        self._deadline = 0.0
+
+    async def run_member(self, flags: Sequence[str]) -> int | None:
+        """Run etcd and return its exit code, or None if the supervisor stops it."""
+        replica, state = self._replica, self._exchange.state
+        await self._exchange.save_state()
+        replica.set_phase(Phase.LEARNER if state.is_learner else Phase.STARTING, "")
+        self._deadline = self._runtime.get_time() + self._start_timeout_s
+        async with (
+            run_etcd(replica.config, replica.disk, state, flags) as process,
+            run_watchdog(process.pid) as report_tick,
+        ):
+            replica.etcd_pid = process.pid
+            spawn_task = self._runtime.spawn_task
+            spawn_task(replica.disk_monitor.run(self._exchange.get_reports))
+            checks = [
+                spawn_task(_wait_for_exit(process)),
+                spawn_task(self._add_ticks(report_tick)),
+                spawn_task(self._apply_rules(state.epoch)),
+                spawn_task(self._follow_status()),
+            ]
+            try:
+                await asyncio.wait(checks, return_when=asyncio.FIRST_COMPLETED)
+                replica.set_phase(Phase.WAITING, next(c.result() for c in checks if c.done()))
+                return process.returncode
+            finally:
+                replica.etcd_pid = replica.etcd_status = None
+                await self._runtime.cancel_tasks()
+
+    async def _add_ticks(self, report_tick: Callable[[], None]) -> str:
+        while True:
+            next_tick_at = self._runtime.get_time() + TICK_INTERVAL_S
+            self._exchange.state = self._exchange.state.add_tick()
+            try:
+                await self._exchange.save_state()
+                report_tick()
+            except OSError as error:
+                return f"stopped etcd, because its history cannot be recorded: {error}"
+            await asyncio.sleep(next_tick_at - self._runtime.get_time())
+
+    async def _apply_rules(self, epoch: PeerEpoch) -> str:
+        exchange = self._exchange
+        while not self._has_command():
+            should_probe = rules.needs_leader_probe(exchange.state, exchange.get_reports())
+            view = await self._replica.observe_group(should_probe)
+            if exchange.state.epoch != epoch:
+                return "restarting etcd in a new peer epoch"
+            if rules.decide_action(exchange.state, view) != rules.Run():
+                return "stopped etcd"
+            await asyncio.sleep(TICK_INTERVAL_S / 2)
+        return "stopped etcd for an operator's command"
+
+    async def _follow_status(self) -> str:
+        replica = self._replica
+        while True:
+            # etcd responds only once it has applied a proposal that it made after starting.
+            status = await fetch_status(self._endpoint)
+            if status and replica.phase is not Phase.VOTER:
+                await self._advance_to_voter(status)
+            if replica.phase is Phase.VOTER:
+                if status:
+                    replica.etcd_status, position = status, (status.raft_term, status.raft_index)
+                    self._exchange.state = replace(self._exchange.state, position=position)
+                await asyncio.sleep(TICK_INTERVAL_S)
+            elif await self._is_start_overdue():
+                replica.failed_start_count += 1
+                self._start_timeout_s *= 2
+                return "stopped etcd, because it did not become a voter in time"
+            else:
+                await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _is_start_overdue(self) -> bool:
+        """Without a leader a restart gains nothing, so the timeout then starts again."""
+        now = self._runtime.get_time()
+        if now < self._deadline - self._start_timeout_s / 2:
+            return False
+        if not await self._replica.group.find_leader():
+            self._deadline = now + self._start_timeout_s
+        await asyncio.sleep(TICK_INTERVAL_S)
+        return now > self._deadline
+
+    async def _advance_to_voter(self, status: MemberStatus) -> None:
+        replica = self._replica
+        if status.is_learner:
+            try:
+                await membership.promote_if_caught_up(replica.group, replica.config.name)
+            except StoreUnavailableError as error:
+                replica.set_phase(Phase.LEARNER, f"cannot be promoted yet: {error}")
+        elif await replica.group.probe_member(replica.config.name):
+            urls = " ".join(replica.config.supervisor_urls).encode()
+            # A full store refuses this, and the start of any voter repeats it.
+            with contextlib.suppress(StoreUnavailableError):
+                parameters = {"key": SUPERVISORS_KEY, "value": urls}
+                await call_method(self._endpoint, b"kv/put", parameters, object)
+            self._exchange.state = replace(self._exchange.state, is_learner=False)
+            await asyncio.to_thread(replica.disk.delete_replaced_data)
+            replica.failed_start_count, self._start_timeout_s = 0, START_TIMEOUT_S
+            replica.set_phase(Phase.VOTER, "")
+
+
+async def _wait_for_exit(process: asyncio.subprocess.Process) -> str:
+    return f"etcd exited with code {await process.wait()}"

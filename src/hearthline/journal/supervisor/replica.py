@@ -1,0 +1,83 @@
+"""What one supervisor process knows about its replica and its group."""
+
+import asyncio
+import logging
+
+from hearthline.journal.etcd.maintenance import MemberStatus
+from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.disk import ReplicaDisk
+from hearthline.journal.supervisor.disk_monitor import DiskMonitor
+from hearthline.journal.supervisor.exchange import StateExchange
+from hearthline.journal.supervisor.group import Group
+from hearthline.journal.supervisor.leadership import is_disk_slow
+from hearthline.journal.supervisor.rules import View, list_gated_names
+from hearthline.journal.supervisor.state import PeerReport, ReplicaState
+from hearthline.journal.witness.histories import get_generation
+from hearthline.journal.witness.messages import Phase, SupervisorStatus
+
+_logger = logging.getLogger(__name__)
+
+
+class Replica:
+    def __init__(self, config: SupervisorConfig, disk: ReplicaDisk, group: Group) -> None:
+        """Blocks while it reads the state from `disk`."""
+        self.config = config
+        self.disk = disk
+        self.group = group
+        initial = ReplicaState(config.name, has_plain_peer_url=not config.credentials_directory)
+        state = disk.read_state(initial)
+        self.exchange = StateExchange(config, disk.state_file, state, self._build_report)
+        self.disk_monitor = DiskMonitor(config.name, group)
+        self.phase = Phase.WAITING
+        self.etcd_pid: int | None = None
+        self.etcd_status: MemberStatus | None = None
+        """The latest, while etcd runs as a voter."""
+        self.failed_start_count = 0
+        self._reason = "the supervisor has just started"
+        self._started_at = asyncio.get_running_loop().time()
+
+    def set_phase(self, phase: Phase, reason: str) -> None:
+        if (phase, reason) != (self.phase, self._reason):
+            self.phase, self._reason = phase, reason
+            _logger.info("replica phase changed", extra={"phase": phase, "reason": reason})
+
+    def get_status(self) -> SupervisorStatus:
+        state, reason = self.exchange.state, self._reason
+        header = self.etcd_status.header if self.etcd_status else None
+        if gated_names := list_gated_names(state, self.exchange.get_reports()):
+            reason = reason or f"its histories conflict with those of {', '.join(gated_names)}"
+        is_empty = self.disk.is_empty()
+        return SupervisorStatus(
+            self.config.name,
+            self.phase,
+            reason,
+            self.etcd_pid,
+            is_empty,
+            generation=get_generation(state.histories) if is_empty else state.generation,
+            cluster_id=header.cluster_id if header else 0,
+            member_id=header.member_id if header else 0,
+            position=state.position if self.disk.has_data() else None,
+            epoch_number=state.epoch.number,
+            has_slow_disk=is_disk_slow(self.disk_monitor.samples_s),
+            has_archived_data=self.disk.has_archived_data(),
+            regression=self.exchange.get_regression(),
+        )
+
+    async def observe_group(self, should_probe: bool) -> View:
+        """Without `should_probe`, the view shows no leader."""
+        names = [replica.name for replica in self.config.other_replicas]
+        statuses = await self.group.probe_members(names) if should_probe else {}
+        return View(
+            replica_count=len(self.config.replicas),
+            has_data=bool(self.etcd_pid) or self.disk.has_data(),
+            check=self.exchange.check,
+            uptime_s=asyncio.get_running_loop().time() - self._started_at,
+            failed_start_count=self.failed_start_count,
+            reports=self.exchange.get_reports(),
+            legacy_names=set(self.exchange.legacy_names),
+            router_machines=self.exchange.get_router_machines(),
+            serving_names=statuses.keys(),
+        )
+
+    def _build_report(self, state: ReplicaState) -> PeerReport:
+        return state.build_report(self.phase is Phase.VOTER, self.disk_monitor.samples_s)

@@ -1,0 +1,177 @@
+"""A replica's durable state, and each transition of it. No I/O."""
+
+from collections.abc import Iterable
+from typing import NamedTuple, Self
+
+import msgspec
+from msgspec.structs import replace
+
+from hearthline.journal.witness.histories import (
+    Histories,
+    History,
+    MemberKey,
+    get_generation,
+    list_forks,
+    merge_histories,
+)
+
+
+class PeerEpoch(NamedTuple):
+    """An authority for etcd's peer TLS. Only members of one epoch exchange Raft messages."""
+
+    generation: int
+    number: int
+    secret: bytes
+
+
+CREDENTIAL_EPOCH = PeerEpoch(0, 0, b"")
+"""As in release 0.6.0, peers use their journal credentials, or plain HTTP if they have none."""
+
+
+class Entropy(NamedTuple):
+    """The inputs from which a transition creates new identifiers."""
+
+    random_bytes: bytes
+    wall_time_ms: int
+    """Orders two identifiers whose creators did not know of each other."""
+
+    @property
+    def incarnation_id(self) -> int:
+        return self.wall_time_ms << 24 | int.from_bytes(self.random_bytes[:3])
+
+    def create_epoch(self, generation: int, previous_number: int = 0) -> PeerEpoch:
+        number = max(previous_number + 1, self.wall_time_ms)
+        return PeerEpoch(generation, number, self.random_bytes[3:])
+
+
+class PeerReport(msgspec.Struct, frozen=True):
+    """What a supervisor tells the others."""
+
+    name: str
+    histories: Histories
+    epoch: PeerEpoch
+    router_machines: frozenset[str]
+    is_stale: bool
+    should_rejoin: bool
+    is_voter: bool
+    fsync_samples_s: tuple[float, ...] = ()
+
+
+class ReplicaState(msgspec.Struct, frozen=True):
+    name: str
+    history: History | None = None
+    """None for an empty disk, and for one that only release 0.6.0 has used."""
+    witnessed: Histories = ()
+    epoch: PeerEpoch = CREDENTIAL_EPOCH
+    router_machines: frozenset[str] = frozenset()
+    """The machines whose routers have recently stored this replica's history on disk."""
+    stale_reason: str = ""
+    """Why etcd must never again start from this disk."""
+    has_forked: bool = False
+    """Whether etcd ran from this disk after a rollback that no witness had reported."""
+    has_plain_peer_url: bool = False
+    """Whether etcd's membership lists this replica under HTTP, where no epoch excludes a peer."""
+    is_learner: bool = False
+    position: tuple[int, int] | None = None
+    """The Raft term and commit index that etcd last reported as a voter."""
+
+    @property
+    def histories(self) -> Histories:
+        """Every history that this replica knows. Of its own, that is the disk's or an extension.
+
+        Reporting only a rolled-back prefix would hide a fork from those who enter this epoch.
+        """
+        return merge_histories([self.history] if self.history else [], self.witnessed)
+
+    @property
+    def generation(self) -> int:
+        """That of the data on this disk."""
+        return self.history.member.generation if self.history else 0
+
+    @property
+    def should_rejoin(self) -> bool:
+        """Whether the disk may vote, but should be replaced once the group can spare it."""
+        return self.has_forked or (self.has_plain_peer_url and self.epoch != CREDENTIAL_EPOCH)
+
+    def build_report(self, is_voter: bool, fsync_samples_s: Iterable[float] = ()) -> PeerReport:
+        return PeerReport(
+            self.name,
+            self.histories,
+            self.epoch,
+            self.router_machines,
+            bool(self.stale_reason),
+            self.should_rejoin,
+            is_voter,
+            tuple(fsync_samples_s),
+        )
+
+    def receive_histories(self, histories: Histories, is_verified: bool) -> Self:
+        """Compare this disk with a witness's `histories`, and store them.
+
+        `is_verified` means that this supervisor process has already allowed etcd to start.
+        """
+        state = replace(self, witnessed=merge_histories(self.witnessed, histories))
+        own = self.history
+        copies = [history for history in histories if history.member.name == self.name]
+        if get_generation(histories) > self.generation:
+            return state.mark_stale("a restore or a forced recovery has replaced its journal")
+        if any(not own or copy.member > own.member for copy in copies):
+            return state.mark_stale("a later disk has joined under its name")
+        if not own or all(copy.is_prefix_of(own) for copy in copies if copy.member == own.member):
+            return state
+        forks = list_forks([own], copies)
+        if is_verified or any(map(own.has_run_after, forks)):
+            return replace(state, has_forked=True)
+        return replace(state, has_forked=self.has_forked or bool(forks)).mark_stale(
+            "it was rolled back"
+        )
+
+    def receive_report(self, report: PeerReport, is_verified: bool) -> Self:
+        """Also enter the sender's epoch, if that is later and no history has forked."""
+        state = self.receive_histories(report.histories, is_verified)
+        forks = list_forks(state.histories, report.histories)
+        if report.epoch > state.epoch and not forks:
+            return replace(state, epoch=report.epoch)
+        if report.epoch != state.epoch or not forks:
+            return state
+        # Inside one epoch, a fork ends when its replica has rejoined. That replica's version wins.
+        members = [h.member for h in state.histories if h.member.name == report.name]
+        ended = [history for history in forks if history.member in members[:-1]]
+        return replace(state, witnessed=merge_histories(ended, state.witnessed))
+
+    def mark_stale(self, reason: str) -> Self:
+        return replace(self, stale_reason=self.stale_reason or reason)
+
+    def add_tick(self) -> Self:
+        return replace(self, history=self.history and self.history.add_tick())
+
+    def add_incarnation(self, entropy: Entropy) -> Self:
+        history = self.history or History(MemberKey(0, 0, self.name))
+        return replace(self, history=history.add_incarnation(entropy.incarnation_id))
+
+    def advance_epoch(self, entropy: Entropy) -> Self:
+        return replace(self, epoch=entropy.create_epoch(self.generation, self.epoch.number))
+
+    def join_group(
+        self, join_index: int, source: PeerReport | None, entropy: Entropy
+    ) -> "ReplicaState":
+        """Return the state of a new learner. `source` is None for a supervisor of release 0.6.0."""
+        witnessed = merge_histories(source.histories if source else (), self.histories)
+        # A branch of the log that the group has lost can have a later join.
+        lower_bounds = (h.member.join_index + 1 for h in witnessed if h.member.name == self.name)
+        epoch = source.epoch if source else CREDENTIAL_EPOCH
+        history = History(MemberKey(epoch.generation, max([join_index, *lower_bounds]), self.name))
+        return ReplicaState(
+            self.name, history, witnessed, epoch, self.router_machines, is_learner=True
+        ).add_incarnation(entropy)
+
+    def start_generation(self, epoch: PeerEpoch, entropy: Entropy) -> "ReplicaState":
+        """Return the state of an initial member of a new etcd cluster."""
+        history = History(MemberKey(epoch.generation, 0, self.name))
+        state = ReplicaState(self.name, history, (), epoch, self.router_machines)
+        return state.add_incarnation(entropy)
+
+
+def create_first_epoch(latest_generation: int, entropy: Entropy) -> PeerEpoch:
+    """Return the first epoch of a generation that replaces `latest_generation`."""
+    return entropy.create_epoch(max(latest_generation + 1, entropy.wall_time_ms))

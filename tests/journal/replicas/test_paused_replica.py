@@ -1,0 +1,116 @@
+"""A replica is paused with commits that no router saw, while the others recover from an old disk.
+
+With `HEARTHLINE_TEST_PREVIOUS_RELEASE=1` the replicas run release 0.6.0, and the tests fail.
+"""
+
+import asyncio
+import contextlib
+import functools
+import os
+import signal
+
+import msgspec
+import pytest
+from aiohttp import test_utils, web
+
+from hearthline.journal.store import Transaction
+from hearthline.journal.supervisor import operations
+from tests.support.journal import WITNESS_DELAY_S, ReplicaGroup, WriteLoad, assert_recovered
+from tests.support.releases import extract_previous_release
+from tests.support.waiting import wait_for_result
+
+UNSEEN_COMMIT_COUNT = 200
+
+
+@pytest.fixture
+async def group(tmp_path):
+    """A group whose routers have seen one commit, and hear from no replica afterwards."""
+    marker = b"the last commit that a router saw"
+    watermark = msgspec.json.encode({"revision": 2, "marker": marker})
+
+    async def send_watermark(_):
+        return web.json_response(body=watermark)
+
+    with contextlib.closing(ReplicaGroup(tmp_path, 3, has_tls=True)) as group:
+        if os.environ.get("HEARTHLINE_TEST_PREVIOUS_RELEASE"):
+            group.commands = dict.fromkeys(group.names, extract_previous_release(tmp_path / "old"))
+        await group.bootstrap()
+        await commit_puts(group, marker, 1)
+        application = web.Application()
+        application.router.add_get("/journal/watermark", send_watermark)
+        async with test_utils.TestServer(application, port=group.admin_port):
+            yield group
+
+
+@pytest.fixture
+async def start_load(group):
+    async with contextlib.AsyncExitStack() as stack:
+
+        async def start():
+            load = WriteLoad(await group.open_store(), writer_count=1)
+            stack.push_async_callback(load.close)
+            return load
+
+        yield start
+
+
+async def commit_puts(group, key, commit_count):
+    store = await group.open_store()
+    for _ in range(commit_count):
+        await wait_for_result(functools.partial(store.transact, Transaction(puts=[(key, b"")])))
+    await store.close()
+    await asyncio.sleep(WITNESS_DELAY_S)
+
+
+async def test_paused_replica_with_forgotten_terms_does_not_diverge(group, start_load):
+    """Only the paused replica can tell that `b` was rolled back, so `a` and `b` serve."""
+    group.kill("a", "b", "c")
+    group.back_up_disk("b")
+    group.start("b", "c")
+    await commit_puts(group, b"unseen", UNSEEN_COMMIT_COUNT)
+    group.send_signal("c", signal.SIGSTOP)
+    group.kill("b")
+    group.restore_disk("b")
+    group.start("a", "b")
+    load = await start_load()
+    await load.wait_for_writes(UNSEEN_COMMIT_COUNT + 50)
+    group.send_signal("c", signal.SIGCONT)
+    assert await load.count_lost_writes(group) == {}
+    for name in "cb":
+        await wait_for_result(lambda name=name: any((group.directory / name).glob("archived/*")))
+    await assert_recovered(group, load)
+    status = await group.run_command("a", "status")
+    assert (status.returncode, status.stdout.count("may hold lost commits")) == (0, 2)
+
+
+async def test_paused_leader_confirms_no_write_that_it_does_not_store(group, start_load):
+    paused = await group.wait_for_leader()
+    lagging, rolled_back = (name for name in group.names if name != paused)
+    group.kill(lagging)
+    group.back_up_disk(rolled_back)
+    await commit_puts(group, b"unseen", UNSEEN_COMMIT_COUNT)
+    group.send_signal(paused, signal.SIGSTOP)
+    group.kill(rolled_back)
+    group.restore_disk(rolled_back)
+    group.start(lagging, rolled_back)
+    leader = await group.wait_for_leader()
+    follower = lagging if leader == rolled_back else rolled_back
+
+    # The old leader's etcd runs again before its supervisor, and is the new leader's only peer.
+    etcd, *_ = group.list_children(paused)
+    etcd.resume()
+    await asyncio.sleep(1)
+    group.kill(follower)
+    load = await start_load()
+    await asyncio.sleep(1)
+    group.kill(leader)
+    group.send_signal(paused, signal.SIGCONT)
+    group.start(follower)
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(group.wait_for_leader(), 4)
+        assert await load.find_lost_keys() == []
+    group.start(leader)
+    for name in (paused, rolled_back):
+        await wait_for_result(lambda name=name: any((group.directory / name).glob("archived/*")))
+    await assert_recovered(group, load)
+    assert (await operations.describe_group(group.config)).is_healthy

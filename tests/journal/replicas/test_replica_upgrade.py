@@ -1,0 +1,45 @@
+"""Replicas of the real release 0.6.0 are upgraded under write load."""
+
+import contextlib
+
+import pytest
+
+from hearthline.journal.etcd.maintenance import call_method
+from hearthline.journal.supervisor import operations
+from hearthline.journal.supervisor.group import Group
+from tests.support.journal import ReplicaGroup, WriteLoad, assert_recovered
+from tests.support.releases import extract_previous_release
+from tests.support.waiting import wait_for_result
+
+
+async def count_tls_voters(group):
+    async with Group(group.config) as client:
+        response = await call_method(client.get_endpoint("a"), b"cluster/member/list", {}, dict)
+    voters = [member for member in response["members"] if not member.get("isLearner")]
+    return sum(member["peerURLs"][0].startswith("https:") for member in voters)
+
+
+@pytest.mark.parametrize(("has_tls", "steps"), [(True, ["a", "a", "b", "c"]), (False, ["abc"])])
+async def test_upgrade_loses_nothing_and_then_a_bare_majority_recovers(tmp_path, has_tls, steps):
+    async with contextlib.AsyncExitStack() as stack:
+        group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3, has_tls)))
+        group.commands = dict.fromkeys(group.names, extract_previous_release(tmp_path / "old"))
+        await group.bootstrap()
+        load = WriteLoad(await group.open_store(router_id="router"), writer_count=1)
+        stack.push_async_callback(load.close)
+        await load.wait_for_writes()
+        group.commands.clear()
+        for names in steps:
+            group.kill(*names)
+            group.start(*names)
+            await assert_recovered(group, load)
+
+        async def do_all_peers_use_tls():
+            return await count_tls_voters(group) == 3
+
+        await wait_for_result(do_all_peers_use_tls)
+        await group.wait_for_voters()
+        assert (await operations.describe_group(group.config)).is_healthy
+        group.kill("b", "c")
+        group.start("b")
+        await assert_recovered(group, load)

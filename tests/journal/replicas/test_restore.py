@@ -1,0 +1,131 @@
+"""The operator's commands for a journal that has lost most of its disks, on real replicas."""
+
+import asyncio
+import os
+import shutil
+
+import pytest
+from click.testing import CliRunner
+
+from hearthline.cli.journal import command
+from hearthline.config import ConfigError
+from hearthline.journal.config import JournalConfig
+from hearthline.journal.store import StoreUnavailableError, Transaction
+from hearthline.journal.stores import open_store
+from hearthline.journal.supervisor import operations
+from hearthline.journal.witness.messages import Phase
+from tests.support.journal import WITNESS_DELAY_S, assert_recovered
+from tests.support.waiting import wait_for_result
+
+
+async def test_operator_forces_recovery_and_the_old_members_are_shut_out(start_group):
+    group, load = await start_group()
+    group.kill("c")
+    await load.wait_for_writes()
+    await load.close()
+    store = await group.open_store(router_id="router")
+    for _ in range(3):  # etcd stores that an entry has committed only with a later entry.
+        old_cluster_id = (await wait_for_result(lambda: store.transact(Transaction()))).cluster_id
+    await asyncio.sleep(WITNESS_DELAY_S)
+    group.kill("a", "b")
+    load.resume(store)
+    group.start("a")
+    await group.wait_for_phase("a", Phase.WAITING, "1 of 3 replicas are reachable")
+    assert "--accept-data-loss" in (await group.run_command("a", "force-recovery")).stderr
+    assert (await group.run_command("a", "force-recovery", "--accept-data-loss")).returncode == 0
+    await load.wait_for_writes()
+    await asyncio.sleep(WITNESS_DELAY_S)
+    assert (await store.transact(Transaction())).cluster_id != old_cluster_id
+    group.kill("a")
+    group.start("b", "c")
+    for name in "bc":
+        await group.wait_for_phase(name, Phase.WAITING, "has replaced its journal")
+    with pytest.raises(ConfigError, match="b has a more advanced log"):
+        await operations.force_recovery(group.get_config("c"))
+    group.start("a")
+    await assert_recovered(group, load)
+
+
+async def test_backup_restores_a_journal_that_has_lost_every_disk(start_group, tmp_path):
+    group, load = await start_group(has_tls=True)
+    expected, path = dict(load.acknowledged), tmp_path / "journal.backup"
+    assert (await group.run_command("a", "backup", str(path))).returncode == 0
+    assert path.stat().st_mode & 0o777 == 0o600
+    with pytest.raises(ConfigError, match="a has data; pass --accept-data-loss"):
+        await operations.restore_group(group.config, path, may_replace=False)
+    content = path.read_bytes()
+    for damaged in (b"", b"text", content[:-4096], content[:-1] + bytes([content[-1] ^ 1])):
+        (tmp_path / "damaged").write_bytes(damaged)
+        with pytest.raises(ConfigError, match="backup"):
+            await operations.restore_group(group.config, tmp_path / "damaged", may_replace=True)
+    await assert_recovered(group, load)
+
+    group.kill(*group.names)
+    for name in group.names:
+        group.erase_disk(name)
+    group.start(*group.names)
+    for name in group.names:
+        await group.wait_for_phase(name, Phase.WAITING, "is empty")
+    load.acknowledged = expected
+    assert (await group.run_command("b", "restore", str(path))).returncode == 0
+    await assert_recovered(group, load)
+
+
+async def test_router_stops_at_a_rollback_that_no_history_shows(start_group):
+    group, load = await start_group(1)
+    group.back_up_disk("a")
+    await load.wait_for_writes()
+    await asyncio.sleep(WITNESS_DELAY_S)
+    await load.close()
+    group.kill("a")
+    shutil.rmtree(group.directory / "a/etcd")
+    (group.directory / "backup/etcd").rename(group.directory / "a/etcd")
+    group.start("a")
+    load.resume(await group.open_store(router_id="router"))
+    await wait_for_result(lambda: load.store.witness.regression)
+    with pytest.raises(StoreUnavailableError, match="went back from revision"):
+        await load.store.transact(Transaction())
+    status = await group.run_command("a", "status")
+    assert (status.returncode, "went back from revision" in status.stderr) == (1, True)
+    await operations.force_recovery(group.config)
+    await load.wait_for_writes()
+
+
+async def test_status_fails_if_one_value_differs_between_voters(start_group):
+    group, load = await start_group()
+    value = os.urandom(32)
+    await wait_for_result(lambda: load.store.transact(Transaction(puts=[(b"key", value)])))
+    assert (await operations.describe_group(group.config)).is_healthy
+    path = group.directory / "b/etcd/member/snap/db"
+    await wait_for_result(lambda: value in path.read_bytes())
+    group.kill("b")
+    path.write_bytes(path.read_bytes().replace(value, bytes(32)))
+    group.start("b")
+    await group.wait_for_voters()
+    status = await group.run_command("a", "status")
+    assert (status.returncode, "data differ" in status.stderr) == (1, True)
+
+
+async def test_sqlite_journal_is_restored_under_a_running_router(tmp_path):
+    path, backup_path = tmp_path / "journal.sqlite", tmp_path / "a #backup?"
+
+    def run_command(*arguments):
+        return CliRunner().invoke(command, [*map(str, arguments), f"--sqlite-path={path}"])
+
+    assert "not a usable SQLite journal" in str(run_command("backup", backup_path).exception)
+    store = await open_store(JournalConfig(path))
+    before = await store.transact(Transaction(puts=[(b"key", b"old")]))
+    assert run_command("backup", backup_path).exit_code == 0
+    assert "is the journal itself" in str(run_command("backup", path).exception)
+    await store.transact(Transaction(puts=[(b"key", b"new")]))
+    assert "--accept-data-loss" in str(run_command("restore", backup_path).exception)
+    for damaged in (b"", b"text", backup_path.read_bytes()[:-4096]):
+        (tmp_path / "damaged").write_bytes(damaged)
+        result = run_command("restore", tmp_path / "damaged", "--accept-data-loss")
+        assert "damaged is not a usable SQLite journal" in str(result.exception)
+    assert (await store.transact(Transaction(reads=[b"key"]))).entries[0].value == b"new"
+    assert run_command("restore", backup_path, "--accept-data-loss").exit_code == 0
+    after = await store.transact(Transaction(reads=[b"key"]))
+    await store.close()
+    assert after.entries[0].value == b"old"
+    assert after.cluster_id != before.cluster_id
