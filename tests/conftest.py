@@ -10,7 +10,16 @@ import pytest
 
 from hearthline.protocol.authority import Authority
 
-SLOW_DIRECTORIES = ("faults", "e2e", "cluster", "operations", "journal", "metros", "simulator")
+SLOW_DIRECTORIES = (
+    "replicas",
+    "faults",
+    "e2e",
+    "cluster",
+    "operations",
+    "journal",
+    "metros",
+    "simulator",
+)
 
 
 def pytest_collection_modifyitems(items):

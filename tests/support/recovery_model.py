@@ -351,6 +351,9 @@ class RecoveryModel:
     def _rejoin(self, replica, decision, view):
         source, member = self._replicas[decision.source], Member(replica.name, self._round_index)
 
+        assert replica.is_damaged or self._allows_absent_witness, "an intact disk rejoins"
+        replica.is_damaged = True
+
         def remove_members(entry):
             members = {
                 item

@@ -1,0 +1,158 @@
+"""Histories, and the supervisor's decisions that the seeded model does not reach."""
+
+import dataclasses
+import functools
+import itertools
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.journal.supervisor import rules
+from hearthline.journal.supervisor.leadership import choose_successor
+from hearthline.journal.supervisor.state import Entropy, ReplicaState, create_first_epoch
+from hearthline.journal.witness.histories import (
+    MAX_INCARNATIONS,
+    MAX_MEMBERS_PER_NAME,
+    History,
+    MemberKey,
+    list_forks,
+    merge_histories,
+)
+
+_wall_times_ms = itertools.count(1)
+
+
+def draw_entropy():
+    wall_time_ms = next(_wall_times_ms)
+    return Entropy(random.Random(wall_time_ms).randbytes(35), wall_time_ms)
+
+
+def create_states():
+    epoch = create_first_epoch(0, draw_entropy())
+    return [ReplicaState(name).start_generation(epoch, draw_entropy()).add_tick() for name in "abc"]
+
+
+def restart_behind_gate(state):
+    return state.add_incarnation(draw_entropy()).advance_epoch(draw_entropy()).add_tick()
+
+
+def receive_from(state, *senders):
+    for sender in senders:
+        state = state.receive_report(sender.build_report(is_voter=True), is_verified=False)
+    return state
+
+
+def decide_action(state, others, **changes):
+    view = rules.View(
+        replica_count=3,
+        has_data=True,
+        check=rules.Check.COMPARING,
+        uptime_s=0,
+        failed_start_count=0,
+        reports={other.name: other.build_report(is_voter=True) for other in others},
+        legacy_names=set(),
+        router_machines=set(),
+        serving_names=set(),
+    )
+    return rules.decide_action(state, dataclasses.replace(view, **changes))
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_prefix_order_is_ancestry_in_a_random_tree_of_rollbacks(seed):
+    rng = random.Random(seed)
+    root = History(MemberKey(1, 0, "a")).add_incarnation(0)
+    ancestors = {root: {root}}
+    for unique_id in range(1, 50):
+        parent = rng.choice(list(ancestors))
+        child = parent.add_tick() if rng.random() < 0.5 else parent.add_incarnation(unique_id)
+        ancestors[child] = {child, *ancestors[parent]}
+    for first, second in itertools.product(ancestors, repeat=2):
+        is_ancestor = first in ancestors[second]
+        assert first.is_prefix_of(second) == is_ancestor
+        assert merge_histories([first], [second]) == (second if is_ancestor else first,)
+        assert (not list_forks([first], [second])) == (is_ancestor or second in ancestors[first])
+
+
+def test_histories_are_bounded_and_an_old_copy_stays_a_prefix():
+    first = History(MemberKey(1, 0, "a")).add_incarnation(0)
+    last = functools.reduce(History.add_incarnation, range(1, 500), first)
+    assert len(last.incarnations) == MAX_INCARNATIONS
+    assert first.is_prefix_of(last) and not last.is_prefix_of(first)
+    members = [replace(first, member=MemberKey(1, index, "a")) for index in range(20)]
+    assert merge_histories([], members) == tuple(members[-MAX_MEMBERS_PER_NAME:])
+
+
+@pytest.mark.parametrize(
+    ("answered", "uptime_s", "may_start"),
+    [
+        ("xyz", 5, True),
+        ("xyz", 4, False),
+        ("xy", 5, True),
+        ("x", 59, False),
+        ("x", 60, True),
+        ("", 999, False),
+    ],
+)
+def test_bare_majority_needs_half_of_the_router_machines(answered, uptime_s, may_start):
+    a, b, _ = create_states()
+    b = replace(b, router_machines=frozenset("xyz"))
+    decision = decide_action(a, [b], router_machines=set(answered), uptime_s=uptime_s)
+    assert (decision == rules.Announce(needs_gate=True)) == may_start
+
+
+def test_start_with_a_leader_or_with_every_replica_needs_no_gate_and_no_router():
+    a, b, c = create_states()
+    a = replace(a, router_machines=frozenset("x"))
+    assert isinstance(decide_action(a, [b, c], uptime_s=4), rules.Wait)
+    assert decide_action(a, [b, c], uptime_s=5) == rules.Announce(needs_gate=False)
+    assert decide_action(a, [b], uptime_s=5, serving_names={"b"}) == rules.Announce(False)
+
+
+def test_etcd_starts_only_once_a_majority_has_stored_the_incarnation():
+    a, b, _ = create_states()
+    b, a = receive_from(b, a), a.add_incarnation(draw_entropy())
+    assert isinstance(decide_action(a, [b], check=rules.Check.ANNOUNCED), rules.Wait)
+    assert decide_action(a, [receive_from(b, a)], check=rules.Check.ANNOUNCED) == rules.Run()
+
+
+def test_second_rollback_does_not_carry_a_gated_replica_into_the_new_epoch():
+    a, b, c = create_states()
+    c = receive_from(c, b.add_tick())
+    a = receive_from(a, restart_behind_gate(b))
+    for senders in ((a, c), (c, a)):
+        assert receive_from(c, receive_from(b, *senders), a).epoch == c.epoch
+
+
+def test_replica_that_has_run_after_its_rollback_restarts_and_rejoins_last():
+    a, b, c = create_states()
+    c = receive_from(c, b.add_tick())
+    assert receive_from(b.add_incarnation(draw_entropy()), c).stale_reason
+    b = receive_from(restart_behind_gate(b), c)
+    assert (b.stale_reason, b.should_rejoin) == ("", True)
+    a = receive_from(a, b)
+    assert decide_action(receive_from(c, a, b), [a, b], serving_names={"a"}).should_archive
+
+
+def test_disk_of_release_0_6_rejoins_given_a_leader_and_otherwise_restarts():
+    a, b = ReplicaState("a"), ReplicaState("b")
+    decision = decide_action(a, [], legacy_names={"b", "c"}, serving_names={"b"})
+    assert decision == rules.Rejoin("b", "it has no history", should_archive=False)
+    assert "upgrade b, c" in decide_action(a, [], legacy_names={"b", "c"}).reason
+    assert decide_action(a, [b], legacy_names={"c"}) == rules.Announce(needs_gate=True)
+    assert receive_from(a, receive_from(b, a.add_incarnation(draw_entropy()))).stale_reason
+
+
+@pytest.mark.parametrize(
+    ("leader_ms", "followers_ms", "expected"),
+    [
+        ([60, 60, 60], {"b": [9, 9, 9], "c": [1, 1, 1]}, "c"),
+        ([1, 900, 1], {"b": [1, 1, 1]}, None),
+        ([20, 20, 20], {"b": [1, 1, 1]}, None),
+        ([300, 300, 300], {"b": [150, 150, 150], "c": [1, 300, 1]}, None),
+        ([300, 300, 300], {"b": [1]}, None),
+    ],
+)
+def test_leader_hands_over_only_to_a_steadily_faster_disk(leader_ms, followers_ms, expected):
+    followers_s = {name: [ms / 1000 for ms in samples] for name, samples in followers_ms.items()}
+    assert choose_successor([ms / 1000 for ms in leader_ms], followers_s) == expected
