@@ -117,10 +117,11 @@ class RecoveryModel:
         absent = rng.sample(replicas, rng.choice((0, 1, *[len(replicas) // 2] * 4, len(replicas))))
         # The dangerous case: two majorities in a row have only a rolled-back disk in common.
         present = [replica for replica in replicas if replica not in self._absent]
-        if present and rng.random() < 0.5:
+        if present and rng.random() < 0.6:
             absent = rng.sample(present, len(replicas) // 2)
         common = [replica for replica in present if replica not in absent]
-        absent += rng.sample(self._routers, rng.choice((0, 0, 1, 2, 2)))
+        router_count = sum(router not in self._absent for router in self._routers)
+        absent += rng.sample(self._routers, rng.choice((0, 0, 1, 2, *[router_count] * 4)))
         links = list(itertools.permutations(self._nodes, 2))
         self._cut_links = set(rng.sample(links, rng.choice((0, 0, 0, 1, 4))))
         for node in self._nodes:
@@ -131,7 +132,7 @@ class RecoveryModel:
             if node in replicas and (fault == "kill" or rng.random() < 0.1):
                 node.kill()
         self._absent, self._messages = absent, self._messages[: rng.choice((0, 5, 1000))]
-        if rng.random() < 0.5:
+        if rng.random() < (0.3 if router_count else 0.7):
             self._replace_disk(rng.choice([*replicas, *common * 6]))
 
     def _replace_disk(self, replica):
@@ -141,7 +142,7 @@ class RecoveryModel:
         if self._rng.random() < 0.2 or len(replica.snapshots) < 2:
             self._erase_disk(replica)
             return
-        snapshot = self._rng.choice([*replica.snapshots, *replica.snapshots[-2:-1] * 3])
+        snapshot = self._rng.choice([*replica.snapshots, *replica.snapshots[-2:-1] * 6])
         known_writes = {
             *(replica.disk.log if replica.disk else ()),
             *(replica.forgotten_writes or ()),
