@@ -1,7 +1,10 @@
-"""The key prefixes of the journal."""
+"""The keys of the journal. Those marked "format 2" are never written in format 1."""
 
 SESSION = b"session/"
 """By session ID: a `Member`, rewritten by every heartbeat."""
+
+CLOCK = b"clock"
+"""One key: the `ClockReading` that defines journal time."""
 
 RECORD = b"record/"
 """By request ID: the `Record` of an unfinished request."""
@@ -15,26 +18,45 @@ OUTCOME = b"outcome/"
 PACK = b"pack/"
 """By metro and interval of creation time: encoded outcomes by request ID. See `packs.py`."""
 
+TEXT = b"text/"
+"""Format 2, by request ID: the `Outcome` of a `store: false` request, which hides its tombstone."""
+
+TEXT_EXPIRY = b"text-expiry/"
+"""Format 2, by journal time and batch number: the `TEXT` keys to delete at that time."""
+
 IDEMPOTENCY = b"idempotency/"
-"""By `RequestInfo.idempotency_hash`: an `IdempotencyClaim`."""
+"""By `RequestInfo.idempotency_hash`: an `IdempotencyClaim` that is not in a bucket."""
 
-RECEIPT = b"receipt/"
-"""By request ID: a `Receipt` that is not yet in a batch."""
+CLAIM_BUCKET = b"claims/"
+"""Format 2, by the first bytes of that hash: the claims of batched outcomes. See `claims.py`."""
 
-DEFERRED_USAGE = b"deferred-usage/"
-"""By request ID: the `DeferredUsage` of an outcome with `is_usage_deferred`, until both expire."""
+PENDING_USAGE = b"receipt/"
+"""By request ID: a `PendingUsage`."""
 
 USAGE_BATCH = b"usage/"
-"""By batch number: a list of `UsageRecord`."""
+"""By batch number: a `UsageBatch`, or in format 1 a list of `UsageRecord`."""
 
 EXPIRY_BATCH = b"expiry/"
-"""By batch number: the keys to delete when the batch's retention ends."""
-
-REGISTRY = b"registry"
-"""One key: the metro's `Registry`."""
-
-OLD_ROUTER_SEEN = b"old-router-seen"
-"""One key: the wall time at which a router that cannot read packs last had a session."""
+"""By batch number: an `ExpiryBatch`."""
 
 NEXT_BATCH = b"next-batch"
-"""One key: the number of the next batch."""
+"""One key: the `BatchPosition` of the next batch, or in format 1 its number."""
+
+REGISTRY_ENTRY = b"registry/"
+"""Format 2, by shard, kind and name: a `RegistryEntry`."""
+
+REGISTRY_LOG = b"registry-log/"
+"""Format 2, by sequence number: the entries that one of the latest changes wrote."""
+
+REGISTRY_HEAD = b"registry-head"
+"""Format 2, one key: the position of the latest change."""
+
+CORRUPT = b"corrupt/"
+"""By original key: billing data that could not be decoded, kept for the operator."""
+
+FORMAT_1_REGISTRY = b"registry"
+"""One key: the whole registry. Format 2 keeps the key with version byte 2, on which a router of
+release 0.6.0 exits. Without the key, that router would accept the revoked keys in its file."""
+
+FORMAT_1_DEFERRED_USAGE = b"deferred-usage/"
+"""By request ID: the `DeferredUsage` of an outcome with `is_usage_deferred`, until both expire."""

@@ -3,7 +3,7 @@
 etcd's compaction delays commits for as long as it takes to visit every key, so the number of keys
 must not grow with the request rate. See journal/compaction.md.
 
-A pack's key follows from each of its request IDs. It is written once, when its receipts are sealed,
+A pack's key follows from each of its request IDs. It is written once, when its usage is batched,
 and its set of IDs never changes. An outcome that is large, or commits later, keeps its own key.
 """
 
@@ -12,7 +12,8 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from hearthline.journal import keys
-from hearthline.journal.records import Receipt, decode_value, encode_value
+from hearthline.journal.records import PendingUsage, encode_value
+from hearthline.journal.corruption import decode_entry
 from hearthline.journal.store import ABSENT, Entry, Store, Transaction
 from hearthline.protocol.request_ids import truncate_id
 
@@ -24,7 +25,7 @@ MAX_PACKED_OUTCOME_BYTES = 16 << 10
 
 
 class Packing(NamedTuple):
-    """The part of a sealing transaction that moves outcomes into packs."""
+    """The part of a batch's transaction that moves outcomes into packs."""
 
     outcome_revisions: Sequence[tuple[bytes, int]] = ()
     """The keys to delete. As conditions, they keep erased text out of the packs."""
@@ -35,8 +36,9 @@ def get_pack_key(request_id: str) -> bytes:
     return keys.PACK + truncate_id(request_id, PACK_INTERVAL_MS).encode()
 
 
-def decode_pack(entry: Entry) -> dict[str, bytes]:
-    return decode_value(entry.value, dict[str, bytes])
+def decode_pack(entry: Entry) -> dict[str, bytes] | None:
+    """Return None if the pack is corrupt."""
+    return decode_entry(entry, dict[str, bytes])
 
 
 def encode_packs(outcomes: Iterable[tuple[str, bytes]]) -> list[tuple[bytes, bytes]]:
@@ -53,18 +55,24 @@ def get_outcome_keys(request_id: str) -> tuple[bytes, bytes]:
 
 
 def find_outcome(entries: Sequence[Entry], request_id: str) -> Entry | None:
-    """Return the encoded outcome, with the key and the revision of the entry that holds it."""
+    """Return the encoded outcome, with the key and the revision of the entry that holds it.
+
+    A corrupt pack may have held the outcome, so it is returned as the outcome's corrupt value.
+    """
     for entry in entries:
-        if entry.key.startswith(keys.OUTCOME):
+        if entry.key.startswith((keys.TEXT, keys.OUTCOME)):
             return entry
-        if entry.key.startswith(keys.PACK) and (value := decode_pack(entry).get(request_id)):
-            return Entry(entry.key, value, entry.revision)
+        if entry.key.startswith(keys.PACK):
+            if (pack := decode_pack(entry)) is None:
+                return entry
+            if request_id in pack:
+                return Entry(entry.key, pack[request_id], entry.revision)
     return None
 
 
-async def plan_packing(store: Store, receipts: Sequence[Receipt]) -> Packing:
-    """Read the outcomes whose pack does not exist yet. Valid until another batch is sealed."""
-    pack_keys = dict(get_outcome_keys(r.usage.request_id) for r in receipts if r.is_packable)
+async def plan_packing(store: Store, pending: Sequence[PendingUsage]) -> Packing:
+    """Read the outcomes whose pack does not exist yet. Valid until the next batch."""
+    pack_keys = dict(get_outcome_keys(p.usage.request_id) for p in pending if p.is_packable)
     if not pack_keys:
         return Packing()
     # Unlike a read, a condition does not transfer the value of a pack that exists.

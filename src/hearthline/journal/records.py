@@ -9,20 +9,28 @@ from typing import TypeVar
 
 import msgspec
 import zstandard
+from msgspec.structs import replace
 
+from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
 from hearthline.protocol.messages import Prefix
 
-FORMAT_VERSION = 1
 MAX_ABANDONED_ATTEMPTS = 8
+NEVER_FETCHED_STATUS = "never_fetched"
 
+_COUNT_FIELDS = ("prompt_tokens", "completion_tokens", "cached_tokens", "gpu_ms")
+_MAX_DECODED_BYTES = 1 << 30
 _COMPRESSED_FLAG = 0x80
 _MIN_COMPRESSED_BYTES = 512
 """Without compression, one router's serial batches fall behind below 300 requests/s."""
-_compressor = zstandard.ZstdCompressor(level=1)
+_compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
 _decompressor = zstandard.ZstdDecompressor()
 _T = TypeVar("_T")
+
+
+class CorruptValueError(StoreUnavailableError):
+    """A value cannot be decoded. By default that fails one call, like an outage, and no loop."""
 
 
 class Stored(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -99,10 +107,6 @@ class Record(Stored, frozen=True):
     """While the request is moving, the node that may still run the previous attempt."""
     abandoned_attempts: tuple[AbandonedAttempt, ...] = ()
     """For operators: the last `MAX_ABANDONED_ATTEMPTS`, oldest first."""
-    crash_count: int = 0
-    """Attempts that were running when their engine crashed."""
-    reclaimed_node_ids: tuple[str, ...] = ()
-    """Homes whose one reported power cut was exempt from `started_count`."""
 
 
 class Outcome(Stored, frozen=True):
@@ -122,7 +126,9 @@ class Outcome(Stored, frozen=True):
     """A tombstone: the text was erased."""
     abandoned_attempts: tuple[AbandonedAttempt, ...] = ()
     is_usage_deferred: bool = False
-    """It completed with no known client, so the first query bills it. See `deferred_usage.py`."""
+    """Format 1's counterpart of `adjustment`. See `format_1_usage.py`."""
+    adjustment: "UsageRecord | None" = None
+    """What the first delivery of the outcome adds to its bill. See `outcomes.py`."""
 
 
 class UsageRecord(Stored, frozen=True):
@@ -147,22 +153,51 @@ class UsageRecord(Stored, frozen=True):
     is_adjustment: bool = False
     """The counts add to those of the request's first record."""
 
+    @property
+    def has_counts(self) -> bool:
+        return any(getattr(self, name) for name in _COUNT_FIELDS)
 
-class Receipt(Stored, frozen=True):
-    """What an outcome leaves for billing and expiry."""
+    def add_counts(self, other: "UsageRecord", sign: int = 1) -> "UsageRecord":
+        """Return a copy with `sign` times the counts of `other` added. No count falls below 0."""
+        sums = {name: getattr(self, name) + sign * getattr(other, name) for name in _COUNT_FIELDS}
+        return replace(self, **{name: max(0, count) for name, count in sums.items()})
+
+    def clear_counts(self, status: str) -> "UsageRecord":
+        return replace(self.add_counts(self, sign=-1), status=status, is_estimated=False)
+
+
+class Hold(enum.IntEnum):
+    """How long a `PendingUsage` waits for a delivery of its outcome before it is batched."""
+
+    NONE = 0
+    RESUME = 1
+    """The client got a part of the completion, and may resume its stream."""
+    RETENTION = 2
+    """No client is known. The outcome expires when this hold ends."""
+
+
+class TextState(enum.IntEnum):
+    STORED = 0
+    """The text is in the outcome for the whole retention. Otherwise it has a `TEXT` key."""
+    UNDELIVERED = 1
+    DELIVERED = 2
+
+
+class PendingUsage(Stored, frozen=True):
+    """What an outcome leaves for billing and expiry, until it is moved into a batch."""
 
     usage: UsageRecord
     idempotency_hash: bytes = b""
     is_packable: bool = False
     """Whether the outcome is small enough for a pack."""
+    written_journal_s: float = 0.0
+    hold: Hold = Hold.NONE
+    text_state: TextState = TextState.STORED
 
-
-class DeferredUsage(Stored, frozen=True):
-    """What a completion with no known client leaves instead of a `Receipt`."""
-
-    usage: UsageRecord
-    idempotency_hash: bytes = b""
-    is_billed: bool = False
+    @property
+    def awaits_delivery(self) -> bool:
+        """Whether a delivery of the outcome would rewrite this value."""
+        return self.hold is not Hold.NONE or self.text_state is TextState.UNDELIVERED
 
 
 class IdempotencyClaim(Stored, frozen=True):
@@ -176,16 +211,23 @@ def extend_history(record: Record, cause: str, now: float) -> tuple[AbandonedAtt
     return (*record.abandoned_attempts, latest)[-MAX_ABANDONED_ATTEMPTS:]
 
 
-def encode_value(value: object) -> bytes:
+def encode_value(value: object, version: int = 1) -> bytes:
+    """Use `version` 2 for a value that release 0.6.0 must refuse instead of rewriting it."""
     payload = msgspec.msgpack.encode(value)
     if len(payload) < _MIN_COMPRESSED_BYTES:
-        return bytes([FORMAT_VERSION]) + payload
-    return bytes([FORMAT_VERSION | _COMPRESSED_FLAG]) + _compressor.compress(payload)
+        return bytes([version]) + payload
+    return bytes([version | _COMPRESSED_FLAG]) + _compressor.compress(payload)
 
 
 def decode_value(data: bytes, value_type: type[_T]) -> _T:
-    version = data[0] & ~_COMPRESSED_FLAG
-    if version != FORMAT_VERSION:
-        raise ValueError(f"journal value has format version {version}, expected {FORMAT_VERSION}")
-    payload = _decompressor.decompress(data[1:]) if data[0] & _COMPRESSED_FLAG else data[1:]
-    return msgspec.msgpack.decode(payload, type=value_type)
+    version, payload = int.from_bytes(data[:1]) & ~_COMPRESSED_FLAG, data[1:]
+    if version not in (1, 2):
+        raise CorruptValueError(f"journal value has format version {version}, expected 1 or 2")
+    try:
+        if data[0] & _COMPRESSED_FLAG:
+            if (size_bytes := zstandard.frame_content_size(payload)) > _MAX_DECODED_BYTES:
+                raise ValueError(f"it has {size_bytes} bytes, limit {_MAX_DECODED_BYTES}")
+            payload = _decompressor.decompress(payload)
+        return msgspec.msgpack.decode(payload, type=value_type)
+    except (ValueError, RecursionError, zstandard.ZstdError) as error:
+        raise CorruptValueError(f"journal value cannot be decoded: {error}") from error

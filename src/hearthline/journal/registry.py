@@ -1,35 +1,26 @@
 """A metro's registry: tenants, API keys, enrolment tokens, and revoked and drained homes.
 
-The registry is one value, replaced by compare-and-swap, so a router never sees half a change.
 Every change is idempotent and holds no secret, so an operator can repeat it after a timeout and
 apply it to several metros. Revocations are permanent.
+
+To add a kind of entry, add a field to `Registry` and a change to `Change`. Field names are part of
+the stored format, which `registry_entries.py` derives from them.
 """
 
 import abc
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Iterable
 from typing import Annotated, TypeAlias
 
 import msgspec
 from msgspec.structs import replace
 
 from hearthline.config import Name, SecretHash
-from hearthline.journal import keys
-from hearthline.journal.records import Stored, decode_value, encode_value
-from hearthline.journal.store import (
-    ABSENT,
-    BATCH_DELAY_S,
-    Store,
-    StoreUnavailableError,
-    Transaction,
-)
+from hearthline.journal.records import Stored
 
-MAX_REGISTRY_BYTES = 1 << 20
-"""Compressed, which is about 25,000 keys. Beyond it, no tenant, key or token is added."""
+GRANT_KINDS = ("tenants", "api_keys", "tokens")
+"""The kinds that count toward the limit on the registry's size."""
 KEY_ID_LENGTH = 12
 """A key's ID is this many leading digits of its hash."""
-
-_MAX_CONFLICT_COUNT = 50
 
 _Weight = Annotated[float, msgspec.Meta(ge=1e-3, le=1e6)]
 _RateLimit = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
@@ -66,6 +57,13 @@ class Registry(msgspec.Struct, omit_defaults=True):
     """By hash."""
     revoked_homes: set[str] = set()
     drained_homes: set[str] = set()
+
+    def count_grants(self) -> int:
+        return sum(len(getattr(self, kind)) for kind in GRANT_KINDS)
+
+    def list_candidate_keys(self, key_id_or_tenant: str) -> Iterable[str]:
+        """Return a superset of the hashes of the keys that have this ID or this tenant."""
+        return self.api_keys
 
     def get_tenant(self, name: str) -> Tenant:
         if name not in self.tenants:
@@ -130,16 +128,17 @@ class AddKey(_Change, frozen=True):
         if registry.api_keys.setdefault(self.key_hash, key) != key:
             key_id = self.key_hash[:KEY_ID_LENGTH]
             raise RegistryError(f"key {key_id} was revoked, or belongs to another tenant")
-        for key_hash, other in registry.api_keys.items():
-            if self.revokes_others and other == key and key_hash != self.key_hash:
-                registry.api_keys[key_hash] = replace(other, is_revoked=True)
+        for key_hash in registry.list_candidate_keys(self.tenant) if self.revokes_others else ():
+            if registry.api_keys[key_hash] == key and key_hash != self.key_hash:
+                registry.api_keys[key_hash] = replace(key, is_revoked=True)
 
 
 class RevokeKey(_Change, frozen=True):
     key_id: Annotated[str, msgspec.Meta(pattern=rf"^[0-9a-f]{{{KEY_ID_LENGTH},64}}$")]
 
     def apply(self, registry: Registry, now: float) -> None:
-        matches = [key_hash for key_hash in registry.api_keys if key_hash.startswith(self.key_id)]
+        candidates = registry.list_candidate_keys(self.key_id[:KEY_ID_LENGTH])
+        matches = [key_hash for key_hash in candidates if key_hash.startswith(self.key_id)]
         if len(matches) != 1:
             raise RegistryError(f"{len(matches)} keys have the ID {self.key_id}, expected 1")
         registry.api_keys[matches[0]] = replace(registry.api_keys[matches[0]], is_revoked=True)
@@ -166,7 +165,6 @@ class AddToken(_Change, frozen=True):
 
     def apply(self, registry: Registry, now: float) -> None:
         registry.check_home(self.node_id)
-        registry.tokens = {k: t for k, t in registry.tokens.items() if t.expires_at > now}
         token = EnrolmentToken(self.node_id, now + self.lifetime_s)
         registry.tokens.setdefault(self.token_hash, token)
 
@@ -194,49 +192,3 @@ class DrainHome(_Change, frozen=True):
 Change: TypeAlias = (
     CreateTenant | UpdateTenant | AddKey | RevokeKey | CopyKey | AddToken | RevokeHome | DrainHome
 )
-
-
-@dataclass(frozen=True, slots=True)
-class VersionedRegistry:
-    registry: Registry
-    revision: int
-
-
-async def read_registry(store: Store, known: VersionedRegistry | None = None) -> VersionedRegistry:
-    """Return the current registry. If that is `known`, the store sends no value."""
-    revision = known.revision if known else ABSENT
-    result = await store.transact(
-        Transaction(
-            [(keys.REGISTRY, revision)], conflict_reads=[keys.REGISTRY], max_delay_s=BATCH_DELAY_S
-        )
-    )
-    if result.is_applied and known:
-        return known
-    if not result.entries:
-        return VersionedRegistry(Registry(), ABSENT)
-    (entry,) = result.entries
-    return VersionedRegistry(decode_value(entry.value, Registry), entry.revision)
-
-
-async def update_registry(store: Store, modify: Callable[[Registry], None]) -> Registry:
-    """Commit the effect of the idempotent function `modify`, and return the result."""
-    for _ in range(_MAX_CONFLICT_COUNT):
-        current = await read_registry(store)
-        registry = current.registry
-        before = msgspec.msgpack.decode(msgspec.msgpack.encode(registry), type=Registry)
-        modify(registry)
-        if registry == before:
-            return registry
-        value = encode_value(registry)
-        if len(value) > MAX_REGISTRY_BYTES and _count_grants(registry) > _count_grants(before):
-            raise RegistryError(f"the registry would exceed {MAX_REGISTRY_BYTES} bytes")
-        write = Transaction(
-            [(keys.REGISTRY, current.revision)], [(keys.REGISTRY, value)], is_quota_exempt=True
-        )
-        if (await store.transact(write)).is_applied:
-            return registry
-    raise StoreUnavailableError(f"{_MAX_CONFLICT_COUNT} other changes of the registry came first")
-
-
-def _count_grants(registry: Registry) -> int:
-    return len(registry.tenants) + len(registry.api_keys) + len(registry.tokens)

@@ -1,53 +1,68 @@
 """The transitions of a request in the journal.
 
-| Transition | Condition                                 | Writes                              |
-|------------|-------------------------------------------|-------------------------------------|
-| create     | session; no record, outcome or key        | record, work, idempotency key       |
-| update     | session; record's revision                | record                              |
-| claim      | session; record's revision; owner is gone | record                              |
-| finalize   | session; record's revision                | outcome, receipt; deletes the rest  |
-| bill       | the deferred usage's revision             | the receipt that finalize deferred  |
-| erase      | the outcome exists; its pack's revision   | the outcome without its text        |
+| Transition | Condition                                 | Writes                                   |
+|------------|-------------------------------------------|------------------------------------------|
+| create     | session; no record, outcome or claim      | record, work, idempotency claim          |
+| update     | session; record's revision                | record                                   |
+| claim      | session; record's revision; owner is gone | record                                   |
+| finalize   | session; record's revision                | outcome, pending usage; deletes the rest |
 
-Any method may raise `StoreUnavailableError`, after which its write may still commit. Repeating the
-call with the same arguments settles that, because each method recognizes its own earlier write.
+Any method may fail with `StoreUnavailableError`, after which its write may still commit. Repeating
+the call with the same arguments settles that, because each method recognizes its own earlier write.
+The methods that return a future start at once, and use no task.
 """
 
 import asyncio
-import weakref
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
-from hearthline.journal import keys, packs
-from hearthline.journal.deferred_usage import bill_deferred_usage
+from hearthline.journal import claims, keys, packs
+from hearthline.journal.config import DEFAULT_RETENTION_S
+from hearthline.journal.corruption import decode_entry
+from hearthline.journal.operations import Operation, start_operation
+from hearthline.journal.outcomes import (
+    OutcomeStore,
+    build_corrupt_outcome,
+    build_unknown_info,
+    encode_outcome,
+)
 from hearthline.journal.records import (
-    DeferredUsage,
+    CorruptValueError,
     IdempotencyClaim,
     Outcome,
-    Receipt,
     Record,
+    RequestInfo,
     UsageRecord,
     Work,
-    decode_value,
     encode_value,
 )
 from hearthline.journal.scans import read_pages, split_prefix
+from hearthline.journal.space import JournalSpace
+from hearthline.journal.state import JournalState
 from hearthline.journal.store import (
     ABSENT,
     BATCH_DELAY_S,
     PRESENT,
+    Entry,
+    QueueTimeoutError,
     Result,
     Store,
     StoreUnavailableError,
     Transaction,
 )
 
-_MAX_ERASE_CONFLICT_COUNT = 50
+_CORRUPT_RECORD = Record(owner="", attempt=1, node_id=None)
+"""Stands for a record that cannot be decoded. It has no owner, so a sweep claims it."""
 
 
 class OwnershipLostError(Exception):
     """This router no longer owns the request: its session ended, or the record changed."""
+
+
+class ConditionFailedError(OwnershipLostError):
+    """A request was not created, because one of the caller's `conditions` does not hold."""
 
 
 class DuplicateKeyError(Exception):
@@ -58,180 +73,222 @@ class VersionedRecord(msgspec.Struct, frozen=True):
     request_id: str
     record: Record
     revision: int
+    work_bytes: int = 0
+    """The size of the `Work`, if this router counted it in `JournalSpace`."""
 
 
-class RequestJournal:
-    def __init__(self, store: Store) -> None:
-        self._store = store
-        self._erase_locks = weakref.WeakValueDictionary[bytes, asyncio.Lock]()
-        """By pack key: concurrent rewrites of one pack would only conflict."""
+class Finalized(msgspec.Struct, frozen=True):
+    outcome: Outcome
+    """As it is stored, which is the form that `record_delivery` needs."""
+    revision: int
 
-    async def create(
-        self, work: Work, record: Record, body_hash: bytes, max_delay_s: float = 0.0
-    ) -> VersionedRecord:
-        """Commit a new request, and claim its idempotency key if it has one."""
-        request_id = work.info.request_id
-        name = request_id.encode()
-        record_key, value = keys.RECORD + name, encode_value(record)
-        pack_key = packs.get_pack_key(request_id)
-        # The outcome's absence, from its key and its pack, keeps a delayed copy of this write from
-        # reviving the request.
-        conditions = [_require_session(record), (record_key, ABSENT), (keys.OUTCOME + name, ABSENT)]
-        puts = [(record_key, value), (keys.WORK + name, encode_value(work))]
-        conflict_reads = [record_key, pack_key]
-        if work.info.idempotency_hash:
-            claim_key = keys.IDEMPOTENCY + work.info.idempotency_hash
-            conditions.append((claim_key, ABSENT))
-            puts.append((claim_key, encode_value(IdempotencyClaim(request_id, body_hash))))
-            conflict_reads.insert(1, claim_key)
-        for pack_state in (ABSENT, PRESENT):
-            result = await self._store.transact(
-                Transaction(
-                    [*conditions, (pack_key, pack_state)], puts, (), (), conflict_reads, max_delay_s
-                )
-            )
-            # After an outage, or by a slow clock, the pack can exist without this request.
-            is_pack_only = result.entries and result.entries[0].key == pack_key
-            if not is_pack_only or packs.find_outcome(result.entries, request_id):
-                break
-        if result.entries and result.entries[0].key.startswith(keys.IDEMPOTENCY):
-            raise DuplicateKeyError
-        return VersionedRecord(request_id, record, _get_own_revision(result, value))
 
-    async def update(self, current: VersionedRecord, record: Record) -> VersionedRecord:
-        """Replace `current` with `record`. A new owner takes over only from a dead session."""
-        record_key, value = keys.RECORD + current.request_id.encode(), encode_value(record)
-        conditions = [_require_session(record), (record_key, current.revision)]
-        if record.owner != current.record.owner:
-            conditions.append((keys.SESSION + current.record.owner.encode(), ABSENT))
-        result = await self._store.transact(
-            Transaction(
-                conditions, [(record_key, value)], conflict_reads=[record_key], is_quota_exempt=True
-            )
-        )
-        return VersionedRecord(current.request_id, record, _get_own_revision(result, value))
+class RequestJournal(OutcomeStore):
+    def __init__(
+        self, store: Store, state: JournalState, retention_s: float = DEFAULT_RETENTION_S
+    ) -> None:
+        super().__init__(store, state)
+        self.space = JournalSpace(state, retention_s)
 
-    async def claim(self, orphan: VersionedRecord, session_id: str) -> tuple[VersionedRecord, Work]:
-        """Make `session_id` the owner of `orphan`."""
-        work_key = keys.WORK + orphan.request_id.encode()
-        result = await self._store.transact(Transaction(reads=[work_key]))
-        if not result.entries:
-            raise OwnershipLostError
-        record = msgspec.structs.replace(orphan.record, owner=session_id)
-        return await self.update(orphan, record), decode_value(result.entries[0].value, Work)
+    def create_request(
+        self,
+        work: Work,
+        record: Record,
+        body_hash: bytes,
+        max_delay_s: float = 0.0,
+        conditions: Sequence[tuple[bytes, int]] = (),
+    ) -> asyncio.Future[VersionedRecord]:
+        """Commit a new request, and claim its idempotency key if it has one.
 
-    async def finalize(
+        `conditions` are further pairs of a key and its required revision, or `ABSENT`.
+        """
+        operation = self._create_request(work, record, body_hash, max_delay_s, conditions)
+        return start_operation(self._store, operation)
+
+    def update_record(
+        self, current: VersionedRecord, record: Record, *, is_forced: bool = False
+    ) -> asyncio.Future[VersionedRecord]:
+        """Replace `current`. Unless `is_forced`, a new owner takes over only from a dead session."""
+        return start_operation(self._store, _update_record(current, record, is_forced=is_forced))
+
+    def finalize_request(
         self,
         current: VersionedRecord,
         outcome: Outcome,
-        usage: UsageRecord,
+        usage: UsageRecord | None,
         *,
+        deferred_usage: UsageRecord | None = None,
+        is_delivered: bool = True,
         should_release_key: bool = False,
-    ) -> int:
-        """Commit the one outcome of a request, delete its prompt and return the revision."""
-        name = current.request_id.encode()
-        value, idempotency_hash = encode_value(outcome), outcome.info.idempotency_hash
+    ) -> asyncio.Future[Finalized]:
+        """Commit the one outcome of a request, and delete its prompt.
+
+        `usage` is billed in any case, and is None if the request has no known client.
+        `deferred_usage` is the total that `record_delivery` raises the bill to. With it, or without
+        `is_delivered`, the text of a `store: false` request also waits for `record_delivery`.
+        """
+        name, idempotency_hash = _encode_id(current.request_id), outcome.info.idempotency_hash
         deletes = [keys.RECORD + name, keys.WORK + name]
         if should_release_key and idempotency_hash:
             deletes.append(keys.IDEMPOTENCY + idempotency_hash)
             idempotency_hash = b""  # This outcome's expiry must not delete the key's next claim.
-        if outcome.is_usage_deferred:
-            receipt = (
-                keys.DEFERRED_USAGE + name,
-                encode_value(DeferredUsage(usage, idempotency_hash)),
-            )
-        else:
-            is_packable = len(value) <= packs.MAX_PACKED_OUTCOME_BYTES
-            receipt = (
-                keys.RECEIPT + name,
-                encode_value(Receipt(usage, idempotency_hash, is_packable)),
-            )
-        result = await self._store.transact(
-            Transaction(
-                [_require_session(current.record), (keys.RECORD + name, current.revision)],
-                puts=[(keys.OUTCOME + name, value), receipt],
-                deletes=deletes,
-                max_delay_s=BATCH_DELAY_S,
-                is_quota_exempt=True,
-            )
+        outcome, puts = encode_outcome(
+            outcome, usage, deferred_usage, idempotency_hash, self.state, is_delivered=is_delivered
         )
-        if result.is_applied:
-            return result.revision
-        result = await self._store.transact(
-            Transaction(reads=packs.get_outcome_keys(current.request_id))
+        write = Transaction(
+            [_require_session(current.record), (keys.RECORD + name, current.revision)],
+            puts,
+            deletes,
+            max_delay_s=BATCH_DELAY_S,
+            is_quota_exempt=True,
+            tenant=outcome.info.tenant,
         )
-        stored = packs.find_outcome(result.entries, current.request_id)
-        if stored and stored.value == value:
-            return stored.revision
+        return start_operation(self._store, self._commit_outcome(current, outcome, write))
+
+    async def claim_request(
+        self, orphan: VersionedRecord, session_id: str, wall_time: float, *, is_forced: bool = False
+    ) -> tuple[VersionedRecord, Work]:
+        """Make `session_id` the owner of `orphan`.
+
+        If its record or its work is corrupt, commit a failure and raise `OwnershipLostError`.
+        """
+        if not self.state.format_version:
+            raise StoreUnavailableError("the journal's format version has not been read yet")
+        key = keys.WORK + _encode_id(orphan.request_id)
+        entry = (await self._store.transact(Transaction(reads=[key]))).find_entry(key)
+        work = decode_entry(entry, Work) if entry else None
+        current = replace(orphan, record=replace(orphan.record, owner=session_id))
+        if orphan.record is not _CORRUPT_RECORD:
+            current = await self.update_record(orphan, current.record, is_forced=is_forced)
+            if work:
+                return current, work
+        request_id = orphan.request_id.encode(errors="replace").decode()
+        info = work.info if work else build_unknown_info(request_id, "")
+        usage = UsageRecord(request_id, info.tenant, info.model, None, wall_time, "internal_error")
+        outcome = build_corrupt_outcome(info, wall_time)
+        await self.finalize_request(current, outcome, usage, is_delivered=False)
         raise OwnershipLostError
 
-    async def bill(self, outcome: Outcome, now: float) -> bool:
-        """Make sure that `outcome` has its receipt. Return False if it has expired instead."""
-        if not outcome.is_usage_deferred:
-            return True
-        return await bill_deferred_usage(self._store, outcome.info.request_id, now)
-
-    async def erase(self, outcome: Outcome) -> None:
-        """Replace `outcome` with a tombstone, unless it has expired."""
-        request_id = outcome.info.request_id
-        key, pack_key = packs.get_outcome_keys(request_id)
-        tombstone = encode_value(_build_tombstone(outcome))
-        write = Transaction(
-            [(key, PRESENT)], [(key, tombstone)], conflict_reads=[pack_key], is_quota_exempt=True
-        )
-        async with self._erase_locks.setdefault(pack_key, asyncio.Lock()):
-            for _ in range(_MAX_ERASE_CONFLICT_COUNT):
-                entries = (await self._store.transact(write)).entries
-                pack = packs.decode_pack(entries[0]) if entries else {}
-                if pack.get(request_id, tombstone) == tombstone:
-                    return
-                write = msgspec.structs.replace(
-                    write,
-                    conditions=[(pack_key, entries[0].revision)],
-                    puts=[(pack_key, encode_value(pack | {request_id: tombstone}))],
-                )
-        raise StoreUnavailableError(f"{_MAX_ERASE_CONFLICT_COUNT} other deletes came first")
-
-    async def read_request(self, request_id: str) -> Record | Outcome | None:
-        outcome_key, pack_key = packs.get_outcome_keys(request_id)
-        reads = [keys.RECORD + request_id.encode(), outcome_key]
-        entries = (await self._store.transact(Transaction(reads=reads))).entries
-        if entries and entries[0].key != outcome_key:
-            return decode_value(entries[0].value, Record)
-        if not entries:  # An outcome only ever moves into its pack, so a later read finds it.
-            pack_read = Transaction(reads=[pack_key], is_bulk=True)
-            entries = (await self._store.transact(pack_read)).entries
-        stored = packs.find_outcome(entries, request_id)
-        return decode_value(stored.value, Outcome) if stored else None
+    async def read_request(self, request_id: str, tenant: str) -> VersionedRecord | Outcome | None:
+        """A record only ever becomes an outcome, so the second read cannot miss the request."""
+        key = keys.RECORD + request_id.encode()
+        if entry := (await self._store.transact(Transaction(reads=[key]))).find_entry(key):
+            return _decode_record(entry)
+        return await self.read_outcome(request_id, tenant)
 
     async def read_claim(self, idempotency_hash: bytes) -> IdempotencyClaim | None:
         key = keys.IDEMPOTENCY + idempotency_hash
-        result = await self._store.transact(Transaction(reads=[key]))
-        return decode_value(result.entries[0].value, IdempotencyClaim) if result.entries else None
+        bucket_key = claims.get_bucket_key(idempotency_hash)
+        result = await self._store.transact(Transaction(reads=[key, bucket_key]))
+        if not (entry := result.find_entry(key)):
+            bucket = result.find_entry(bucket_key)
+            return claims.find_bucket_claim(bucket, idempotency_hash, self.state.time_s)
+        if claim := decode_entry(entry, IdempotencyClaim):
+            return claim
+        raise CorruptValueError("the idempotency claim is corrupt")
 
     async def scan_records(self, metro: str, now: float) -> AsyncIterator[list[VersionedRecord]]:
         """Yield every unfinished request, a page at a time. `now` is a wall time."""
         for key_range in split_prefix(keys.RECORD, metro, now):
             async for entries in read_pages(self._store, key_range):
-                yield [
-                    VersionedRecord(
-                        entry.key.removeprefix(keys.RECORD).decode(),
-                        decode_value(entry.value, Record),
-                        entry.revision,
-                    )
-                    for entry in entries
-                ]
+                yield [_decode_record(entry) for entry in entries]
+
+    def _create_request(
+        self,
+        work: Work,
+        record: Record,
+        body_hash: bytes,
+        max_delay_s: float,
+        other_conditions: Sequence[tuple[bytes, int]],
+    ) -> Operation[VersionedRecord]:
+        info, value, work_value = work.info, encode_value(record), encode_value(work)
+        name, key_hash = info.request_id.encode(), info.idempotency_hash
+        record_key, claim_key = keys.RECORD + name, keys.IDEMPOTENCY + key_hash
+        outcome_key, pack_key = packs.get_outcome_keys(info.request_id)
+        # The outcome's absence, from its key and its pack, keeps a delayed copy of this write from
+        # reviving the request.
+        expected = {record_key: ABSENT, outcome_key: ABSENT, pack_key: ABSENT}
+        expected.update((_require_session(record), *other_conditions))
+        puts = [(record_key, value), (keys.WORK + name, work_value)]
+        reads = [record_key, pack_key, *dict(other_conditions)]
+        if key_hash:
+            bucket_key = claims.get_bucket_key(key_hash)
+            puts.append((claim_key, encode_value(IdempotencyClaim(info.request_id, body_hash))))
+            reads += claim_key, bucket_key
+            try:
+                result = yield Transaction(reads=[bucket_key])
+            except StoreUnavailableError as error:
+                error.__traceback__ = None  # It would keep this frame, with the prompt.
+                raise QueueTimeoutError(f"the request was not sent: {error}") from None
+            expected |= {claim_key: ABSENT, bucket_key: self._check_key(result, key_hash)}
+        while True:
+            conditions = list(expected.items())
+            result = yield Transaction(
+                conditions, puts, (), (), reads, max_delay_s, tenant=info.tenant
+            )
+            if result.is_applied or result.find_entry(record_key):
+                revision = _get_own_revision(result, value)
+                self.space.add_bytes(info.tenant, len(work_value))
+                return VersionedRecord(info.request_id, record, revision, len(work_value))
+            if key_hash:
+                expected[bucket_key] = self._check_key(result, key_hash)
+            if any(result.get_revision(key) != revision for key, revision in other_conditions):
+                raise ConditionFailedError
+            # After an outage, or by a slow clock, the pack can exist without this request.
+            pack = result.find_entry(pack_key)
+            if pack and info.request_id not in (packs.decode_pack(pack) or ()):
+                expected[pack_key] = PRESENT
+            if conditions == list(expected.items()):
+                raise OwnershipLostError
+
+    def _check_key(self, result: Result, idempotency_hash: bytes) -> int:
+        """Return the revision of the key's bucket, or raise `DuplicateKeyError`."""
+        bucket = result.find_entry(claims.get_bucket_key(idempotency_hash))
+        claim = claims.find_bucket_claim(bucket, idempotency_hash, self.state.time_s)
+        if claim or result.find_entry(keys.IDEMPOTENCY + idempotency_hash):
+            raise DuplicateKeyError
+        return bucket.revision if bucket else ABSENT
+
+    def _commit_outcome(
+        self, current: VersionedRecord, outcome: Outcome, write: Transaction
+    ) -> Operation[Finalized]:
+        result, info = (yield write), outcome.info
+        revision = result.revision
+        if not result.is_applied:
+            reads = packs.get_outcome_keys(info.request_id)
+            result = yield Transaction(reads=reads, is_bulk=True, tenant=info.tenant)
+            stored = packs.find_outcome(result.entries, info.request_id)
+            if not stored or stored.value != write.puts[0][1]:
+                raise OwnershipLostError
+            revision = stored.revision
+        size_bytes = -current.work_bytes * self.space.compute_decay(info.created_journal_s or 0.0)
+        for _, value in write.puts:
+            size_bytes += len(value)
+        self.space.add_bytes(info.tenant, size_bytes)
+        return Finalized(outcome, revision)
 
 
-def _build_tombstone(outcome: Outcome) -> Outcome:
-    return Outcome(
-        msgspec.structs.replace(outcome.info, api_context=b""),
-        outcome.attempt,
-        outcome.node_id,
-        outcome.finished_at,
-        is_deleted=True,
-        abandoned_attempts=outcome.abandoned_attempts,
+def _update_record(
+    current: VersionedRecord, record: Record, *, is_forced: bool
+) -> Operation[VersionedRecord]:
+    key, value = keys.RECORD + _encode_id(current.request_id), encode_value(record)
+    conditions = [_require_session(record), (key, current.revision)]
+    if record.owner != current.record.owner and not is_forced:
+        conditions.append((keys.SESSION + current.record.owner.encode(), ABSENT))
+    result = yield Transaction(
+        conditions, [(key, value)], conflict_reads=[key], is_quota_exempt=True
     )
+    return replace(current, record=record, revision=_get_own_revision(result, value))
+
+
+def _encode_id(request_id: str) -> bytes:
+    return request_id.encode(errors="surrogateescape")
+
+
+def _decode_record(entry: Entry) -> VersionedRecord:
+    request_id = entry.key.removeprefix(keys.RECORD).decode(errors="surrogateescape")
+    record = decode_entry(entry, Record) or _CORRUPT_RECORD
+    return VersionedRecord(request_id, record, entry.revision)
 
 
 def _require_session(record: Record) -> tuple[bytes, int]:

@@ -15,7 +15,10 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from hearthline.journal import keys
-from hearthline.journal.records import Stored, decode_value, encode_value
+from hearthline.journal.clock import decode_reading
+from hearthline.journal.corruption import decode_entry
+from hearthline.journal.records import Stored, encode_value
+from hearthline.journal.state import JournalState
 from hearthline.journal.store import (
     BATCH_DELAY_S,
     PRESENT,
@@ -39,6 +42,7 @@ _WATCHER_COUNT = 5
 _NON_WATCHER_READ_INTERVAL_S = 3.0
 _NON_WATCHER_HEARTBEAT_INTERVAL_S = 0.5
 _FULL_RATE_MEMBER_COUNT = 20
+_SESSIONS = select_prefix(keys.SESSION, MAX_SESSION_COUNT)
 
 _logger = logging.getLogger(__name__)
 
@@ -47,7 +51,9 @@ class Member(Stored, frozen=True):
     router_id: str
     link_address: str
     can_read_packs: bool = False
-    """False for a router of release 0.2, which would answer 404 for a packed outcome."""
+    """Always written as True, because routers of release 0.6.0 stop packing otherwise."""
+    format_version: int = 1
+    """The newest journal format that the router supports."""
 
 
 class Membership:
@@ -66,9 +72,10 @@ class Membership:
         self.members: dict[str, Member] = {}
         """Live sessions by ID, in sorted order."""
         self.is_journal_available = False
+        self.journal_state = JournalState()
         self._store = store
         self._runtime = runtime
-        self._member = replace(member, can_read_packs=True)
+        self._member = replace(member, can_read_packs=True, format_version=2)
         self._handle_session_end = handle_session_end
         self._handle_member_change = handle_member_change
         self._next_session_id = self._create_session_id()
@@ -81,6 +88,11 @@ class Membership:
     def is_session_certain(self) -> bool:
         """Whether it is too soon after a heartbeat for another router to have ended the session."""
         return self._runtime.get_time() - self._renewed_at < SESSION_TIMEOUT_S
+
+    @property
+    def is_registry_current(self) -> bool:
+        """False while this router may have missed a revocation, as after an outage or a pause."""
+        return self._runtime.get_time() - self.journal_state.registry_read_at < SESSION_TIMEOUT_S
 
     @property
     def is_first_member(self) -> bool:
@@ -130,7 +142,7 @@ class Membership:
             Transaction(
                 conditions=[(key, PRESENT)] if known_id else [],
                 puts=[(key, encode_value(self._member))],
-                reads=[select_prefix(keys.SESSION, MAX_SESSION_COUNT)] if should_read else [],
+                reads=[keys.CLOCK, _SESSIONS] if should_read else [keys.CLOCK],
                 max_delay_s=BATCH_DELAY_S,
                 is_quota_exempt=True,
                 is_urgent=True,
@@ -145,19 +157,20 @@ class Membership:
         if self._runtime.get_time() - self._renewed_at > _MAX_HEARTBEAT_GAP_S:
             self._unchanged_since.clear()
         self.session_id, self._renewed_at = session_id, started_at
+        if clock := decode_reading(result.find_entry(keys.CLOCK)):
+            self.journal_state.time_s = clock.time_s
         if not known_id:
             self.session_started_at, self._next_session_id = started_at, self._create_session_id()
         if should_read:
             self._read_at = started_at
-            self._update_members(result.entries, started_at)
+            self._update_members([e for e in result.entries if e.key != keys.CLOCK], started_at)
 
     def _update_members(self, entries: Sequence[Entry], read_started_at: float) -> None:
         now = self._runtime.get_time()
         versions = [(entry.key, entry.revision) for entry in entries]
         self._unchanged_since = {v: self._unchanged_since.get(v, now) for v in versions}
-        live = {entry.key.removeprefix(keys.SESSION).decode(): entry.value for entry in entries}
-        if live.keys() != self.members.keys():
-            self.members = {name: decode_value(value, Member) for name, value in live.items()}
+        if (members := _decode_members(entries)) != self.members:
+            self.members = members
             self._handle_member_change()
         for version, since in self._unchanged_since.items():
             if read_started_at - since >= SESSION_TIMEOUT_S:
@@ -167,7 +180,7 @@ class Membership:
         with contextlib.suppress(StoreUnavailableError):
             result = await self._store.transact(Transaction([(key, revision)], deletes=[key]))
             if result.is_applied:
-                _logger.warning("ended a silent session", extra={"session": key.decode()})
+                _logger.warning("ended a silent session", extra={"session": repr(key)})
 
     def _create_session_id(self) -> str:
         return f"{self._member.router_id}.{self._runtime.generate_secret(8).hex()}"
@@ -182,6 +195,18 @@ class Membership:
         elif self.is_journal_available and not is_available:
             _logger.warning("journal is unavailable", extra={"cause": cause})
         self.is_journal_available = is_available
+
+
+async def read_members(store: Store) -> dict[str, Member]:
+    return _decode_members((await store.transact(Transaction(reads=[_SESSIONS]))).entries)
+
+
+def _decode_members(entries: Sequence[Entry]) -> dict[str, Member]:
+    return {
+        entry.key.removeprefix(keys.SESSION).decode(errors="replace"): member
+        for entry in entries
+        if (member := decode_entry(entry, Member))
+    }
 
 
 def _get_key(session_id: str) -> bytes:

@@ -1,5 +1,6 @@
 """What one router knows about its journal as a whole."""
 
+import math
 from dataclasses import dataclass
 
 
@@ -9,6 +10,8 @@ class JournalState:
     """Journal time as of the last heartbeat, so it is valid during a session. See `clock.py`."""
     format_version: int | None = None
     """None until the registry has been read. While it is 1, routers of release 0.6.0 may run."""
+    registry_read_at: float = -math.inf
+    """Monotonic start time of the last read of the registry, or -inf if that read failed."""
 
     @property
     def has_format_2(self) -> bool:

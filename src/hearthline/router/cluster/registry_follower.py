@@ -5,75 +5,80 @@ import contextlib
 import logging
 from collections.abc import Sequence
 
-from hearthline.journal.registry import (
-    ApiKey,
-    Registry,
-    RegistryError,
-    Tenant,
-    VersionedRegistry,
-    read_registry,
-    update_registry,
-)
+from hearthline.journal import keys
+from hearthline.journal.clock import decode_reading
+from hearthline.journal.registry import ApiKey, RegistryError, Tenant
+from hearthline.journal.registry_client import RegistryClient
+from hearthline.journal.registry_entries import INITIAL_VERSION, RegistryEntry
 from hearthline.journal.sessions import Membership
-from hearthline.journal.store import Store, StoreUnavailableError
-from hearthline.router.admission.tenants import Tenants
+from hearthline.journal.store import Store, StoreUnavailableError, Transaction
 from hearthline.router.config import TenantConfig
-from hearthline.router.fleet.homes import Homes
+from hearthline.runtime import Runtime
 
-_POLL_INTERVAL_S = 0.5
-_FIRST_READ_RETRY_DELAY_S = 0.1
+FORMAT_SWITCH_DELAY_S = 900.0
+"""Journal time for which a router of release 0.6.0 may be paused, cut off or restarting."""
+
+_POLL_INTERVAL_S = 0.4
+_RETRY_DELAY_S = 0.1
 
 _logger = logging.getLogger(__name__)
 
 
-class RegistryFollower:
-    def __init__(
-        self, store: Store, membership: Membership, tenants: Tenants, homes: Homes
-    ) -> None:
-        self.current: VersionedRegistry | None = None
-        self._store = store
+class RegistryFollower(RegistryClient):
+    def __init__(self, store: Store, membership: Membership, runtime: Runtime) -> None:
+        super().__init__(store, membership.journal_state, runtime)
         self._membership = membership
-        self._tenants = tenants
-        self._homes = homes
         self._pending_seeds: Sequence[TenantConfig] = ()
+        self._last_error = ""
 
     def add_seeds(self, seeds: Sequence[TenantConfig]) -> None:
         """Add the tenants and keys that the registry has never had. Others are not changed."""
         self._pending_seeds = seeds
 
     async def run(self) -> None:
+        """The reads do not depend on the writes, which fail for as long as the disk is full."""
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._repeat_reads())
+            group.create_task(self._repeat_writes())
+
+    async def _repeat_reads(self) -> None:
         while True:
-            # The read does not depend on the write, which fails for as long as the store is full.
-            with contextlib.suppress(StoreUnavailableError):
-                await self._write_seeds()
-            with contextlib.suppress(StoreUnavailableError):
-                await self._read_changes()
-            self._homes.close_revoked_links()
-            delay_s = _POLL_INTERVAL_S if self.current else _FIRST_READ_RETRY_DELAY_S
-            await asyncio.sleep(self._membership.get_poll_delay_s(delay_s))
+            try:
+                await self.refresh()
+                await asyncio.sleep(self._runtime.add_jitter(_POLL_INTERVAL_S))
+            except StoreUnavailableError:
+                await asyncio.sleep(self._membership.get_poll_delay_s(_RETRY_DELAY_S))
 
-    async def _write_seeds(self) -> None:
-        if not (seeds := self._pending_seeds):
+    async def _repeat_writes(self) -> None:
+        while True:
+            await asyncio.sleep(self._runtime.add_jitter(_POLL_INTERVAL_S))
+            for step in (self.write_missing_entries, self._upgrade_if_due):
+                try:
+                    with contextlib.suppress(StoreUnavailableError):
+                        await step()
+                except RegistryError as error:
+                    if str(error) != self._last_error:
+                        self._last_error = str(error)
+                        _logger.error("registry was not written", extra={"error": str(error)})
+
+    async def _upgrade_if_due(self) -> None:
+        if self._state.format_version != 1 or not self._membership.is_first_member:
             return
-        try:
-            await update_registry(self._store, lambda registry: _insert_seeds(registry, seeds))
-        except RegistryError as error:
-            _logger.error("`tenants` were not added to the registry", extra={"error": str(error)})
-        if self._pending_seeds is seeds:
-            self._pending_seeds = ()
+        result = await self._store.transact(Transaction(reads=[keys.CLOCK]))
+        clock = decode_reading(result.find_entry(keys.CLOCK))
+        if clock and clock.time_s - clock.format_1_seen_s >= FORMAT_SWITCH_DELAY_S:
+            await self.upgrade_format()
+            _logger.info("journal switched to format 2")
 
-    async def _read_changes(self) -> None:
-        latest = await read_registry(self._store, self.current)
-        if latest is not self.current:
-            self.current = latest
-            # A seed that is still pending must not be refused as an unknown key.
-            _insert_seeds(latest.registry, self._pending_seeds)
-            self._tenants.apply_registry(latest.registry)
-            self._homes.apply_registry(latest.registry)
+    def _handle_read(self) -> None:
+        """A seed applies before it is stored, so that its key is never refused as unknown."""
+        for seed in self._pending_seeds:
+            self._add_seed("tenants", seed.name, Tenant(seed.weight, seed.requests_per_s or 0.0))
+            for key_hash in seed.key_hashes:
+                self._add_seed("api_keys", key_hash, ApiKey(seed.name))
+        self._pending_seeds = ()
+        super()._handle_read()
 
-
-def _insert_seeds(registry: Registry, seeds: Sequence[TenantConfig]) -> None:
-    for seed in seeds:
-        registry.tenants.setdefault(seed.name, Tenant(seed.weight, seed.requests_per_s or 0.0))
-        for key_hash in seed.key_hashes:
-            registry.api_keys.setdefault(key_hash, ApiKey(seed.name))
+    def _add_seed(self, kind: str, name: str, value: object) -> None:
+        if not self.cache.get_entry(kind, name):
+            self.cache.add_unwritten(RegistryEntry.create(kind, name, INITIAL_VERSION, value))

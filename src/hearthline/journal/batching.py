@@ -1,0 +1,166 @@
+"""Moves `PendingUsage` values into numbered batches, outcomes into packs and claims into buckets.
+
+Outcomes commit in no useful key order, whereas a batch number is an export cursor that neither
+skips nor repeats a record. Each batch is one compare-and-swap on the batch counter, so it is safe
+for several routers to run this at once.
+"""
+
+import asyncio
+import math
+from collections.abc import Sequence
+
+from hearthline.journal import keys
+from hearthline.journal.batches import (
+    BatchPosition,
+    ExpiryBatch,
+    decode_position,
+    encode_usage_batch,
+    get_batch_key,
+    read_next_position,
+)
+from hearthline.journal.claims import plan_bucket_puts
+from hearthline.journal.clock import MAX_STEP_S, decode_reading
+from hearthline.journal.corruption import decode_entry
+from hearthline.journal.packs import get_pack_key, plan_packing
+from hearthline.journal.records import Hold, PendingUsage, TextState, encode_value
+from hearthline.journal.scans import select_after
+from hearthline.journal.sessions import SESSION_TIMEOUT_S
+from hearthline.journal.state import JournalState
+from hearthline.journal.store import Entry, KeyRange, Store, Transaction
+
+RESUME_HOLD_S = 30.0
+"""How long a `Hold.RESUME` lasts, so that a resumed stream needs no second usage record."""
+TEXT_RETENTION_S = 60.0
+"""From the delivery of a `store: false` outcome."""
+
+_TEXT_EXPIRY_INTERVAL_S = 4
+"""Texts that are due within one such interval share a `TEXT_EXPIRY` key."""
+
+
+class UsageBatcher:
+    def __init__(self, store: Store, state: JournalState, retention_s: float) -> None:
+        self._store = store
+        self._state = state
+        self._retention_s = retention_s
+        self._hold_durations_s = {
+            Hold.NONE: -math.inf,
+            Hold.RESUME: min(RESUME_HOLD_S, retention_s),
+            # The writer's session bounds how stale its `written_journal_s` was at the commit.
+            Hold.RETENTION: retention_s + MAX_STEP_S + SESSION_TIMEOUT_S,
+        }
+
+    async def batch_usage(self, key_range: KeyRange) -> None:
+        """Move each page of the due values in `key_range` into a new batch, until a conflict."""
+        page: KeyRange | None = key_range
+        while page:
+            # An unchanged counter proves that the page that was read with it is still there.
+            read = Transaction(reads=[keys.NEXT_BATCH, keys.CLOCK, page], is_bulk=True)
+            result = await self._store.transact(read)
+            position = decode_position(result.find_entry(keys.NEXT_BATCH))
+            clock = decode_reading(result.find_entry(keys.CLOCK))
+            if not position or not clock:
+                await read_next_position(self._store)
+                return
+            entries = [e for e in result.entries if e.key.startswith(keys.PENDING_USAGE)]
+            page = None
+            if len(entries) == key_range.limit:
+                entries = _drop_last_pack(entries) or entries
+                page = select_after(key_range, entries[-1].key)
+            if due := await self._select_due(entries, clock.time_s):
+                counter_revision = result.get_revision(keys.NEXT_BATCH)
+                write = await self._plan_batch(due, position, counter_revision, clock.time_s)
+                if not (await self._store.transact(write)).is_applied:
+                    return
+
+    async def _select_due(self, entries: list[Entry], time_s: float) -> dict[Entry, PendingUsage]:
+        due = {}
+        for entry in entries:
+            pending = decode_entry(entry, PendingUsage)
+            if not pending:
+                copy = keys.CORRUPT + entry.key, entry.value
+                conditions = [(entry.key, entry.revision)]
+                await self._store.transact(
+                    Transaction(conditions, [copy], [entry.key], is_quota_exempt=True)
+                )
+            elif time_s >= pending.written_journal_s + self._hold_durations_s[pending.hold]:
+                due[entry] = pending
+        return due
+
+    async def _plan_batch(
+        self,
+        due: dict[Entry, PendingUsage],
+        position: BatchPosition,
+        counter_revision: int,
+        time_s: float,
+    ) -> Transaction:
+        has_format_2 = self._state.has_format_2 or bool(position.checksum)
+        originals = [each for each in due.values() if not each.usage.is_adjustment]
+        retained = [each for each in originals if each.hold is not Hold.RETENTION]
+        hashes = [p.idempotency_hash for p in retained if p.idempotency_hash and has_format_2]
+        packing, bucket_puts = await asyncio.gather(
+            plan_packing(self._store, retained),
+            plan_bucket_puts(self._store, hashes, time_s, MAX_STEP_S + self._retention_s),
+        )
+        moved_keys = dict(packing.outcome_revisions) | {keys.IDEMPOTENCY + h: 0 for h in hashes}
+        expiry = ExpiryBatch(
+            max(each.usage.finished_at for each in due.values()),
+            [key for key, _ in packing.puts]
+            + [key for key in _list_keys(retained) if key not in moved_keys],
+            time_s + MAX_STEP_S,
+            [key for key, _ in bucket_puts],
+        )
+        records = [p.usage for p in due.values() if p.usage.has_counts or not p.usage.is_adjustment]
+        return Transaction(
+            conditions=[
+                (keys.NEXT_BATCH, counter_revision),
+                *packing.outcome_revisions,
+                *((entry.key, entry.revision) for entry, p in due.items() if p.awaits_delivery),
+            ],
+            puts=[
+                *encode_usage_batch(position, records, has_format_2=has_format_2),
+                (get_batch_key(keys.EXPIRY_BATCH, position.number), encode_value(expiry)),
+                *packing.puts,
+                *bucket_puts,
+                *_encode_text_expiries(list(due.values()), position.number),
+            ],
+            deletes=[
+                *(entry.key for entry in due),
+                *moved_keys,
+                *_list_keys([each for each in originals if each.hold is Hold.RETENTION]),
+            ],
+            is_quota_exempt=True,
+            is_bulk=True,
+        )
+
+
+def _list_keys(pending_values: Sequence[PendingUsage]) -> list[bytes]:
+    """Return the keys that the outcomes of `pending_values` have outside of packs and buckets."""
+    own_keys = []
+    for pending in pending_values:
+        name = pending.usage.request_id.encode()
+        own_keys.append(keys.OUTCOME + name)
+        if pending.idempotency_hash:
+            own_keys.append(keys.IDEMPOTENCY + pending.idempotency_hash)
+        if pending.text_state is not TextState.STORED:
+            own_keys.append(keys.TEXT + name)
+    return own_keys
+
+
+def _encode_text_expiries(
+    pending_values: Sequence[PendingUsage], batch_number: int
+) -> list[tuple[bytes, bytes]]:
+    groups: dict[bytes, list[bytes]] = {}
+    for pending in pending_values:
+        if pending.text_state is TextState.DELIVERED:
+            due_s = pending.written_journal_s + MAX_STEP_S + TEXT_RETENTION_S
+            rounded_s = math.ceil(due_s / _TEXT_EXPIRY_INTERVAL_S) * _TEXT_EXPIRY_INTERVAL_S
+            key = b"%b/%d" % (get_batch_key(keys.TEXT_EXPIRY, rounded_s), batch_number)
+            groups.setdefault(key, []).append(keys.TEXT + pending.usage.request_id.encode())
+    return [(key, encode_value(text_keys)) for key, text_keys in groups.items()]
+
+
+def _drop_last_pack(entries: Sequence[Entry]) -> list[Entry]:
+    """Leave out the entries of the last pack in a full page, because it may have more."""
+    names = (entry.key.removeprefix(keys.PENDING_USAGE) for entry in entries)
+    pack_keys = [get_pack_key(name.decode(errors="replace")) for name in names]
+    return list(entries[: pack_keys.index(pack_keys[-1])])

@@ -1,0 +1,80 @@
+"""Journal time: the counter that times retention and requests, in place of any wall clock.
+
+A router advances it by compare-and-swap, by the monotonic time since it first saw the current
+value, and by at most `MAX_STEP_S`. So it never runs fast, and it stops during a journal outage.
+"""
+
+from hearthline.journal import keys
+from hearthline.journal.batches import ExpiryBatch, get_batch_key, read_next_position
+from hearthline.journal.corruption import decode_entry
+from hearthline.journal.records import Stored, encode_value
+from hearthline.journal.state import JournalState
+from hearthline.journal.store import ABSENT, Entry, Store, StoreFullError, Transaction
+from hearthline.runtime import Runtime
+
+MAX_STEP_S = 1.0
+"""A reading plus this is an upper bound on the journal time of every earlier commit."""
+
+
+class ClockReading(Stored, frozen=True):
+    time_s: float
+    format_1_seen_s: float = 0.0
+    """When a router of release 0.6.0 last had a session. 0 is the journal's first reading."""
+
+
+def decode_reading(entry: Entry | None) -> ClockReading | None:
+    """Return None if the value is corrupt."""
+    return decode_entry(entry, ClockReading) if entry else ClockReading(0.0)
+
+
+class JournalClock:
+    def __init__(self, store: Store, state: JournalState, runtime: Runtime) -> None:
+        self.reading = ClockReading(0.0)
+        self.unwritten_s = 0.0
+        """Time since `reading` in which the store answered reads but was too full for a put."""
+        self._store = store
+        self._state = state
+        self._get_time = runtime.get_time
+        self._entry: Entry | None = None
+        self._seen_at = runtime.get_time()
+
+    async def advance_time(self, *, has_format_1_member: bool) -> None:
+        await self._read_clock()
+        now = self._get_time()
+        step_s = min(MAX_STEP_S, now - self._seen_at)
+        time_s = self.reading.time_s + step_s
+        seen_s = time_s if has_format_1_member else self.reading.format_1_seen_s
+        reading = ClockReading(time_s, seen_s)
+        value = encode_value(reading)
+        conditions = [(keys.CLOCK, self._entry.revision if self._entry else ABSENT)]
+        try:
+            result = await self._store.transact(
+                Transaction(conditions, [(keys.CLOCK, value)], is_quota_exempt=True)
+            )
+        except StoreFullError:
+            self.unwritten_s, self._seen_at = self.unwritten_s + step_s, now
+            return
+        if result.is_applied:
+            self._set_reading(Entry(keys.CLOCK, value, result.revision), reading)
+
+    async def read_expiry_time(self) -> ClockReading:
+        """Return the stored reading plus `unwritten_s`, so that expiry can free a full store."""
+        await self._read_clock()
+        return ClockReading(self.reading.time_s + self.unwritten_s, self.reading.format_1_seen_s)
+
+    async def _read_clock(self) -> None:
+        entry = (await self._store.transact(Transaction(reads=[keys.CLOCK]))).find_entry(keys.CLOCK)
+        if entry != self._entry:
+            self._set_reading(entry, decode_reading(entry) or await self._recover_reading())
+
+    def _set_reading(self, entry: Entry | None, reading: ClockReading) -> None:
+        self._entry, self.reading = entry, reading
+        self.unwritten_s, self._seen_at = 0.0, self._get_time()
+
+    async def _recover_reading(self) -> ClockReading:
+        """Replace a corrupt reading by the latest time known here or to the newest batch."""
+        key = get_batch_key(keys.EXPIRY_BATCH, (await read_next_position(self._store)).number - 1)
+        entry = (await self._store.transact(Transaction(reads=[key]))).find_entry(key)
+        batch = decode_entry(entry, ExpiryBatch) if entry else None
+        time_s = max(self._state.time_s, (batch.created_journal_s or 0.0) if batch else 0.0)
+        return ClockReading(time_s, time_s)

@@ -1,0 +1,73 @@
+"""Format 1's deferred usage, which routers of release 0.6.0 share with this one during an upgrade.
+
+An undelivered completion has a `DeferredUsage` instead of a `PendingUsage`. Its first delivery
+writes the usage record, and otherwise its expiry writes one without tokens. Both are a
+compare-and-swap on the same key, so there is exactly one record.
+"""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from hearthline.journal import keys
+from hearthline.journal.corruption import decode_entry
+from hearthline.journal.expiry import ExpiryBound
+from hearthline.journal.records import (
+    NEVER_FETCHED_STATUS,
+    PendingUsage,
+    Stored,
+    UsageRecord,
+    encode_value,
+)
+from hearthline.journal.scans import PAGE_SIZE, read_pages
+from hearthline.journal.store import Entry, Store, Transaction, select_prefix
+
+
+class DeferredUsage(Stored, frozen=True):
+    usage: UsageRecord
+    idempotency_hash: bytes = b""
+    is_billed: bool = False
+    written_journal_s: float | None = None
+    """None if release 0.6.0 wrote the value."""
+
+
+async def bill_deferred_usage(store: Store, request_id: str, now: float) -> bool:
+    """Write the usage record unless it was written before. Return False if it has expired."""
+    key = keys.FORMAT_1_DEFERRED_USAGE + request_id.encode()
+    entry = (await store.transact(Transaction(reads=[key]))).find_entry(key)
+    deferred = decode_entry(entry, DeferredUsage) if entry else None
+    if entry and deferred and not deferred.is_billed:
+        marker = key, encode_value(replace(deferred, is_billed=True))
+        result = await store.transact(
+            Transaction(
+                [(key, entry.revision)],
+                [marker, _encode_pending_usage(deferred.usage, now)],
+                conflict_reads=[key],
+                is_quota_exempt=True,
+            )
+        )
+        return result.is_applied or bool(result.entries)
+    return bool(entry)
+
+
+async def expire_deferred_usage(store: Store, bound: ExpiryBound, now: float) -> None:
+    async for page in read_pages(store, select_prefix(keys.FORMAT_1_DEFERRED_USAGE, PAGE_SIZE)):
+        await asyncio.gather(*(_expire_entry(store, entry, bound, now) for entry in page))
+
+
+async def _expire_entry(store: Store, entry: Entry, bound: ExpiryBound, now: float) -> None:
+    deferred = decode_entry(entry, DeferredUsage)
+    if not (deferred and bound.has_expired(deferred.written_journal_s, deferred.usage.finished_at)):
+        return
+    deletes = [entry.key, keys.OUTCOME + deferred.usage.request_id.encode()]
+    if deferred.idempotency_hash:
+        deletes.append(keys.IDEMPOTENCY + deferred.idempotency_hash)
+    unbilled = deferred.usage.clear_counts(NEVER_FETCHED_STATUS)
+    puts = [] if deferred.is_billed else [_encode_pending_usage(unbilled, now)]
+    conditions = [(entry.key, entry.revision)]
+    await store.transact(Transaction(conditions, puts, deletes, is_quota_exempt=True, is_bulk=True))
+
+
+def _encode_pending_usage(usage: UsageRecord, now: float) -> tuple[bytes, bytes]:
+    pending = PendingUsage(replace(usage, finished_at=now))
+    return keys.PENDING_USAGE + usage.request_id.encode(), encode_value(pending)

@@ -1,0 +1,194 @@
+"""Stored outcomes: their encoding with their usage, and the two later changes to them.
+
+Usage that depends on a delivery stays in the outcome, as `Outcome.adjustment`. The first delivery
+removes it by compare-and-swap, and in the same transaction adds it to the request's `PendingUsage`.
+If that is already in a batch, the adjustment becomes a second usage record.
+"""
+
+import asyncio
+import weakref
+from collections.abc import Callable, Sequence
+from typing import TypeAlias
+
+from msgspec.structs import replace
+
+from hearthline.journal import keys, packs
+from hearthline.journal.clock import MAX_STEP_S
+from hearthline.journal.corruption import decode_entry
+from hearthline.journal.format_1_usage import DeferredUsage, bill_deferred_usage
+from hearthline.journal.records import (
+    NEVER_FETCHED_STATUS,
+    Hold,
+    Mode,
+    Outcome,
+    PendingUsage,
+    RequestInfo,
+    TextState,
+    UsageRecord,
+    encode_value,
+)
+from hearthline.journal.sessions import SESSION_TIMEOUT_S
+from hearthline.journal.state import JournalState
+from hearthline.journal.store import ABSENT, Result, Store, StoreUnavailableError, Transaction
+from hearthline.protocol.errors import Failure
+
+_MAX_CONFLICT_COUNT = 50
+
+_Puts: TypeAlias = list[tuple[bytes, bytes]]
+_Modify: TypeAlias = Callable[[Outcome, PendingUsage | None], tuple[Outcome, PendingUsage | None]]
+
+
+def encode_outcome(
+    outcome: Outcome,
+    usage: UsageRecord | None,
+    deferred_usage: UsageRecord | None,
+    idempotency_hash: bytes,
+    state: JournalState,
+    *,
+    is_delivered: bool,
+) -> tuple[Outcome, _Puts]:
+    """Return the outcome as it is stored, and the puts. The first is that of the `OUTCOME` key."""
+    total, name = deferred_usage or usage, outcome.info.request_id.encode()
+    assert total, "one of usage and deferred_usage is required"
+    hold, text_state, text_puts = Hold.NONE, TextState.STORED, []
+    if not state.has_format_2:
+        usage = replace(total, key_id="", cached_tokens=0, gpu_ms=0)
+        if deferred_usage:
+            outcome = replace(outcome, is_usage_deferred=True)
+            written_s = state.time_s + MAX_STEP_S + SESSION_TIMEOUT_S
+            deferred = DeferredUsage(usage, idempotency_hash, written_journal_s=written_s)
+            return outcome, [
+                (keys.OUTCOME + name, encode_value(outcome)),
+                (keys.FORMAT_1_DEFERRED_USAGE + name, encode_value(deferred)),
+            ]
+    elif deferred_usage or not (outcome.info.is_stored or is_delivered):
+        if deferred_usage:
+            hold = Hold.RESUME if usage else Hold.RETENTION
+        usage = usage or total.clear_counts(NEVER_FETCHED_STATUS)
+        adjustment = replace(total.add_counts(usage, sign=-1), is_adjustment=True)
+        outcome = replace(outcome, adjustment=adjustment)
+    value = encode_value(outcome)
+    if state.has_format_2 and not outcome.info.is_stored:
+        text_state = TextState.UNDELIVERED if outcome.adjustment else TextState.DELIVERED
+        text_puts, value = [(keys.TEXT + name, value)], encode_value(_build_tombstone(outcome))
+    is_packable = len(value) <= packs.MAX_PACKED_OUTCOME_BYTES
+    pending = PendingUsage(
+        usage or total, idempotency_hash, is_packable, state.time_s, hold, text_state
+    )
+    pending_put = keys.PENDING_USAGE + name, encode_value(pending, state.format_version or 1)
+    return outcome, [(keys.OUTCOME + name, value), pending_put, *text_puts]
+
+
+def build_unknown_info(request_id: str, tenant: str) -> RequestInfo:
+    """Return a stand-in for the `RequestInfo` in a corrupt value."""
+    return RequestInfo(request_id, tenant, "", 0.0, 0, Mode.BACKGROUND)
+
+
+def build_corrupt_outcome(info: RequestInfo, finished_at: float = 0.0) -> Outcome:
+    message = "The journal's data for this request is corrupt. Send the request again."
+    failure = Failure(500, "internal_error", message, request_id=info.request_id)
+    return Outcome(info, 1, None, finished_at, failure=failure)
+
+
+class OutcomeStore:
+    def __init__(self, store: Store, state: JournalState) -> None:
+        self.state = state
+        self._store = store
+        self._pack_locks = weakref.WeakValueDictionary[bytes, asyncio.Lock]()
+        """By pack key: concurrent rewrites of one pack would only conflict."""
+
+    async def read_outcome(self, request_id: str, tenant: str) -> Outcome | None:
+        """`tenant` must own `request_id`, because it stands in for that of a corrupt value."""
+        result = await self._store.transact(_select_outcome(request_id, tenant))
+        if not (stored := packs.find_outcome(result.entries, request_id)):
+            return None
+        outcome = decode_entry(stored, Outcome)
+        if outcome and outcome.info.tenant:
+            return outcome
+        return build_corrupt_outcome(build_unknown_info(request_id, tenant))
+
+    async def record_delivery(self, outcome: Outcome, wall_time: float) -> bool:
+        """Bill the adjustment of `outcome`, exactly once. Return False if the outcome has expired.
+
+        The record gets `wall_time`, because the outcome's time may be in a closed billing period.
+        """
+        if outcome.is_usage_deferred:
+            return await bill_deferred_usage(self._store, outcome.info.request_id, wall_time)
+
+        def apply_adjustment(
+            stored: Outcome, pending: PendingUsage | None
+        ) -> tuple[Outcome, PendingUsage | None]:
+            if not stored.adjustment:
+                return stored, None
+            usage = replace(stored.adjustment, finished_at=wall_time)
+            if pending:
+                usage = replace(usage.add_counts(pending.usage), is_adjustment=False)
+            return replace(stored, adjustment=None), replace(
+                pending or PendingUsage(usage),
+                usage=usage,
+                written_journal_s=self.state.time_s,
+                hold=Hold.NONE,
+                text_state=TextState.STORED if stored.info.is_stored else TextState.DELIVERED,
+            )
+
+        return not outcome.adjustment or await self._rewrite_outcome(outcome.info, apply_adjustment)
+
+    async def erase_outcome(self, outcome: Outcome) -> None:
+        """Replace `outcome` with a tombstone, unless it has expired."""
+        await self._rewrite_outcome(outcome.info, lambda each, _: (_build_tombstone(each), None))
+
+    async def _rewrite_outcome(self, info: RequestInfo, modify: _Modify) -> bool:
+        """Commit the result of the idempotent `modify`. Return False if there is no outcome."""
+        pending_key = keys.PENDING_USAGE + info.request_id.encode()
+        read = _select_outcome(info.request_id, info.tenant, [pending_key])
+        async with self._pack_locks.setdefault(packs.get_pack_key(info.request_id), asyncio.Lock()):
+            for _ in range(_MAX_CONFLICT_COUNT):
+                result = await self._store.transact(read)
+                if not (stored := packs.find_outcome(result.entries, info.request_id)):
+                    return False
+                entry = result.find_entry(pending_key)
+                before = decode_entry(stored, Outcome) or build_corrupt_outcome(info)
+                after, pending = modify(before, entry and decode_entry(entry, PendingUsage))
+                if after == before:
+                    return True
+                if (await self._store.transact(_plan_rewrite(result, after, pending))).is_applied:
+                    return True
+        raise StoreUnavailableError(f"{_MAX_CONFLICT_COUNT} other rewrites of a pack came first")
+
+
+def _select_outcome(request_id: str, tenant: str, other_keys: Sequence[bytes] = ()) -> Transaction:
+    """Read the pack only if the outcome has no key of its own. The holder is the first entry."""
+    text_key = keys.TEXT + request_id.encode()
+    outcome_key, pack_key = packs.get_outcome_keys(request_id)
+    return Transaction(
+        [(text_key, ABSENT), (outcome_key, ABSENT)],
+        reads=[pack_key, *other_keys],
+        conflict_reads=[text_key, outcome_key, *other_keys],
+        is_bulk=True,
+        tenant=tenant,
+    )
+
+
+def _plan_rewrite(read: Result, outcome: Outcome, pending: PendingUsage | None) -> Transaction:
+    holder, request_id, value = read.entries[0], outcome.info.request_id, encode_value(outcome)
+    if holder.key.startswith(keys.PACK):
+        if (pack := packs.decode_pack(holder)) is None:
+            return Transaction()
+        value = encode_value(pack | {request_id: value})
+    conditions, puts = [(holder.key, holder.revision)], [(holder.key, value)]
+    if pending:
+        key = keys.PENDING_USAGE + request_id.encode()
+        conditions.append((key, read.get_revision(key)))
+        puts.append((key, encode_value(pending, version=2)))
+    return Transaction(conditions, puts, is_quota_exempt=True, tenant=outcome.info.tenant)
+
+
+def _build_tombstone(outcome: Outcome) -> Outcome:
+    return Outcome(
+        replace(outcome.info, api_context=b""),
+        outcome.attempt,
+        outcome.node_id,
+        outcome.finished_at,
+        is_deleted=True,
+        abandoned_attempts=outcome.abandoned_attempts,
+    )

@@ -1,0 +1,278 @@
+"""A router's access to the registry: a copy that follows the store, and changes based on it.
+
+The copy never loses an entry of format 2 or a revocation. If the store does, as in a restore from a
+backup, `write_missing_entries` puts them back.
+"""
+
+import asyncio
+import itertools
+import math
+from collections.abc import Callable, Sequence
+
+from msgspec.structs import replace
+
+from hearthline.journal import keys
+from hearthline.journal.corruption import decode_entry
+from hearthline.journal.records import CorruptValueError, encode_value
+from hearthline.journal.registry import GRANT_KINDS, Registry, RegistryError
+from hearthline.journal.registry_entries import (
+    FORMAT_1_VERSION,
+    INITIAL_VERSION,
+    SHARD_COUNT,
+    RegistryCache,
+    RegistryEntry,
+    get_entry_key,
+    get_shard_prefix,
+    list_differences,
+)
+from hearthline.journal.registry_log import (
+    FORMAT_2_MARKER,
+    LogItem,
+    RegistryHead,
+    encode_format_1_write,
+    encode_log_write,
+    get_log_key,
+    switch_to_format_2,
+)
+from hearthline.journal.scans import PAGE_SIZE, read_pages
+from hearthline.journal.sessions import read_members
+from hearthline.journal.state import JournalState
+from hearthline.journal.store import (
+    ABSENT,
+    BATCH_DELAY_S,
+    Entry,
+    KeyRange,
+    Store,
+    StoreUnavailableError,
+    Transaction,
+)
+from hearthline.runtime import Runtime
+
+MAX_GRANT_COUNT = 500_000
+"""Limit on the tenants, API keys and enrolment tokens together. Other changes are never refused."""
+
+_MAX_CONFLICT_COUNT = 50
+_CONFLICT_BACKOFF_S = 0.01
+_LOG_ITEMS_PER_READ = 32
+_ENTRIES_PER_READ = 500
+
+
+class RegistryClient:
+    def __init__(self, store: Store, state: JournalState, runtime: Runtime) -> None:
+        self.cache = RegistryCache()
+        self.current = self.cache.registry
+        """One object for the life of the router, updated in place. Do not modify it."""
+        self.is_loaded = False
+        self._store = store
+        self._state = state
+        self._runtime = runtime
+        self._listeners: list[Callable[[set[str]], None]] = []
+        self._lock = asyncio.Lock()
+        self._head: RegistryHead | None = None
+        """The position in the log that `current` includes, once no shard is left to scan."""
+        self._scanned_shard_count = 0
+        self._revision = ABSENT
+        """That of the key on which a change is conditional: the head, or the format 1 value."""
+        self._format_1_registry = Registry()
+
+    def add_listener(self, listener: Callable[[set[str]], None]) -> None:
+        """Call `listener` with the changed kinds after the first read and after each change."""
+        self._listeners.append(listener)
+
+    def get_condition(self, kind: str, name: str) -> tuple[bytes, int]:
+        """Return a transaction's condition that the entry is as this router last read it."""
+        return get_entry_key(kind, name), self.cache.revisions.get((kind, name), ABSENT)
+
+    async def refresh(self) -> None:
+        """Apply every change that committed before this call. Concurrent calls share one read."""
+        called_at = self._runtime.get_time()
+        async with self._lock:
+            if self._state.registry_read_at <= called_at:
+                await self._read_changes(BATCH_DELAY_S)
+
+    async def update(self, modify: Callable[[Registry], object]) -> None:
+        """Commit the effect of the idempotent `modify`, which is atomic up to `PAGE_SIZE` entries."""
+        for _ in range(_MAX_CONFLICT_COUNT):
+            async with self._lock:
+                await self._read_changes()
+                entries = self.cache.plan_changes(modify, self._runtime.get_wall_time())
+                self._check_size(entries)
+                # The effect may be in the copy already, but must be stored before it is confirmed.
+                entries = entries or self._list_unwritten()
+                if not entries or (await self._write(entries) and len(entries) <= PAGE_SIZE):
+                    return
+            await asyncio.sleep(self._runtime.add_jitter(_CONFLICT_BACKOFF_S))
+        raise StoreUnavailableError(f"{_MAX_CONFLICT_COUNT} other registry changes came first")
+
+    async def write_missing_entries(self) -> None:
+        """Store the entries that only this router has, until a conflict."""
+        while self.cache.unwritten:
+            async with self._lock:
+                await self._read_changes()
+                if (entries := self._list_unwritten()) and not await self._write(entries):
+                    return
+
+    async def upgrade_format(self) -> None:
+        """Switch the journal to format 2. Raises `RegistryError` while an older router runs."""
+        for _ in range(_MAX_CONFLICT_COUNT):
+            await self.refresh()
+            if self._state.has_format_2:
+                return
+            registry, revision = self._format_1_registry, self._revision
+            if router_ids := await self._list_format_1_routers():
+                raise RegistryError(f"routers {', '.join(router_ids)} still run release 0.6.0")
+            await switch_to_format_2(self._store, registry, revision, self._create_nonce())
+        raise StoreUnavailableError(f"{_MAX_CONFLICT_COUNT} other registry changes came first")
+
+    def _handle_read(self) -> None:
+        """Called after each complete read."""
+        kinds, was_loaded = self.cache.changed_kinds, self.is_loaded
+        self.cache.changed_kinds, self.is_loaded = set(), True
+        for listener in self._listeners if kinds or not was_loaded else ():
+            listener(kinds)
+
+    def _check_size(self, entries: Sequence[RegistryEntry]) -> None:
+        if self.current.count_grants() >= MAX_GRANT_COUNT and any(
+            each.kind in GRANT_KINDS and not self.cache.get_entry(*each.entry_id) for each in entries
+        ):
+            raise RegistryError(f"tenants, keys and tokens would exceed {MAX_GRANT_COUNT} entries")
+
+    def _list_unwritten(self) -> list[RegistryEntry]:
+        """Revocations come first, because other routers accept those keys until they are stored."""
+        unwritten = self.cache.unwritten.values()
+        revocations = [each for each in unwritten if each.is_revocation]
+        entries = itertools.islice(revocations or unwritten, PAGE_SIZE)
+        return [replace(each, version=max(INITIAL_VERSION, each.version)) for each in entries]
+
+    async def _write(self, entries: list[RegistryEntry]) -> bool:
+        """Return whether the first `PAGE_SIZE` entries were stored and have been read back."""
+        entries = entries[:PAGE_SIZE]
+        if previous := self._head:
+            entry_count = len(self.cache.revisions) + len(entries)
+            head = RegistryHead(previous.sequence + 1, self._create_nonce(), entry_count)
+            write = encode_log_write(LogItem(previous, head, entries), self._revision)
+        else:
+            write = encode_format_1_write(self._format_1_registry, entries, self._revision)
+        if is_applied := (await self._store.transact(write)).is_applied:
+            await self._read_changes()
+        return is_applied
+
+    async def _read_changes(self, max_delay_s: float = 0.0) -> None:
+        try:
+            while True:
+                started_at = self._runtime.get_time()
+                if await self._follow_log(max_delay_s):
+                    break
+        except StoreUnavailableError:
+            self._state.registry_read_at = -math.inf
+            raise
+        self._state.format_version = 2 if self._head else 1
+        self._state.registry_read_at = started_at
+        self._handle_read()
+
+    async def _follow_log(self, max_delay_s: float) -> bool:
+        """Apply the next part of the log, or scan. Return whether the copy was then current."""
+        reads: list[bytes | KeyRange] = [keys.REGISTRY_HEAD]
+        if self._head:
+            await self._scan_shards(self._head)
+            start, count = self._head.sequence + 1, _LOG_ITEMS_PER_READ
+            reads.append(KeyRange(get_log_key(start), get_log_key(start + count), count))
+        result = await self._store.transact(Transaction(reads=reads, max_delay_s=max_delay_s))
+        if not (head_entry := result.find_entry(keys.REGISTRY_HEAD)):
+            return await self._follow_format_1()
+        if not (head := decode_entry(head_entry, RegistryHead)):
+            await self._replace_head(head_entry.revision)
+            return False
+        previous_head = self._head
+        for log_entry in result.entries[1:]:
+            item = decode_entry(log_entry, LogItem)
+            if not item or item.previous_head != self._head:
+                break
+            for entry in item.entries:
+                self.cache.merge_stored(entry, log_entry.revision)
+            self._head = item.head
+            if len(item.entries) > _LOG_ITEMS_PER_READ:
+                await asyncio.sleep(0)
+        if self._head == head:
+            self._revision = head_entry.revision
+            return True
+        if self._head == previous_head:
+            self._head, self._scanned_shard_count, self._format_1_registry = head, 0, Registry()
+        return False
+
+    async def _scan_shards(self, head: RegistryHead) -> None:
+        """Merge the stored entries. After an error, the next call continues at the same shard."""
+        cache, step = self.cache, max(1, SHARD_COUNT * _ENTRIES_PER_READ // (head.entry_count + 1))
+        while (start := self._scanned_shard_count) < SHARD_COUNT:
+            end = min(start + step, SHARD_COUNT)
+            shards = KeyRange(get_shard_prefix(start), get_shard_prefix(end), 2 * _ENTRIES_PER_READ)
+            stored = [each async for page in read_pages(self._store, shards) for each in page]
+            known = [each for shard in cache.shards[start:end] for each in shard.values()]
+            for entry in known:
+                cache.revisions.pop(entry.entry_id, None)
+            for each in stored:
+                if decoded := decode_entry(each, RegistryEntry):
+                    cache.merge_stored(decoded, each.revision)
+            for entry in (each for each in known if each.entry_id not in cache.revisions):
+                if entry.version == FORMAT_1_VERSION and not entry.is_revocation:
+                    cache.remove_entry(*entry.entry_id)
+                else:
+                    cache.unwritten[entry.entry_id] = entry
+            self._scanned_shard_count = end
+
+    async def _follow_format_1(self) -> bool:
+        """Read a store that has no head. Return False after it was given one."""
+        key, was_format_1 = keys.FORMAT_1_REGISTRY, self._state.format_version == 1
+        known_revision = self._revision if was_format_1 and not self._head else ABSENT
+        read = Transaction([(key, known_revision)], conflict_reads=[key])
+        result = await self._store.transact(read)
+        if result.is_applied and known_revision != ABSENT:
+            return True
+        entry, revision = result.find_entry(key), result.get_revision(key)
+        if entry and entry.value == FORMAT_2_MARKER:
+            await self._replace_head(ABSENT)
+            return False
+        registry = self._decode_format_1(entry)
+        # No older router can run beside one that has seen format 2, whatever a restored store says.
+        if self._head or not (entry or await self._list_format_1_routers()):
+            await switch_to_format_2(self._store, registry, revision, self._create_nonce())
+            return False
+        self._format_1_registry, self._revision = registry, revision
+        self._merge_format_1(registry)
+        return True
+
+    def _decode_format_1(self, entry: Entry | None) -> Registry:
+        if registry := decode_entry(entry, Registry) if entry else Registry():
+            return registry
+        if not self.is_loaded:
+            raise CorruptValueError("the registry is corrupt, so any key may have been revoked")
+        return self._format_1_registry
+
+    def _merge_format_1(self, registry: Registry) -> None:
+        cache, previously_unwritten = self.cache, self.cache.unwritten
+        cache.unwritten = {}
+        for kind, name, value in list(list_differences(self.current, registry)):
+            known = cache.get_entry(kind, name)
+            is_pending = value is None and (kind, name) in previously_unwritten
+            if known and (known.is_revocation or is_pending):
+                cache.unwritten[kind, name] = known
+            elif value is None:
+                cache.remove_entry(kind, name)
+            else:
+                cache.set_entry(RegistryEntry.create(kind, name, FORMAT_1_VERSION, value))
+
+    async def _replace_head(self, revision: int) -> None:
+        """Start a new log, which makes every router scan the entries."""
+        head = RegistryHead(self._head.sequence if self._head else 0, self._create_nonce(), 0)
+        value = encode_value(replace(head, entry_count=len(self.cache.revisions)), version=2)
+        key = keys.REGISTRY_HEAD
+        await self._store.transact(
+            Transaction([(key, revision)], [(key, value)], is_quota_exempt=True)
+        )
+
+    async def _list_format_1_routers(self) -> list[str]:
+        members = (await read_members(self._store)).values()
+        return [member.router_id for member in members if member.format_version == 1]
+
+    def _create_nonce(self) -> bytes:
+        return self._runtime.generate_secret(8)

@@ -1,0 +1,207 @@
+"""The registry as separate entries, each with a version, and a router's copy of them.
+
+Of two entries with the same kind and name, the one with the higher `rank` applies. So copies can be
+merged in any order, and no merge undoes a revocation. A deleted entry stays as a tombstone.
+"""
+
+import typing
+import zlib
+from collections.abc import Callable, Iterable, Iterator, MutableMapping
+from typing import Any, TypeAlias
+
+import msgspec
+
+from hearthline.journal import keys
+from hearthline.journal.registry import KEY_ID_LENGTH, Registry
+from hearthline.journal.store import ABSENT
+
+SHARD_COUNT = 256
+"""Part of the stored format. A scan reads whole shards, for the reason given in `scans.py`."""
+
+FORMAT_1_VERSION = -1
+"""Of an entry that was read from format 1, which has no versions. It is never stored."""
+INITIAL_VERSION = 0
+"""Of an entry that no command has changed since it came from a router's file or from format 1."""
+
+_KEY_INDEX_SIZE = 1 << 12
+
+VALUE_TYPES: dict[str, Any] = {
+    field.name: bool if typing.get_origin(field.type) is set else typing.get_args(field.type)[1]
+    for field in msgspec.structs.fields(Registry)
+}
+"""By kind, which is the name of a field of `Registry`. A member of a set has the value True."""
+
+EntryId: TypeAlias = tuple[str, str]
+"""A kind and a name."""
+
+
+class RegistryEntry(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    kind: str
+    name: str
+    version: int
+    value: bytes
+    """In msgpack. Empty for a tombstone."""
+    is_revocation: bool = False
+
+    def __post_init__(self) -> None:
+        self.decode_value()  # An entry with an invalid value must itself fail to decode.
+
+    @classmethod
+    def create(cls, kind: str, name: str, version: int, value: object) -> "RegistryEntry":
+        if value is None:
+            return cls(kind, name, version, b"")
+        is_revocation = kind == "revoked_homes" or getattr(value, "is_revoked", False)
+        return cls(kind, name, version, msgspec.msgpack.encode(value), is_revocation)
+
+    @property
+    def entry_id(self) -> EntryId:
+        return self.kind, self.name
+
+    @property
+    def rank(self) -> tuple[bool, int, bytes]:
+        return self.is_revocation, self.version, self.value
+
+    def decode_value(self) -> Any:
+        """Return None for a tombstone, and for a kind that a later release added."""
+        if self.value and self.kind in VALUE_TYPES:
+            return msgspec.msgpack.decode(self.value, type=VALUE_TYPES[self.kind])
+        return None
+
+
+def get_shard_index(name: str) -> int:
+    return zlib.crc32(name.encode()) % SHARD_COUNT
+
+
+def get_shard_prefix(index: int) -> bytes:
+    return b"%b%03d/" % (keys.REGISTRY_ENTRY, index)
+
+
+def get_entry_key(kind: str, name: str) -> bytes:
+    return get_shard_prefix(get_shard_index(name)) + f"{kind}/{name}".encode()
+
+
+def set_value(registry: Registry, kind: str, name: str, value: object) -> None:
+    """A `value` of None deletes the entry."""
+    table = getattr(registry, kind)
+    if isinstance(table, set):
+        (table.add if value else table.discard)(name)
+    elif value is None:
+        table.pop(name, None)
+    else:
+        table[name] = value
+
+
+def list_differences(before: Registry, after: Registry) -> Iterator[tuple[str, str, object]]:
+    """Yield the kind, the name and the value in `after`, or None, of each entry that differs."""
+    for kind in VALUE_TYPES:
+        old, new = getattr(before, kind), getattr(after, kind)
+        if isinstance(new, set):
+            yield from ((kind, name, name in new or None) for name in sorted(old ^ new))
+        else:
+            values = new.changes if isinstance(new, _Overlay) else dict.fromkeys(old) | new
+            yield from ((kind, name, v) for name, v in values.items() if old.get(name) != v)
+
+
+class RegistryCache:
+    """The highest-ranking entries that this router has seen, as a `Registry` and by shard."""
+
+    def __init__(self) -> None:
+        self.registry = Registry()
+        self.shards: list[dict[EntryId, RegistryEntry]] = [{} for _ in range(SHARD_COUNT)]
+        self.revisions: dict[EntryId, int] = {}
+        """The store revision of each entry's key."""
+        self.unwritten: dict[EntryId, RegistryEntry] = {}
+        """The entries that the store lacks, or has with a lower rank."""
+        self.changed_kinds: set[str] = set()
+        self._key_index: list[list[str]] = [[] for _ in range(_KEY_INDEX_SIZE)]
+        """The hashes of API keys, by the checksum of their ID and by that of their tenant."""
+
+    def get_entry(self, kind: str, name: str) -> RegistryEntry | None:
+        return self.shards[get_shard_index(name)].get((kind, name))
+
+    def merge_stored(self, entry: RegistryEntry, revision: int) -> None:
+        """Merge an entry that the store had at `revision`."""
+        entry_id = entry.entry_id
+        if revision <= self.revisions.get(entry_id, ABSENT):
+            return
+        self.revisions[entry_id] = revision
+        if (known := self.get_entry(*entry_id)) and known.rank > entry.rank:
+            self.unwritten[entry_id] = known
+        else:
+            self.set_entry(entry)
+
+    def add_unwritten(self, entry: RegistryEntry) -> None:
+        self.set_entry(entry)
+        self.unwritten[entry.entry_id] = entry
+
+    def set_entry(self, entry: RegistryEntry) -> None:
+        entry_id, value = entry.entry_id, entry.decode_value()
+        self.shards[get_shard_index(entry.name)][entry_id] = entry
+        self.unwritten.pop(entry_id, None)
+        if entry.kind == "api_keys" and value:
+            for term in (entry.name[:KEY_ID_LENGTH], value.tenant):
+                _select_hashes(self._key_index, term).append(entry.name)
+        if entry.kind in VALUE_TYPES:
+            set_value(self.registry, entry.kind, entry.name, value)
+            self.changed_kinds.add(entry.kind)
+
+    def remove_entry(self, kind: str, name: str) -> None:
+        """Leave no tombstone, as format 1 has none."""
+        self.set_entry(RegistryEntry.create(kind, name, FORMAT_1_VERSION, None))
+        del self.shards[get_shard_index(name)][kind, name]
+
+    def plan_changes(
+        self, modify: Callable[[Registry], object], wall_time: float
+    ) -> list[RegistryEntry]:
+        """Return the entries that `modify` would write. It runs on a copy-on-write view.
+
+        A version always rises. Its wall time only orders changes that did not see each other.
+        """
+        tables: dict[str, Any] = {
+            kind: set(table) if isinstance(table, set) else _Overlay(table)
+            for kind, table in msgspec.structs.asdict(self.registry).items()
+        }
+        modify(draft := _Draft(**tables, key_index=self._key_index))
+        entries = []
+        for kind, name, value in list_differences(self.registry, draft):
+            known = self.get_entry(kind, name)
+            version = max(known.version + 1 if known else 1, int(1000 * wall_time))
+            entries.append(RegistryEntry.create(kind, name, version, value))
+        return entries
+
+
+class _Draft(Registry):
+    key_index: list[list[str]] = msgspec.field(default_factory=list)
+
+    def list_candidate_keys(self, key_id_or_tenant: str) -> Iterable[str]:
+        hashes = dict.fromkeys(_select_hashes(self.key_index, key_id_or_tenant))
+        return [key_hash for key_hash in hashes if key_hash in self.api_keys]
+
+
+class _Overlay(MutableMapping[str, object]):
+    """A dictionary's view that keeps writes in `changes`, where None is a deletion."""
+
+    def __init__(self, base: dict[str, object]) -> None:
+        self.changes: dict[str, object] = {}
+        self._base = base
+
+    def __getitem__(self, name: str) -> object:
+        if (value := self.changes.get(name, self._base.get(name))) is None:
+            raise KeyError(name)
+        return value
+
+    def __setitem__(self, name: str, value: object) -> None:
+        self.changes[name] = value
+
+    def __delitem__(self, name: str) -> None:
+        self.changes[name] = None
+
+    def __iter__(self) -> Iterator[str]:
+        return (name for name, value in (self._base | self.changes).items() if value is not None)
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self)
+
+
+def _select_hashes(key_index: list[list[str]], term: str) -> list[str]:
+    return key_index[zlib.crc32(term.encode()) % _KEY_INDEX_SIZE]

@@ -1,0 +1,143 @@
+"""Reading and deleting usage batches, by cursors that are valid in only one history of a journal.
+
+A cursor encodes a batch's number and the checksum of the batches before it. After a restore or a
+new bootstrap the numbers repeat with other records, and the old cursor is refused.
+"""
+
+from typing import NamedTuple
+
+from hearthline.journal import keys
+from hearthline.journal.batches import (
+    CHECKSUM_MODULUS,
+    WINDOW_SIZE,
+    BatchPosition,
+    decode_position,
+    decode_usage_batch,
+    find_first_batch,
+    get_batch_key,
+    parse_batch_number,
+    read_batches,
+)
+from hearthline.journal.records import CorruptValueError, UsageRecord
+from hearthline.journal.store import Store, Transaction
+
+_FORMAT_2_CURSOR_OFFSET = 10**15
+"""A lower cursor is a batch number of format 1. Cursors stay below 2**53 for JSON parsers."""
+_BATCHES_PER_READ = 8
+"""At most 2,000 records, which bounds how long their decoding occupies the event loop."""
+
+
+class CursorDeletedError(Exception):
+    """The records at the cursor were acknowledged and deleted."""
+
+
+class CursorMismatchError(Exception):
+    """The cursor is not a position in this history of the journal."""
+
+
+class UsageBacklog(NamedTuple):
+    """The batches that are not deleted: `start_number` up to, but not including, `end_number`."""
+
+    start_number: int
+    end_number: int
+    oldest_finished_at: float | None
+
+
+class UsageReader:
+    """Reads consecutive batches, a few at a time."""
+
+    def __init__(self, store: Store, number: int) -> None:
+        self.has_more = True
+        self.corrupt_batch_count = 0
+        self._store = store
+        self._number = number
+
+    @classmethod
+    async def open(cls, store: Store, cursor: int | None) -> "UsageReader":
+        """Start at `cursor`, or with None at the oldest batch."""
+        if cursor is None:
+            return cls(store, (await read_usage_backlog(store)).start_number)
+        return cls(store, await _validate_cursor(store, cursor))
+
+    async def read_records(self) -> list[UsageRecord]:
+        store, count, records = self._store, _BATCHES_PER_READ, []
+        entries = await read_batches(store, keys.USAGE_BATCH, self._number, count, count)
+        if entries and parse_batch_number(entries[0]) != self._number:
+            raise _describe_deleted_batch(self._number)
+        for entry in entries:
+            if batch := decode_usage_batch(entry):
+                records += batch.records
+            else:
+                self.corrupt_batch_count += 1
+                copy = keys.CORRUPT + entry.key, entry.value
+                await store.transact(Transaction(puts=[copy], is_quota_exempt=True))
+        self._number += len(entries)
+        self.has_more = len(entries) == count
+        return records
+
+    async def read_cursor(self) -> int:
+        """Return the cursor that follows the records read so far."""
+        checksum = await _read_checksum(self._store, self._number)
+        if not checksum:
+            return self._number
+        return _FORMAT_2_CURSOR_OFFSET + self._number * CHECKSUM_MODULUS + checksum
+
+
+async def read_usage_backlog(store: Store) -> UsageBacklog:
+    entry, end_number = await find_first_batch(store, keys.USAGE_BATCH)
+    if not entry:
+        return UsageBacklog(end_number, end_number, None)
+    batch = decode_usage_batch(entry)
+    finished_at = min((r.finished_at for r in batch.records), default=None) if batch else None
+    return UsageBacklog(parse_batch_number(entry), end_number, finished_at)
+
+
+async def discard_usage(store: Store, cursor: int) -> None:
+    """Delete the usage records before `cursor`, which the caller has stored elsewhere."""
+    try:
+        end_number = await _validate_cursor(store, cursor)
+    except CursorDeletedError:
+        return
+    numbers = range((await read_usage_backlog(store)).start_number, end_number)
+    for index in range(0, len(numbers), WINDOW_SIZE):
+        window = numbers[index : index + WINDOW_SIZE]
+        deletes = [get_batch_key(keys.USAGE_BATCH, number) for number in window]
+        await store.transact(Transaction(deletes=deletes, is_bulk=True))
+
+
+async def _validate_cursor(store: Store, cursor: int) -> int:
+    """Return the batch number of `cursor`."""
+    position = BatchPosition(cursor)
+    if cursor >= _FORMAT_2_CURSOR_OFFSET:
+        position = BatchPosition(*divmod(cursor - _FORMAT_2_CURSOR_OFFSET, CHECKSUM_MODULUS))
+    if await _read_checksum(store, position.number) not in (position.checksum, None):
+        raise CursorMismatchError(
+            f"cursor {cursor} follows other records than this journal's batch {position.number}"
+        )
+    return position.number
+
+
+async def _read_checksum(store: Store, number: int) -> int | None:
+    """Return the checksum at the position `number`, or None if its batch is corrupt."""
+    key = get_batch_key(keys.USAGE_BATCH, number)
+    result = await store.transact(Transaction(reads=[key, keys.NEXT_BATCH], is_bulk=True))
+    if entry := result.find_entry(key):
+        batch = decode_usage_batch(entry)
+        return batch.checksum if batch else None
+    end = decode_position(result.find_entry(keys.NEXT_BATCH))
+    if not end:
+        raise CorruptValueError("the batch counter is corrupt and is being repaired")
+    if number < end.number:
+        raise _describe_deleted_batch(number)
+    if number > end.number:
+        raise CursorMismatchError(
+            f"cursor is at batch {number}, but this journal ends at {end.number}"
+        )
+    return end.checksum
+
+
+def _describe_deleted_batch(number: int) -> CursorDeletedError:
+    return CursorDeletedError(
+        f"cursor is at batch {number}, whose records were acknowledged and deleted; "
+        "is another exporter running?"
+    )
