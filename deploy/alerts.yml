@@ -27,6 +27,17 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The journal of {{ $labels.metro }} refuses requests at 80% of its quota"}
 
+      - alert: JournalValueCorrupt
+        expr: max by (metro) (hearthline_journal_corrupt_values) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A router in {{ $labels.metro }} read a journal value that it cannot decode"}
+
+      - alert: ClockSkew
+        expr: abs(hearthline_wall_time_seconds - timestamp(hearthline_wall_time_seconds)) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The clock of router {{ $labels.instance }} is over 10 s from that of Prometheus"}
+
       - alert: UsageNotExported
         expr: max by (metro) (hearthline_usage_unexported_age_seconds) > 3600
         labels: {severity: warning}

@@ -47,6 +47,10 @@ class UnavailableError(AdminError):
     """A router or its journal did not answer, so a change may or may not have been applied."""
 
 
+class ConflictError(AdminError):
+    """The call does not apply to the journal's present state."""
+
+
 @dataclass(frozen=True, slots=True)
 class MetroClient:
     name: str
@@ -78,7 +82,7 @@ class MetroClient:
                 cause = error.read(1000).decode(errors="replace")
             if error.code >= 500:
                 raise UnavailableError(f"{url}: {cause}") from error
-            raise AdminError(cause) from error
+            raise (ConflictError if error.code == 409 else AdminError)(cause) from error
         except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
             raise UnavailableError(f"{url}: {error}") from error
 
@@ -163,10 +167,14 @@ def fetch_from_metros(
 def apply_change(
     metros: Sequence[MetroClient], change: Change, retry_hint: str = "Repeat the command"
 ) -> None:
-    """Apply `change` in every metro, report each result, and fail unless all succeeded."""
-    results = call_concurrently(
-        lambda metro: metro.call_any_router("/registry", type(None), change), metros
-    )
+    post_to_metros(metros, "/registry", change, retry_hint)
+
+
+def post_to_metros(
+    metros: Sequence[MetroClient], path: str, body: object, retry_hint: str = "Repeat the command"
+) -> None:
+    """Send `body` to every metro, report each result, and fail unless all succeeded."""
+    results = call_concurrently(lambda metro: metro.call_any_router(path, type(None), body), metros)
     for metro, error in results:
         kind = "not confirmed" if isinstance(error, UnavailableError) else "refused"
         click.echo(f"{metro.name}: {f'{kind}: {error.message}' if error else 'applied'}", err=True)

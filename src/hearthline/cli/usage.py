@@ -1,18 +1,30 @@
 """`hearthline usage`."""
 
+import csv
+import datetime
+import itertools
+import math
+import sys
 from pathlib import Path
 
 import click
 
 from hearthline.cli import _admin
-from hearthline.cli._admin import AdminError, MetroClient
+from hearthline.cli._admin import AdminError, ConflictError, MetroClient
 from hearthline.cli._usage_file import UsageFile, open_usage_file
-from hearthline.router.admin.schema import Acknowledgement, UsagePage
+from hearthline.cli._usage_totals import GROUP_FIELDS, TOTAL_NAMES, compute_totals, escape_cell
+from hearthline.router.admin.schema import MAX_USAGE_PAGE_RECORDS, Acknowledgement, UsagePage
+
+_PAGES_PER_ACKNOWLEDGEMENT = 10
+_RESTORE_WARNING = (
+    "its journal was restored or replaced. Records that were neither exported nor in the backup "
+    "are lost. This file repeats no record, but may repeat those of earlier files"
+)
 
 
 @click.group()
 def command() -> None:
-    """Export billing records."""
+    """Export and total billing records."""
 
 
 @command.command("export")
@@ -24,28 +36,84 @@ def export_usage(metros: list[MetroClient], output_path: Path, keep: bool) -> No
 
     After an interruption or a failure, run it again with the same FILE.
     """
-    causes = []
     with open_usage_file(output_path) as usage_file:
-        for metro in metros:
-            try:
-                record_count = _export_metro(metro, usage_file, should_acknowledge=not keep)
-                click.echo(f"{metro.name}: appended {record_count} records")
-            except AdminError as error:
-                causes.append(f"{metro.name}: {error.message}")
+        results = _admin.call_concurrently(
+            lambda metro: _export_metro(metro, usage_file, should_acknowledge=not keep), metros
+        )
+        causes = usage_file.take_warnings()
+    for metro, result in results:
+        if isinstance(result, AdminError):
+            causes.append(f"{metro.name}: {result.message}")
+        else:
+            click.echo(f"{metro.name}: appended {result} records")
     if causes:
         raise AdminError("\n".join(causes))
 
 
 def _export_metro(metro: MetroClient, usage_file: UsageFile, *, should_acknowledge: bool) -> int:
     record_count = 0
-    while True:
-        cursor = usage_file.get_cursor(metro.name)
-        path = "/usage" if cursor is None else f"/usage?cursor={cursor}"
-        page = metro.call_any_router(path, UsagePage)
-        usage_file.append_page(page)
-        record_count += len(page.records)
-        if should_acknowledge:
+    for page_number in itertools.count(1):
+        page = _fetch_page(metro, usage_file)
+        if page.was_restored:
+            usage_file.add_warning(f"{metro.name}: {_RESTORE_WARNING}")
+        if page.corrupt_batch_count:
+            usage_file.add_warning(
+                f"{metro.name}: skipped {page.corrupt_batch_count} corrupt batches before cursor "
+                f"{page.next_cursor}; the journal keeps them under the prefix corrupt/"
+            )
+        record_count += usage_file.append_page(page)
+        is_due = not page.has_more or page_number % _PAGES_PER_ACKNOWLEDGEMENT == 0
+        if should_acknowledge and is_due:
             acknowledgement = Acknowledgement(page.next_cursor)
             metro.call_any_router("/usage/acknowledge", type(None), acknowledgement)
         if not page.has_more:
-            return record_count
+            break
+    return record_count
+
+
+def _fetch_page(metro: MetroClient, usage_file: UsageFile) -> UsagePage:
+    path, cursor = f"/usage?limit={MAX_USAGE_PAGE_RECORDS}", usage_file.get_cursor(metro.name)
+    if cursor is not None:
+        try:
+            return metro.call_any_router(f"{path}&cursor={cursor}", UsagePage)
+        except ConflictError:
+            usage_file.add_warning(f"{metro.name}: {_RESTORE_WARNING}")
+            usage_file.reset_cursor(metro.name)
+    return metro.call_any_router(path, UsagePage)
+
+
+def _parse_time(text: str) -> float:
+    moment = datetime.datetime.fromisoformat(text)
+    return moment.replace(tzinfo=moment.tzinfo or datetime.UTC).timestamp()
+
+
+@command.command("report")
+@click.argument("paths", metavar="FILE...", nargs=-1, required=True, type=Path)
+@click.option(
+    "--by",
+    "groups",
+    type=click.Choice(list(GROUP_FIELDS)),
+    multiple=True,
+    default=("tenant", "home"),
+    show_default=True,
+    help="Repeatable.",
+)
+@click.option("--from", "start", type=_parse_time, metavar="TIME", help="ISO 8601, by default UTC.")
+@click.option("--to", "end", type=_parse_time, metavar="TIME", help="Exclusive.")
+@click.option("--csv", "as_csv", is_flag=True, help="Print CSV.")
+def report_usage(
+    paths: tuple[Path, ...],
+    groups: tuple[str, ...],
+    start: float | None,
+    end: float | None,
+    as_csv: bool,
+) -> None:
+    """Total the records of exported files, by their `finished_at`."""
+    totals = compute_totals(paths, groups, start or 0.0, math.inf if end is None else end)
+    header = ("group", "name", *TOTAL_NAMES)
+    if as_csv:
+        rows = [(group, escape_cell(name), *sums) for (group, name), sums in totals.items()]
+        csv.writer(sys.stdout, quoting=csv.QUOTE_NONNUMERIC).writerows([header, *rows])
+    else:
+        rows = [(g, n if n.isprintable() else repr(n), *sums) for (g, n), sums in totals.items()]
+        _admin.print_table([[name.upper().replace("_", " ") for name in header], *rows])

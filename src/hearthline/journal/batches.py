@@ -25,12 +25,15 @@ class BatchPosition(Stored, frozen=True):
     number: int
     checksum: int = 0
     """Of all earlier batches, so it differs after a restore of the journal. 0 in format 1."""
+    cluster_id: int = 0
+    """Of the store when the previous batch was written."""
 
 
 class UsageBatch(Stored, frozen=True):
     records: list[UsageRecord]
     checksum: int = 0
-    """That of the batch's `BatchPosition`."""
+    cluster_id: int = 0
+    """Like `checksum`, that of the batch's `BatchPosition`."""
 
 
 class ExpiryBatch(Stored, frozen=True):
@@ -39,7 +42,7 @@ class ExpiryBatch(Stored, frozen=True):
     expiring_keys: list[bytes]
     created_journal_s: float | None = None
     """No outcome of the batch committed later. None if release 0.6.0 created it."""
-    bucket_keys: list[bytes] = []
+    bucket_keys: Sequence[bytes] = ()
     """The claim buckets that were written with the batch."""
 
 
@@ -67,15 +70,15 @@ def decode_usage_batch(entry: Entry) -> UsageBatch | None:
 
 
 def encode_usage_batch(
-    position: BatchPosition, records: list[UsageRecord], *, has_format_2: bool
+    position: BatchPosition, records: list[UsageRecord], cluster_id: int, *, has_format_2: bool
 ) -> list[tuple[bytes, bytes]]:
     """Return the puts of the batch and of the position after it."""
     key = get_batch_key(keys.USAGE_BATCH, position.number)
     if not has_format_2:
         return [(key, encode_value(records)), (keys.NEXT_BATCH, encode_value(position.number + 1))]
-    value = encode_value(UsageBatch(records, position.checksum), version=2)
+    value = encode_value(UsageBatch(records, position.checksum, position.cluster_id), version=2)
     checksum = 1 + zlib.crc32(value) % (CHECKSUM_MODULUS - 1)
-    next_position = BatchPosition(position.number + 1, checksum)
+    next_position = BatchPosition(position.number + 1, checksum, cluster_id)
     return [(key, value), (keys.NEXT_BATCH, encode_value(next_position, version=2))]
 
 

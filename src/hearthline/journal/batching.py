@@ -26,7 +26,7 @@ from hearthline.journal.records import Hold, PendingUsage, TextState, encode_val
 from hearthline.journal.scans import select_after
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import Entry, KeyRange, Store, Transaction
+from hearthline.journal.store import Entry, KeyRange, Result, Store, Transaction
 
 RESUME_HOLD_S = 30.0
 """How long a `Hold.RESUME` lasts, so that a resumed stream needs no second usage record."""
@@ -67,8 +67,7 @@ class UsageBatcher:
                 entries = _drop_last_pack(entries) or entries
                 page = select_after(key_range, entries[-1].key)
             if due := await self._select_due(entries, clock.time_s):
-                counter_revision = result.get_revision(keys.NEXT_BATCH)
-                write = await self._plan_batch(due, position, counter_revision, clock.time_s)
+                write = await self._plan_batch(due, position, result, clock.time_s)
                 if not (await self._store.transact(write)).is_applied:
                     return
 
@@ -90,7 +89,7 @@ class UsageBatcher:
         self,
         due: dict[Entry, PendingUsage],
         position: BatchPosition,
-        counter_revision: int,
+        read: Result,
         time_s: float,
     ) -> Transaction:
         has_format_2 = self._state.has_format_2 or bool(position.checksum)
@@ -112,12 +111,12 @@ class UsageBatcher:
         records = [p.usage for p in due.values() if p.usage.has_counts or not p.usage.is_adjustment]
         return Transaction(
             conditions=[
-                (keys.NEXT_BATCH, counter_revision),
+                (keys.NEXT_BATCH, read.get_revision(keys.NEXT_BATCH)),
                 *packing.outcome_revisions,
                 *((entry.key, entry.revision) for entry, p in due.items() if p.awaits_delivery),
             ],
             puts=[
-                *encode_usage_batch(position, records, has_format_2=has_format_2),
+                *encode_usage_batch(position, records, read.cluster_id, has_format_2=has_format_2),
                 (get_batch_key(keys.EXPIRY_BATCH, position.number), encode_value(expiry)),
                 *packing.puts,
                 *bucket_puts,

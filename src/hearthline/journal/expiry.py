@@ -1,4 +1,4 @@
-"""Deletion of outcomes at the end of their retention. It puts nothing, so a full store allows it."""
+"""Deletion of outcomes after their retention. It puts nothing, so a full store allows it."""
 
 import asyncio
 import math

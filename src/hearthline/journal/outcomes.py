@@ -148,7 +148,9 @@ class OutcomeStore:
                     return False
                 entry = result.find_entry(pending_key)
                 before = decode_entry(stored, Outcome) or build_corrupt_outcome(info)
-                after, pending = modify(before, entry and decode_entry(entry, PendingUsage))
+                after, pending = modify(
+                    before, decode_entry(entry, PendingUsage) if entry else None
+                )
                 if after == before:
                     return True
                 if (await self._store.transact(_plan_rewrite(result, after, pending))).is_applied:

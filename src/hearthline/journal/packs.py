@@ -12,8 +12,8 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from hearthline.journal import keys
-from hearthline.journal.records import PendingUsage, encode_value
 from hearthline.journal.corruption import decode_entry
+from hearthline.journal.records import PendingUsage, encode_value
 from hearthline.journal.store import ABSENT, Entry, Store, Transaction
 from hearthline.protocol.request_ids import truncate_id
 

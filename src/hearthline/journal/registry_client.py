@@ -91,7 +91,7 @@ class RegistryClient:
                 await self._read_changes(BATCH_DELAY_S)
 
     async def update(self, modify: Callable[[Registry], object]) -> None:
-        """Commit the effect of the idempotent `modify`, which is atomic up to `PAGE_SIZE` entries."""
+        """Commit the effect of the idempotent `modify`, atomically up to `PAGE_SIZE` entries."""
         for _ in range(_MAX_CONFLICT_COUNT):
             async with self._lock:
                 await self._read_changes()
@@ -133,7 +133,8 @@ class RegistryClient:
 
     def _check_size(self, entries: Sequence[RegistryEntry]) -> None:
         if self.current.count_grants() >= MAX_GRANT_COUNT and any(
-            each.kind in GRANT_KINDS and not self.cache.get_entry(*each.entry_id) for each in entries
+            each.kind in GRANT_KINDS and not self.cache.get_entry(*each.entry_id)
+            for each in entries
         ):
             raise RegistryError(f"tenants, keys and tokens would exceed {MAX_GRANT_COUNT} entries")
 

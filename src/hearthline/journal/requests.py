@@ -1,11 +1,11 @@
 """The transitions of a request in the journal.
 
-| Transition | Condition                                 | Writes                                   |
-|------------|-------------------------------------------|------------------------------------------|
-| create     | session; no record, outcome or claim      | record, work, idempotency claim          |
-| update     | session; record's revision                | record                                   |
-| claim      | session; record's revision; owner is gone | record                                   |
-| finalize   | session; record's revision                | outcome, pending usage; deletes the rest |
+| Transition | Condition                                 | Writes                              |
+|------------|-------------------------------------------|-------------------------------------|
+| create     | session; no record, outcome or claim      | record, work, idempotency claim     |
+| update     | session; record's revision                | record                              |
+| claim      | session; record's revision; owner is gone | record                              |
+| finalize   | session; record's revision                | outcome, usage; deletes the rest    |
 
 Any method may fail with `StoreUnavailableError`, after which its write may still commit. Repeating
 the call with the same arguments settles that, because each method recognizes its own earlier write.
@@ -33,7 +33,6 @@ from hearthline.journal.records import (
     IdempotencyClaim,
     Outcome,
     Record,
-    RequestInfo,
     UsageRecord,
     Work,
     encode_value,
@@ -108,7 +107,7 @@ class RequestJournal(OutcomeStore):
     def update_record(
         self, current: VersionedRecord, record: Record, *, is_forced: bool = False
     ) -> asyncio.Future[VersionedRecord]:
-        """Replace `current`. Unless `is_forced`, a new owner takes over only from a dead session."""
+        """Replace `current`. Unless `is_forced`, only a dead session loses its request."""
         return start_operation(self._store, _update_record(current, record, is_forced=is_forced))
 
     def finalize_request(

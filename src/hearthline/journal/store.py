@@ -98,6 +98,7 @@ class Result(msgspec.Struct, frozen=True):
     def get_revision(self, key: bytes) -> int:
         """Return the revision of a key that was read, or `ABSENT`."""
         return entry.revision if (entry := self.find_entry(key)) else ABSENT
+
     cluster_id: int = 0
     """Changes with each bootstrap, restore and forced recovery, which can lose commits.
 

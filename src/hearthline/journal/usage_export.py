@@ -49,6 +49,9 @@ class UsageReader:
     def __init__(self, store: Store, number: int) -> None:
         self.has_more = True
         self.corrupt_batch_count = 0
+        self.was_restored = False
+        """After `read_cursor`: whether a batch was from before a restore, or the first after it."""
+        self._cluster_ids: set[int] = set()
         self._store = store
         self._number = number
 
@@ -67,6 +70,7 @@ class UsageReader:
         for entry in entries:
             if batch := decode_usage_batch(entry):
                 records += batch.records
+                self._cluster_ids.add(batch.cluster_id)
             else:
                 self.corrupt_batch_count += 1
                 copy = keys.CORRUPT + entry.key, entry.value
@@ -77,7 +81,9 @@ class UsageReader:
 
     async def read_cursor(self) -> int:
         """Return the cursor that follows the records read so far."""
-        checksum = await _read_checksum(self._store, self._number)
+        result = await _read_position(self._store, self._number)
+        self.was_restored = not self._cluster_ids <= {0, result.cluster_id}
+        checksum = _find_checksum(result, self._number)
         if not checksum:
             return self._number
         return _FORMAT_2_CURSOR_OFFSET + self._number * CHECKSUM_MODULUS + checksum
@@ -110,18 +116,22 @@ async def _validate_cursor(store: Store, cursor: int) -> int:
     position = BatchPosition(cursor)
     if cursor >= _FORMAT_2_CURSOR_OFFSET:
         position = BatchPosition(*divmod(cursor - _FORMAT_2_CURSOR_OFFSET, CHECKSUM_MODULUS))
-    if await _read_checksum(store, position.number) not in (position.checksum, None):
+    result = await _read_position(store, position.number)
+    if _find_checksum(result, position.number) not in (position.checksum, None):
         raise CursorMismatchError(
             f"cursor {cursor} follows other records than this journal's batch {position.number}"
         )
     return position.number
 
 
-async def _read_checksum(store: Store, number: int) -> int | None:
+async def _read_position(store: Store, number: int) -> Result:
+    reads = [get_batch_key(keys.USAGE_BATCH, number), keys.NEXT_BATCH]
+    return await store.transact(Transaction(reads=reads, is_bulk=True))
+
+
+def _find_checksum(result: Result, number: int) -> int | None:
     """Return the checksum at the position `number`, or None if its batch is corrupt."""
-    key = get_batch_key(keys.USAGE_BATCH, number)
-    result = await store.transact(Transaction(reads=[key, keys.NEXT_BATCH], is_bulk=True))
-    if entry := result.find_entry(key):
+    if entry := result.find_entry(get_batch_key(keys.USAGE_BATCH, number)):
         batch = decode_usage_batch(entry)
         return batch.checksum if batch else None
     end = decode_position(result.find_entry(keys.NEXT_BATCH))

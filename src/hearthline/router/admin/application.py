@@ -9,21 +9,19 @@ from aiohttp.typedefs import Handler
 from prometheus_client import ProcessCollector
 from prometheus_client.aiohttp import make_aiohttp_handler
 
-from hearthline.journal import retention
 from hearthline.journal.etcd.watermark import WATERMARK_PATH
-from hearthline.journal.registry import Change, RegistryError, read_registry, update_registry
+from hearthline.journal.registry import Change, RegistryError
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.stores import add_watermark_route
+from hearthline.journal.usage_export import CursorDeletedError, CursorMismatchError
 from hearthline.protocol.credentials import AUTHORITY_FILE
 from hearthline.router.admin.access import create_access_middleware
 from hearthline.router.admin.history import read_history
 from hearthline.router.admin.monitor import Monitor
-from hearthline.router.admin.schema import Acknowledgement, UsageCursor, UsagePage
+from hearthline.router.admin.usage_routes import list_usage_routes
 from hearthline.router.core import Router
 
 _MAX_BODY_BYTES = 4096
-_BATCHES_PER_PAGE = 8
-"""At most 2,000 records, which bounds how long a page occupies the event loop."""
 _DASHBOARD_FILES = {
     "/": ("dashboard.html", "text/html"),
     "/dashboard.css": ("dashboard.css", "text/css"),
@@ -70,9 +68,11 @@ class _Endpoints:
             web.get("/authority", self._get_authority),
             web.get("/registry", self._get_registry),
             web.post("/registry", self._change_registry),
+            web.post("/registry/upgrade", self._upgrade_format),
             web.get("/requests/{request_id}", self._get_history),
-            web.get("/usage", self._get_usage),
-            web.post("/usage/acknowledge", self._acknowledge_usage),
+            *list_usage_routes(
+                self._store, self._router.config.metro, self._router.context.runtime
+            ),
         ]
 
     async def _get_readiness(self, request: web.Request) -> web.Response:
@@ -90,12 +90,18 @@ class _Endpoints:
         return _create_response(self._authority_pem)
 
     async def _get_registry(self, request: web.Request) -> web.Response:
-        return _create_response((await read_registry(self._store)).registry)
+        await self._router.registry.refresh()
+        return _create_response(self._router.registry.current)
+
+    async def _upgrade_format(self, request: web.Request) -> web.Response:
+        await self._router.registry.upgrade_format()
+        _logger.info("journal switched to format 2", extra={"client": request.remote})
+        return _create_response(None)
 
     async def _change_registry(self, request: web.Request) -> web.Response:
         change: Change = msgspec.json.decode(await request.read(), type=Change)
         now = self._router.runtime.get_wall_time()
-        await update_registry(self._store, lambda registry: change.apply(registry, now))
+        await self._router.registry.update(lambda registry: change.apply(registry, now))
         fields = {"change": msgspec.to_builtins(change), "client": request.remote}
         _logger.info("registry changed", extra=fields)
         return _create_response(None)
@@ -107,37 +113,6 @@ class _Endpoints:
             text=f"the journal of {self._router.config.metro} has no such request; "
             f"outcomes expire after {self._router.config.journal.retention_s:g} s"
         )
-
-    async def _get_usage(self, request: web.Request) -> web.Response:
-        if "cursor" in request.query:
-            cursor: int = msgspec.convert(request.query["cursor"], UsageCursor, strict=False)
-        else:
-            cursor = (await retention.read_usage_backlog(self._store)).start_cursor
-        records, next_cursor = await retention.read_usage(self._store, cursor, _BATCHES_PER_PAGE)
-        # The backlog's start only grows, so checking it afterwards proves that nothing was skipped.
-        backlog = await self._read_backlog(cursor)
-        if cursor < backlog.start_cursor:
-            raise web.HTTPGone(
-                text=f"cursor is {cursor}, but the records before {backlog.start_cursor} were "
-                "acknowledged and deleted; is another exporter running?"
-            )
-        has_more = next_cursor - cursor == _BATCHES_PER_PAGE and next_cursor < backlog.end_cursor
-        metro = self._router.config.metro
-        return _create_response(UsagePage(metro, records, next_cursor, has_more))
-
-    async def _acknowledge_usage(self, request: web.Request) -> web.Response:
-        cursor = msgspec.json.decode(await request.read(), type=Acknowledgement).cursor
-        await self._read_backlog(cursor)
-        await retention.discard_usage(self._store, cursor)
-        return _create_response(None)
-
-    async def _read_backlog(self, cursor: int) -> retention.UsageBacklog:
-        backlog = await retention.read_usage_backlog(self._store)
-        if cursor > backlog.end_cursor:
-            raise web.HTTPConflict(
-                text=f"cursor is {cursor}, but this journal ends at {backlog.end_cursor}"
-            )
-        return backlog
 
 
 def _create_response(body: object) -> web.Response:
@@ -163,7 +138,9 @@ async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamR
         return await handler(request)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise web.HTTPBadRequest(text=f"invalid request: {error}") from error
-    except RegistryError as error:
+    except CursorDeletedError as error:
+        raise web.HTTPGone(text=str(error)) from error
+    except (RegistryError, CursorMismatchError) as error:
         raise web.HTTPConflict(text=str(error)) from error
     except StoreUnavailableError as error:
         raise web.HTTPServiceUnavailable(text=f"the journal is unavailable: {error}") from error

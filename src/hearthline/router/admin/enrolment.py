@@ -4,7 +4,6 @@ The router alone decides a certificate's content: the role is always `node`, and
 from the token's entry in the registry or from the certificate that is being renewed.
 """
 
-import asyncio
 import datetime
 import logging
 import ssl
@@ -17,7 +16,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import load_der_public_key
 
 from hearthline.config import ConfigError
-from hearthline.journal.registry import Registry, RegistryError, read_registry, update_registry
+from hearthline.journal.registry import Registry, RegistryError
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.authority import Authority
 from hearthline.protocol.credentials import (
@@ -53,7 +52,6 @@ def create_enrolment_server(
 class _Issuer:
     def __init__(self, router: Router, config: EnrolmentConfig) -> None:
         self._router = router
-        self._read_lock = asyncio.Lock()
         self._lifetime = datetime.timedelta(seconds=config.credential_lifetime_s)
         try:
             self._authority = Authority.load(config.authority_directory)
@@ -70,10 +68,11 @@ class _Issuer:
         body, public_key = await _read_request(request)
         token_hash, now = hash_secret(body.token_secret), router.runtime.get_wall_time()
         (await self._read_registry()).check_token(token_hash, body.public_key, now)
-        registry = await update_registry(
-            router.store, lambda latest: latest.redeem_token(token_hash, body.public_key, now)
+        await router.registry.update(
+            lambda latest: latest.redeem_token(token_hash, body.public_key, now)
         )
-        return self._issue_certificate(registry.tokens[token_hash].node_id, public_key, "enrolled")
+        node_id = router.registry.current.tokens[token_hash].node_id
+        return self._issue_certificate(node_id, public_key, "enrolled")
 
     async def renew_certificate(self, request: web.Request) -> web.Response:
         body, public_key = await _read_request(request)
@@ -103,9 +102,8 @@ class _Issuer:
 
     async def _read_registry(self) -> Registry:
         """Anyone can reach this port, so together its callers get one cheap read at a time."""
-        router = self._router
-        async with self._read_lock:
-            return (await read_registry(router.store, router.registry.current)).registry
+        await self._router.registry.refresh()
+        return self._router.registry.current
 
     def _issue_certificate(
         self, node_id: str, public_key: ec.EllipticCurvePublicKey, cause: str

@@ -9,8 +9,9 @@ from prometheus_client import Counter, Histogram, Metric
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from hearthline.journal.retention import read_usage_backlog
+from hearthline.journal.corruption import count_corrupt_values
 from hearthline.journal.store import StoreUnavailableError
+from hearthline.journal.usage_export import read_usage_backlog
 from hearthline.protocol.authority import read_certificate
 from hearthline.router.admin.schema import Home, JournalUsage, Overview, Readiness
 from hearthline.router.core import Router
@@ -51,7 +52,7 @@ class Monitor(Collector):
                 self._journal_usage = JournalUsage(
                     status.used_bytes,
                     status.quota_bytes,
-                    backlog.end_cursor - backlog.start_cursor,
+                    backlog.end_number - backlog.start_number,
                     now - (backlog.oldest_finished_at or now),
                 )
             self._sampled_at = runtime.get_time()
@@ -109,8 +110,18 @@ class Monitor(Collector):
             "credential",
             self._expiry_times,
         )
-        for name, description, value in _list_scalars(overview):
+        for name, description, value in (*_list_scalars(overview), *self._list_journal_scalars()):
             yield GaugeMetricFamily(f"hearthline_{name}", description, value)
+
+    def _list_journal_scalars(self) -> Iterator[tuple[str, str, float]]:
+        state = self._router.context.membership.journal_state
+        yield "journal_format", "The journal's format version, or 0.", state.format_version or 0
+        yield "journal_corrupt_values", "Distinct undecodable values read.", count_corrupt_values()
+        yield (
+            "wall_time_seconds",
+            "This router's clock.",
+            self._router.context.runtime.get_wall_time(),
+        )
 
     def _describe_home(self, node_id: str) -> Home:
         homes = self._router.homes

@@ -6,6 +6,8 @@ import msgspec
 
 from hearthline.journal.records import AbandonedAttempt, UsageRecord
 
+MAX_USAGE_PAGE_RECORDS = 30_000
+
 UsageCursor = Annotated[int, msgspec.Meta(ge=0, lt=10**16)]
 
 
@@ -67,6 +69,10 @@ class UsagePage(msgspec.Struct):
     records: list[UsageRecord]
     next_cursor: int
     has_more: bool
+    corrupt_batch_count: int = 0
+    """Batches that the page skips because they cannot be decoded."""
+    was_restored: bool = False
+    """The records may have been exported before the journal was restored from a backup."""
 
 
 class Acknowledgement(msgspec.Struct, forbid_unknown_fields=True):
