@@ -3,24 +3,29 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal import keys, retention
+from hearthline.journal import keys
 from hearthline.journal.config import JournalConfig
+from hearthline.journal.expiry import ExpiryBound, expire_batches
 from hearthline.journal.records import (
+    CorruptValueError,
     Outcome,
     Record,
     decode_value,
     encode_value,
 )
-from hearthline.journal.requests import DuplicateKeyError, OwnershipLostError, RequestJournal
+from hearthline.journal.requests import DuplicateKeyError, OwnershipLostError
 from hearthline.journal.store import StoreFullError, Transaction
 from hearthline.journal.stores import open_store
+from hearthline.journal.usage_export import discard_usage
 from tests.support.records import (
-    RECEIPTS,
     RECORD,
+    batch_usage,
     build_ending,
     build_work,
+    create_journal,
     finish_request,
     list_keys,
+    read_usage,
 )
 
 
@@ -30,73 +35,73 @@ async def end_session(store, name):
 
 async def test_each_repeated_write_recognizes_its_first_try(journal):
     work = build_work(idempotency_hash=b"key")
-    created = await journal.create(work, RECORD, b"body")
-    assert await journal.create(work, RECORD, b"body") == created
-    moved = await journal.update(created, replace(RECORD, attempt=2))
-    assert await journal.update(created, moved.record) == moved
-    revision = await journal.finalize(moved, *build_ending(work))
-    assert await journal.finalize(moved, *build_ending(work)) == revision
+    created = await journal.create_request(work, RECORD, b"body")
+    assert await journal.create_request(work, RECORD, b"body") == created
+    moved = await journal.update_record(created, replace(RECORD, attempt=2))
+    assert await journal.update_record(created, moved.record) == moved
+    revision = await journal.finalize_request(moved, *build_ending(work))
+    assert await journal.finalize_request(moved, *build_ending(work)) == revision
 
 
 async def test_outcome_is_written_once_and_removes_the_prompt(journal, store):
     work = build_work()
-    created = await journal.create(work, RECORD, b"")
-    await journal.finalize(created, *build_ending(work, "first"))
+    created = await journal.create_request(work, RECORD, b"")
+    await journal.finalize_request(created, *build_ending(work, "first"))
     with pytest.raises(OwnershipLostError):
-        await journal.finalize(created, *build_ending(work, "second"))
-    assert (await journal.read_request("r1")).events == ["first"]
+        await journal.finalize_request(created, *build_ending(work, "second"))
+    assert (await journal.read_request("r1", "acme")).events == ["first"]
     assert await list_keys(store, keys.WORK) == []
 
 
 async def test_delayed_create_does_not_revive_a_finished_request(journal):
     await finish_request(journal, build_work())
     with pytest.raises(OwnershipLostError):
-        await journal.create(build_work(), RECORD, b"")
-    assert isinstance(await journal.read_request("r1"), Outcome)
+        await journal.create_request(build_work(), RECORD, b"")
+    assert isinstance(await journal.read_request("r1", "acme"), Outcome)
 
 
 async def test_ended_session_can_write_nothing(journal, store):
     work = build_work()
-    created = await journal.create(work, RECORD, b"")
+    created = await journal.create_request(work, RECORD, b"")
     await end_session(store, b"a")
     with pytest.raises(OwnershipLostError):
-        await journal.create(build_work("r2"), RECORD, b"")
+        await journal.create_request(build_work("r2"), RECORD, b"")
     with pytest.raises(OwnershipLostError):
-        await journal.update(created, replace(RECORD, attempt=2))
+        await journal.update_record(created, replace(RECORD, attempt=2))
     with pytest.raises(OwnershipLostError):
-        await journal.finalize(created, *build_ending(work))
+        await journal.finalize_request(created, *build_ending(work))
 
 
 async def test_only_a_dead_session_loses_its_request(journal, store):
-    created = await journal.create(build_work(), RECORD, b"")
+    created = await journal.create_request(build_work(), RECORD, b"")
     with pytest.raises(OwnershipLostError):
-        await journal.claim(created, "b")
+        await journal.claim_request(created, "b", 0.0)
     await end_session(store, b"a")
-    claimed, work = await journal.claim(created, "b")
+    claimed, work = await journal.claim_request(created, "b", 0.0)
     assert (claimed.record.owner, work) == ("b", build_work())
     assert claimed.revision > created.revision
 
 
 async def test_idempotency_key_belongs_to_the_first_request_even_after_a_delete(journal):
     await finish_request(journal, build_work("r1", b"key"))
-    await journal.erase(await journal.read_request("r1"))
+    await journal.erase_outcome(await journal.read_request("r1", "acme"))
     with pytest.raises(DuplicateKeyError):
-        await journal.create(build_work("r2", b"key"), RECORD, b"body")
-    tombstone = await journal.read_request((await journal.read_claim(b"key")).request_id)
+        await journal.create_request(build_work("r2", b"key"), RECORD, b"body")
+    tombstone = await journal.read_request((await journal.read_claim(b"key")).request_id, "acme")
     assert (tombstone.is_deleted, tombstone.events) == (True, [])
 
 
 async def test_outcome_and_key_expire_together_and_usage_stays(journal, store):
     await finish_request(journal, build_work("r1", b"key"), finished_at=200.0)
-    await journal.create(build_work("unfinished"), RECORD, b"")
-    await retention.seal_receipts(store, RECEIPTS)
-    await retention.expire_batches(store, finished_before=200.0)
-    assert await journal.read_request("r1")
-    await retention.expire_batches(store, finished_before=201.0)
-    assert await journal.read_request("r1") is None
+    await journal.create_request(build_work("unfinished"), RECORD, b"")
+    await batch_usage(store)
+    await expire_batches(store, ExpiryBound(0.0))
+    assert await journal.read_request("r1", "acme")
+    await expire_batches(store, ExpiryBound(1.0))
+    assert await journal.read_request("r1", "acme") is None
     assert await journal.read_claim(b"key") is None
-    assert await journal.read_request("unfinished") == RECORD
-    records, _ = await retention.read_usage(store, 0, 10)
+    assert (await journal.read_request("unfinished", "acme")).record == RECORD
+    records, _ = await read_usage(store)
     assert [usage.request_id for usage in records] == ["r1"]
 
 
@@ -108,12 +113,12 @@ async def test_usage_cursor_yields_each_outcome_once(journal, store, seed):
     for request_id in request_ids:
         await finish_request(journal, build_work(request_id))
         if rng.random() < 0.4 or request_id == request_ids[-1]:
-            await retention.seal_receipts(store, RECEIPTS)
+            await batch_usage(store)
         if rng.random() < 0.3:
-            records, cursor = await retention.read_usage(store, cursor, rng.randint(1, 3))
+            records, cursor = await read_usage(store, cursor)
             exported += records
-            await retention.discard_usage(store, cursor)
-    exported += (await retention.read_usage(store, cursor, 100))[0]
+            await discard_usage(store, cursor)
+    exported += (await read_usage(store, cursor))[0]
     assert sorted(usage.request_id for usage in exported) == sorted(request_ids)
 
 
@@ -123,21 +128,21 @@ def test_format_version_1_still_decodes():
 
 
 def test_unknown_format_version_is_named():
-    with pytest.raises(ValueError, match="format version 2"):
-        decode_value(b"\x02" + encode_value(RECORD)[1:], Record)
+    with pytest.raises(CorruptValueError, match="format version 3"):
+        decode_value(b"\x03" + encode_value(RECORD)[1:], Record)
 
 
 async def test_accepted_request_finishes_in_a_store_that_is_above_its_quota(journal, tmp_path):
     work = build_work()
-    current = await journal.create(work, RECORD, b"")
+    current = await journal.create_request(work, RECORD, b"")
     full_store = await open_store(JournalConfig(tmp_path / "journal.db", quota_bytes=1))
-    full_journal = RequestJournal(full_store)
+    full_journal = create_journal(full_store)
     with pytest.raises(StoreFullError):
-        await full_journal.create(build_work("r2"), RECORD, b"")
-    current = await full_journal.update(current, replace(RECORD, attempt=2))
-    await full_journal.finalize(current, *build_ending(work))
-    await retention.seal_receipts(full_store, RECEIPTS)
-    await retention.expire_batches(full_store, finished_before=201.0)
+        await full_journal.create_request(build_work("r2"), RECORD, b"")
+    current = await full_journal.update_record(current, replace(RECORD, attempt=2))
+    await full_journal.finalize_request(current, *build_ending(work))
+    await batch_usage(full_store)
+    await expire_batches(full_store, ExpiryBound(1.0))
     for prefix in (keys.WORK, keys.OUTCOME, keys.PACK):
         assert await list_keys(full_store, prefix) == []
     await full_store.close()

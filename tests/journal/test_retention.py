@@ -5,17 +5,17 @@ import random
 
 import pytest
 
-from hearthline.journal import keys, retention
+from hearthline.journal import keys
+from hearthline.journal.batches import ExpiryBatch, get_batch_key
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.packs import Packing
-from hearthline.journal.records import Receipt, Record, UsageRecord, encode_value
-from hearthline.journal.requests import RequestJournal
+from hearthline.journal.expiry import ExpiryBound, expire_batches
+from hearthline.journal.records import PendingUsage, Record, UsageRecord, encode_value
 from hearthline.journal.scans import split_prefix
 from hearthline.journal.store import KeyRange, Transaction, select_prefix
 from hearthline.journal.stores import open_store
+from hearthline.journal.usage_export import UsageReader, discard_usage, read_usage_backlog
 from hearthline.protocol.request_ids import format_request_id
-
-NOW = 1_800_000_000.0
+from tests.support.records import NOW, batch_usage, create_journal, read_usage
 
 
 class ObservedStore:
@@ -58,15 +58,18 @@ def build_request_ids():
     return [format_request_id(*origin, rng.randbytes(16), "acme") for origin in origins]
 
 
-def build_receipt(request_id, finished_at=NOW):
-    return Receipt(UsageRecord(request_id, "acme", "m", None, finished_at, "completed"))
+def build_pending_usage(request_id, finished_at=NOW):
+    return PendingUsage(UsageRecord(request_id, "acme", "m", None, finished_at, "completed"))
 
 
 async def put_batches(store, numbers):
     """Batch `n` has one outcome, which finished at time `n`."""
     puts = [(keys.NEXT_BATCH, encode_value(numbers.stop))]
     for number in numbers:
-        puts += retention.encode_batch(number, [build_receipt(f"r{number}", number)], Packing())
+        usage = [build_pending_usage(f"r{number}", number).usage]
+        expiry = ExpiryBatch(0.0, [keys.OUTCOME + b"r%d" % number], number)
+        puts.append((get_batch_key(keys.USAGE_BATCH, number), encode_value(usage)))
+        puts.append((get_batch_key(keys.EXPIRY_BATCH, number), encode_value(expiry)))
         puts.append((keys.OUTCOME + b"r%d" % number, b""))
     await store.put_all(puts)
 
@@ -75,25 +78,28 @@ async def put_batches(store, numbers):
 async def test_scan_yields_each_record_once_whatever_the_clock(store, now):
     request_ids, value = build_request_ids(), encode_value(Record("a", 1, None))
     await store.put_all([(keys.RECORD + name.encode(), value) for name in request_ids])
-    pages = RequestJournal(store).scan_records("denver", now)
+    pages = create_journal(store).scan_records("denver", now)
     assert sorted([r.request_id async for page in pages for r in page]) == sorted(request_ids)
     if now == NOW:
         assert store.max_visited_count < 300
 
 
-async def test_competing_routers_seal_each_receipt_once(store):
+async def test_competing_routers_batch_each_record_once(store):
     request_ids = build_request_ids()
     await store.put_all(
-        [(keys.RECEIPT + name.encode(), encode_value(build_receipt(name))) for name in request_ids]
+        [
+            (keys.PENDING_USAGE + name.encode(), encode_value(build_pending_usage(name)))
+            for name in request_ids
+        ]
     )
 
-    async def seal_all(now):
-        while await store.count_keys(keys.RECEIPT):
-            for key_range in split_prefix(keys.RECEIPT, "denver", now):
-                await retention.seal_receipts(store, key_range)
+    async def batch_all(now):
+        while await store.count_keys(keys.PENDING_USAGE):
+            for key_range in split_prefix(keys.PENDING_USAGE, "denver", now):
+                await batch_usage(store, key_range)
 
-    await asyncio.gather(seal_all(NOW), seal_all(NOW), seal_all(NOW - 3))
-    records, _ = await retention.read_usage(store, 0, 1000)
+    await asyncio.gather(batch_all(NOW), batch_all(NOW), batch_all(NOW - 3))
+    records, _ = await read_usage(store)
     assert sorted(usage.request_id for usage in records) == sorted(request_ids)
 
 
@@ -103,22 +109,22 @@ async def test_backlog_is_found_with_short_reads(store, start_cursor, batch_coun
     end_cursor = start_cursor + batch_count
     await put_batches(store, range(start_cursor, end_cursor))
     oldest_finished_at = start_cursor if batch_count else None
-    backlog = await retention.read_usage_backlog(store)
+    backlog = await read_usage_backlog(store)
     assert backlog == (start_cursor, end_cursor, oldest_finished_at)
 
     cursor = start_cursor + batch_count * 2 // 3
-    await retention.discard_usage(store, cursor)
-    assert (await retention.read_usage_backlog(store)).start_cursor == cursor
+    await discard_usage(store, cursor)
+    assert (await read_usage_backlog(store)).start_number == cursor
     assert await store.count_keys(keys.USAGE_BATCH) == end_cursor - cursor
-    records, _ = await retention.read_usage(store, cursor, 8)
+    records = await (await UsageReader.open(store, cursor)).read_records()
     assert [usage.finished_at for usage in records] == list(range(cursor, end_cursor)[:8])
     assert store.max_visited_count <= 256
 
 
 async def test_competing_routers_expire_only_what_is_due(store):
     await put_batches(store, range(5000, 7000))
-    await asyncio.gather(*(retention.expire_batches(store, at) for at in (5100, 5300, 5300)))
-    await retention.expire_batches(store, 5300)
+    await asyncio.gather(*(expire_batches(store, ExpiryBound(at)) for at in (5100, 5300, 5300)))
+    await expire_batches(store, ExpiryBound(5300))
     assert await store.count_keys(keys.OUTCOME) == 1700
     assert await store.count_keys(keys.EXPIRY_BATCH) == 1700
     assert store.max_visited_count <= 256

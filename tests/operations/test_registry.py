@@ -1,15 +1,24 @@
 """The registry's changes, on a real store."""
 
 import asyncio
+import contextlib
 import copy
 import random
 
 import pytest
 
+from hearthline.journal import keys, registry_client, registry_log
 from hearthline.journal import registry as changes
-from hearthline.journal.registry import Registry, RegistryError, read_registry, update_registry
+from hearthline.journal.records import decode_value, encode_value
+from hearthline.journal.registry import Registry, RegistryError
+from hearthline.journal.registry_client import RegistryClient
+from hearthline.journal.sessions import Member
 from hearthline.journal.sqlite_store import SqliteStore
+from hearthline.journal.state import JournalState
+from hearthline.journal.store import Transaction
 from hearthline.protocol.credentials import hash_secret
+from hearthline.runtime import Runtime
+from tests.support.records import DelayingStore, read_all_entries, restore_entries
 
 
 @pytest.fixture
@@ -19,8 +28,21 @@ async def store(tmp_path):
     await store.close()
 
 
-async def commit_change(store, change):
-    return await update_registry(store, lambda registry: change.apply(registry, 0.0))
+def create_client(store):
+    return RegistryClient(store, JournalState(), Runtime())
+
+
+async def commit_change(client, change):
+    await client.update(lambda registry: change.apply(registry, 0.0))
+
+
+async def read_registry(store):
+    await (client := create_client(store)).refresh()
+    return client.current
+
+
+async def write_format_1(store, registry):
+    await store.transact(Transaction(puts=[(keys.FORMAT_1_REGISTRY, encode_value(registry))]))
 
 
 def draw_change(rng):
@@ -58,29 +80,115 @@ def test_changes_are_idempotent_and_never_undo_a_revocation(seed):
 
 async def test_concurrent_changes_are_all_kept(store):
     names = [f"tenant-{index}" for index in range(20)]
-    await asyncio.gather(*(commit_change(store, changes.CreateTenant(name)) for name in names))
-    current = await read_registry(store)
-    assert set(current.registry.tenants) == set(names)
-    assert await read_registry(store, current) is current
+    await asyncio.gather(
+        *(commit_change(create_client(store), changes.CreateTenant(name)) for name in names)
+    )
+    assert set((await read_registry(store)).tenants) == set(names)
 
 
 async def test_one_of_several_concurrent_redemptions_wins(store):
-    await commit_change(store, changes.AddToken("home", "digest", 10.0))
+    await commit_change(create_client(store), changes.AddToken("home", "digest", 10.0))
 
     def redeem_token(public_key, now=1.0):
-        return update_registry(store, lambda r: r.redeem_token("digest", public_key, now))
+        return create_client(store).update(lambda r: r.redeem_token("digest", public_key, now))
 
     keys = [bytes([index]) for index in range(5)]
     results = await asyncio.gather(*map(redeem_token, keys), return_exceptions=True)
-    (winner,) = [k for k, result in zip(keys, results, strict=True) if isinstance(result, Registry)]
+    (winner,) = [k for k, result in zip(keys, results, strict=True) if result is None]
     await redeem_token(winner)
     with pytest.raises(RegistryError, match="expired"):
         await redeem_token(winner, now=10.0)
 
 
-async def test_full_registry_still_accepts_revocations(store, monkeypatch):
-    await commit_change(store, changes.CreateTenant("first"))
-    monkeypatch.setattr(changes, "MAX_REGISTRY_BYTES", 10)
+@pytest.mark.parametrize("format_version", [1, 2])
+async def test_full_registry_still_accepts_revocations(store, monkeypatch, format_version):
+    if format_version == 1:
+        await write_format_1(store, Registry())
+    await commit_change(client := create_client(store), changes.CreateTenant("first"))
+    monkeypatch.setattr(registry_log, "MAX_FORMAT_1_BYTES", 10)
+    monkeypatch.setattr(registry_client, "MAX_GRANT_COUNT", 1 if format_version == 2 else 9)
     with pytest.raises(RegistryError, match="exceed"):
-        await commit_change(store, changes.CreateTenant("second"))
-    assert (await commit_change(store, changes.RevokeHome("home"))).revoked_homes == {"home"}
+        await commit_change(client, changes.CreateTenant("second"))
+    await commit_change(client, changes.RevokeHome("home"))
+    assert (await read_registry(store)).revoked_homes == {"home"}
+
+
+@pytest.mark.parametrize("seed", range(4))
+async def test_every_copy_equals_a_model_through_the_switch_and_log_truncation(
+    store, monkeypatch, seed
+):
+    monkeypatch.setattr(registry_log, "LOG_LENGTH", 3)
+    rng, model, upgrades = random.Random(seed), Registry(), []
+    await write_format_1(store, model)
+    clients = [create_client(DelayingStore(store, rng)) for _ in range(4)]
+    for index in range(80):
+        change, client = draw_change(rng), rng.choice(clients)
+        if index in (20, 21):
+            upgrades.append(asyncio.create_task(rng.choice(clients).upgrade_format()))
+        with contextlib.suppress(RegistryError):
+            change.apply(model, 0.0)
+        with contextlib.suppress(RegistryError):
+            await commit_change(client, change)
+        assert client.current == model
+    await asyncio.gather(*upgrades)
+    assert await read_registry(store) == model
+    assert registry_log.FORMAT_2_MARKER in [entry.value for entry in await read_all_entries(store)]
+
+
+async def test_format_stays_1_while_an_older_router_has_a_session(store):
+    session_key, client = keys.SESSION + b"old.1", create_client(store)
+    await store.transact(Transaction(puts=[(session_key, encode_value(Member("old", "", True)))]))
+    await commit_change(client, changes.RevokeHome("home"))
+    with pytest.raises(RegistryError, match="routers old still run"):
+        await client.upgrade_format()
+    value, _ = (entry.value for entry in await read_all_entries(store))
+    assert (value[0], decode_value(value, dict)) == (1, {"revoked_homes": ["home"]})
+
+
+@pytest.mark.parametrize("backup_format", [None, 1, 2])
+@pytest.mark.parametrize("should_upgrade", [False, True])
+async def test_restore_undoes_no_revocation_that_a_router_knows(
+    store, backup_format, should_upgrade
+):
+    if backup_format != 2:
+        await write_format_1(store, Registry())
+    client, digest = create_client(store), hash_secret("key")
+    await commit_change(client, changes.CreateTenant("a"))
+    await commit_change(client, changes.AddKey("a", digest))
+    backup = await read_all_entries(store) if backup_format else []
+    await commit_change(client, changes.RevokeKey(digest))
+    if should_upgrade:
+        await client.upgrade_format()
+    await commit_change(client, changes.RevokeHome("home"))
+
+    await restore_entries(store, backup)
+    for change in (
+        changes.CreateTenant("a"),
+        changes.AddKey("a", digest),
+        changes.CreateTenant("b"),
+        changes.CreateTenant("c"),
+    ):
+        await commit_change(create_client(store), change)
+    await client.refresh()
+    assert client.current.api_keys[digest].is_revoked
+    await client.write_missing_entries()
+    registry = await read_registry(store)
+    assert registry == client.current
+    assert (set(registry.tenants), registry.revoked_homes) == ({"a", "b", "c"}, {"home"})
+    assert registry.api_keys[digest].is_revoked
+
+
+async def test_condition_fails_once_its_entry_changes(store):
+    client = create_client(store)
+
+    async def check_condition():
+        return (
+            await store.transact(Transaction([client.get_condition("tenants", "a")]))
+        ).is_applied
+
+    for change in (changes.CreateTenant("a"), changes.UpdateTenant("a", 2.0)):
+        await client.refresh()
+        await commit_change(create_client(store), changes.RevokeHome(type(change).__name__))
+        assert await check_condition()
+        await commit_change(create_client(store), change)
+        assert not await check_condition()

@@ -3,26 +3,89 @@
 import contextlib
 
 from hearthline.journal import keys
+from hearthline.journal.batching import UsageBatcher
+from hearthline.journal.clock import ClockReading
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.records import Mode, Outcome, Prompt, Record, RequestInfo, UsageRecord, Work
+from hearthline.journal.records import (
+    Mode,
+    Outcome,
+    Prompt,
+    Record,
+    RequestInfo,
+    UsageRecord,
+    Work,
+    encode_value,
+)
+from hearthline.journal.requests import RequestJournal
+from hearthline.journal.sessions import Member
+from hearthline.journal.state import JournalState
 from hearthline.journal.store import Transaction, select_prefix
 from hearthline.journal.stores import open_store
+from hearthline.journal.usage_export import UsageReader
 
+RETENTION_S = 3600.0
 RECORD = Record("a", 1, "home-1")
-RECEIPTS = select_prefix(keys.RECEIPT, 250)
+NOW = 1_800_000_000.0
+
+
+def build_id(index):
+    """Request `index` is created that many milliseconds after `NOW`."""
+    return format_request_id("denver", NOW + index / 1000, index.to_bytes(16), "acme")
+
+
+class DelayingStore:
+    """Lets a random number of other transactions go first."""
+
+    def __init__(self, store, rng):
+        self._store, self._rng = store, rng
+
+    async def transact(self, transaction):
+        for _ in range(self._rng.randrange(4)):
+            await self._store.transact(Transaction())
+        return await self._store.transact(transaction)
+
+
+def create_journal(store, format_version=2):
+    return RequestJournal(store, JournalState(format_version=format_version))
+
+
+async def batch_usage(store, key_range=None, format_version=2):
+    batcher = UsageBatcher(store, JournalState(format_version=format_version), RETENTION_S)
+    await batcher.batch_usage(key_range or select_prefix(keys.PENDING_USAGE, 250))
+
+
+async def set_journal_time(store, time_s, *journals):
+    await store.transact(Transaction(puts=[(keys.CLOCK, encode_value(ClockReading(time_s)))]))
+    for journal in journals:
+        journal.state.time_s = time_s
+
+
+async def read_usage(store, cursor=None):
+    reader, records = await UsageReader.open(store, cursor), []
+    while reader.has_more:
+        records += await reader.read_records()
+    return records, await reader.read_cursor()
 
 
 @contextlib.asynccontextmanager
 async def open_store_with_sessions(directory):
     store = await open_store(JournalConfig(sqlite_path=directory / "journal.db"))
-    await store.transact(Transaction(puts=[(keys.SESSION + name, b"") for name in (b"a", b"b")]))
+    member = encode_value(Member("router", "", format_version=2))
+    await store.transact(Transaction(puts=[(keys.SESSION + name, member) for name in (b"a", b"b")]))
     yield store
     await store.close()
 
 
-def build_work(request_id="r1", idempotency_hash=b""):
+def build_work(request_id="r1", idempotency_hash=b"", **fields):
     info = RequestInfo(
-        request_id, "acme", "m", 100.0, 800, Mode.STREAMING, idempotency_hash=idempotency_hash
+        request_id,
+        "acme",
+        "m",
+        100.0,
+        800,
+        Mode.STREAMING,
+        idempotency_hash=idempotency_hash,
+        **fields,
     )
     return Work(info, Prompt(b"the prompt", 3, []))
 
@@ -39,5 +102,14 @@ async def list_keys(store, prefix):
 
 
 async def finish_request(journal, work, finished_at=200.0):
-    current = await journal.create(work, RECORD, b"body")
-    await journal.finalize(current, *build_ending(work, finished_at=finished_at))
+    current = await journal.create_request(work, RECORD, b"body")
+    await journal.finalize_request(current, *build_ending(work, finished_at=finished_at))
+
+
+async def read_all_entries(store):
+    return (await store.transact(Transaction(reads=[KeyRange(b"\0", b"\xff", 2000)]))).entries
+
+
+async def restore_entries(store, entries):
+    await store.transact(Transaction(deletes=[e.key for e in await read_all_entries(store)]))
+    await store.transact(Transaction(puts=[(entry.key, entry.value) for entry in entries]))

@@ -88,6 +88,11 @@ class Result(msgspec.Struct, frozen=True):
     """The revision of the puts, if any were applied. Under one `cluster_id`, it only grows."""
     entries: Sequence[Entry] = ()
     """The existing keys among `reads` or `conflict_reads`, in the order requested."""
+    cluster_id: int = 0
+    """Changes with each bootstrap, restore and forced recovery, which can lose commits.
+
+    Revisions and counters are comparable only under one cluster ID. It is unsigned, of 64 bits.
+    """
 
     def find_entry(self, key: bytes) -> Entry | None:
         for entry in self.entries:
@@ -98,12 +103,6 @@ class Result(msgspec.Struct, frozen=True):
     def get_revision(self, key: bytes) -> int:
         """Return the revision of a key that was read, or `ABSENT`."""
         return entry.revision if (entry := self.find_entry(key)) else ABSENT
-
-    cluster_id: int = 0
-    """Changes with each bootstrap, restore and forced recovery, which can lose commits.
-
-    Revisions and counters are comparable only under one cluster ID. It is unsigned, of 64 bits.
-    """
 
 
 class StoreStatus(msgspec.Struct, frozen=True):

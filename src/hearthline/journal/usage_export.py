@@ -19,7 +19,7 @@ from hearthline.journal.batches import (
     read_batches,
 )
 from hearthline.journal.records import CorruptValueError, UsageRecord
-from hearthline.journal.store import Store, Transaction
+from hearthline.journal.store import Result, Store, Transaction
 
 _FORMAT_2_CURSOR_OFFSET = 10**15
 """A lower cursor is a batch number of format 1. Cursors stay below 2**53 for JSON parsers."""

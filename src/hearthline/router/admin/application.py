@@ -40,7 +40,7 @@ _logger = logging.getLogger(__name__)
 def create_admin_application(router: Router) -> web.Application:
     check_access = create_access_middleware(lambda: router.config, _PUBLIC_PATHS)
     application = web.Application(
-        middlewares=[check_access, _convert_errors], client_max_size=_MAX_BODY_BYTES
+        middlewares=[check_access, convert_errors], client_max_size=_MAX_BODY_BYTES
     )
     application.on_response_prepare.append(_add_response_headers)
     application.add_routes(_Endpoints(router).list_routes())
@@ -133,7 +133,7 @@ async def _add_response_headers(request: web.Request, response: web.StreamRespon
 
 
 @web.middleware
-async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+async def convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         return await handler(request)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from hearthline.journal.registry import Registry, Tenant
+from hearthline.journal.registry import ApiKey, Registry, Tenant
 from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
@@ -14,19 +14,17 @@ class Tenants:
         self.is_loaded = False
         """Until the registry has been read, any key might be a revoked one."""
         self._by_name: dict[str, Tenant] = {}
-        self._names_by_key_hash: dict[str, str] = {}
+        self._api_keys: dict[str, ApiKey] = {}
         self._buckets: defaultdict[str, TokenBucket] = defaultdict(TokenBucket)
 
     def apply_registry(self, registry: Registry) -> None:
         self.is_loaded = True
         self._by_name = registry.tenants
-        self._names_by_key_hash = {
-            digest: key.tenant for digest, key in registry.api_keys.items() if not key.is_revoked
-        }
+        self._api_keys = registry.api_keys
 
     def authenticate(self, api_key: str) -> str:
-        if name := self._names_by_key_hash.get(hash_secret(api_key)):
-            return name
+        if (key := self._api_keys.get(hash_secret(api_key))) and not key.is_revoked:
+            return key.tenant
         if not self.is_loaded:
             raise RequestError(failures.JOURNAL_UNAVAILABLE)
         raise RequestError(failures.INVALID_API_KEY)

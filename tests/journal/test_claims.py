@@ -1,0 +1,89 @@
+"""An idempotency key behaves the same in a bucket as under its own key."""
+
+import asyncio
+import itertools
+import random
+
+import pytest
+
+from hearthline.journal import keys
+from hearthline.journal.expiry import ExpiryBound, expire_batches
+from hearthline.journal.requests import ConditionFailedError, DuplicateKeyError
+from hearthline.journal.store import ABSENT, StoreStatus, Transaction
+from tests.support.records import (
+    RECORD,
+    RETENTION_S,
+    DelayingStore,
+    batch_usage,
+    build_id,
+    build_work,
+    create_journal,
+    finish_request,
+    list_keys,
+    set_journal_time,
+)
+
+
+def build_hash(index):
+    """All hashes fall into two buckets."""
+    return index.to_bytes(4) + bytes(27) + bytes([index % 2])
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_key_has_one_request_while_claims_move_into_buckets(store, seed):
+    delaying_store = DelayingStore(store, rng := random.Random(seed))
+    journal, counter, winners = create_journal(delaying_store), itertools.count(), {}
+
+    async def submit_all():
+        for key_hash in map(build_hash, rng.sample(range(25), 25)):
+            request_id = build_id(next(counter))
+            try:
+                await finish_request(journal, build_work(request_id, key_hash))
+            except DuplicateKeyError:
+                request_id = (await journal.read_claim(key_hash)).request_id
+            assert winners.setdefault(key_hash, request_id) == request_id
+
+    submissions = asyncio.gather(*(submit_all() for _ in range(4)))
+    while not submissions.done():
+        await asyncio.gather(batch_usage(delaying_store), batch_usage(store))
+    await submissions
+    await batch_usage(store)
+    assert await list_keys(store, keys.IDEMPOTENCY) == []
+    assert len(await list_keys(store, keys.CLAIM_BUCKET)) == 2
+
+
+async def test_claims_of_one_bucket_expire_separately(journal, store):
+    for index, time_s in ((0, 0.0), (2, 1000.0)):
+        await set_journal_time(store, time_s, journal)
+        await finish_request(journal, build_work(f"r{index}", build_hash(index)))
+        await batch_usage(store)
+    await set_journal_time(store, RETENTION_S, journal)
+    assert await journal.read_claim(build_hash(0))
+    await set_journal_time(store, RETENTION_S + 2, journal)
+    await expire_batches(store, ExpiryBound(2))
+    await journal.create_request(build_work("again", build_hash(0)), RECORD, b"")
+    assert (await journal.read_claim(build_hash(2))).request_id == "r2"
+    await expire_batches(store, ExpiryBound(1002))
+    assert await list_keys(store, keys.CLAIM_BUCKET) == []
+    assert (await journal.read_claim(build_hash(0))).request_id == "again"
+
+
+async def test_create_requires_the_callers_conditions(journal, store):
+    work = build_work("r1", build_hash(0))
+    revision = (await store.transact(Transaction(puts=[(b"table", b"")]))).revision
+    with pytest.raises(ConditionFailedError):
+        await journal.create_request(work, RECORD, b"", conditions=[(b"table", ABSENT)])
+    assert await journal.read_claim(build_hash(0)) is None
+    await journal.create_request(work, RECORD, b"", conditions=[(b"table", revision)])
+
+
+async def test_tenant_with_large_outcomes_cannot_fill_the_journal(journal, store):
+    rng, quota_bytes = random.Random(1), 4_000_000
+    for index in itertools.count():
+        used_bytes = (await store.get_status()).used_bytes
+        journal.space.update_limit(StoreStatus(used_bytes, quota_bytes), router_count=1)
+        if not journal.space.has_space("acme"):
+            break
+        await finish_request(journal, build_work(f"r{index}", api_context=rng.randbytes(50_000)))
+    assert journal.space.has_space("other")
+    assert 0.6 < used_bytes / quota_bytes < 0.7
