@@ -1,7 +1,6 @@
 import pytest
 
-from hearthline.journal.requests import RequestJournal
-from tests.support.records import open_store_with_sessions
+from tests.support.records import create_journal, open_store_with_sessions
 
 
 @pytest.fixture
@@ -12,4 +11,4 @@ async def store(tmp_path):
 
 @pytest.fixture
 def journal(store):
-    return RequestJournal(store)
+    return create_journal(store)

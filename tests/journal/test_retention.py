@@ -67,7 +67,7 @@ async def put_batches(store, numbers):
     puts = [(keys.NEXT_BATCH, encode_value(numbers.stop))]
     for number in numbers:
         usage = [build_pending_usage(f"r{number}", number).usage]
-        expiry = ExpiryBatch(0.0, [keys.OUTCOME + b"r%d" % number], number)
+        expiry = ExpiryBatch(0.0, [keys.OUTCOME + b"r%d" % number], number + 0.5)
         puts.append((get_batch_key(keys.USAGE_BATCH, number), encode_value(usage)))
         puts.append((get_batch_key(keys.EXPIRY_BATCH, number), encode_value(expiry)))
         puts.append((keys.OUTCOME + b"r%d" % number, b""))

@@ -19,9 +19,10 @@ from hearthline.journal.records import (
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Member
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import Transaction, select_prefix
+from hearthline.journal.store import KeyRange, Transaction, select_prefix
 from hearthline.journal.stores import open_store
 from hearthline.journal.usage_export import UsageReader
+from hearthline.protocol.request_ids import format_request_id
 
 RETENTION_S = 3600.0
 RECORD = Record("a", 1, "home-1")

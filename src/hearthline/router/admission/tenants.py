@@ -33,6 +33,11 @@ class Tenants:
         tenant = self._by_name.get(name)
         return tenant.weight if tenant else 1.0
 
+    def get_rate_limit(self, name: str) -> float:
+        """Return requests per second in this metro, or 0 for no limit."""
+        tenant = self._by_name.get(name)
+        return tenant.requests_per_s if tenant else 0.0
+
     def take_rate_token(self, name: str, router_count: int, now: float) -> bool:
         """Apply this router's equal part of the tenant's limit, with one second of burst."""
         tenant = self._by_name.get(name)
