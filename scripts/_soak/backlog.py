@@ -13,21 +13,23 @@ import msgspec
 
 from _soak.exporter import EXPORT_INTERVAL_S
 from hearthline.config import ConfigError
-from hearthline.journal import keys, retention
+from hearthline.journal import keys
+from hearthline.journal.batches import ExpiryBatch, get_batch_key
+from hearthline.journal.clock import decode_reading
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.etcd.security import create_client_context
-from hearthline.journal.packs import PACK_INTERVAL_MS, Packing, encode_packs
+from hearthline.journal.packs import PACK_INTERVAL_MS, encode_packs
 from hearthline.journal.records import (
     Mode,
     Outcome,
-    Receipt,
     RequestInfo,
     UsageRecord,
     encode_value,
 )
 from hearthline.journal.scans import PAGE_SIZE
-from hearthline.journal.store import StoreFullError, StoreUnavailableError
+from hearthline.journal.store import StoreFullError, StoreUnavailableError, Transaction
+from hearthline.journal.stores import open_store
 from hearthline.protocol.events import Chunk
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
 from hearthline.testbed.fake_engine.config import MODEL
@@ -86,13 +88,12 @@ class Backlog:
         records = self.build_usage(number, self.ids_end_at)
         return encode_packs((r.request_id, encode_value(build_outcome(r))) for r in records)
 
-    def build_batch_puts(self, end_at, number):
+    def build_batch_puts(self, end_at, end_journal_s, number):
         records = self.build_usage(number, end_at)
-        packing = Packing(
-            [(keys.OUTCOME + usage.request_id.encode(), 0) for usage in records],
-            encode_packs((usage.request_id, b"") for usage in records),
-        )
-        usage_put, expiry_put = retention.encode_batch(number, list(map(Receipt, records)), packing)
+        pack_keys = [key for key, _ in encode_packs((each.request_id, b"") for each in records)]
+        expiry = ExpiryBatch(0.0, pack_keys, end_journal_s - self.get_age_s(number))
+        usage_put = get_batch_key(keys.USAGE_BATCH, number), encode_value(records)
+        expiry_put = get_batch_key(keys.EXPIRY_BATCH, number), encode_value(expiry)
         is_exported = self.get_age_s(number) > EXPORT_INTERVAL_S
         puts = [expiry_put] if is_exported else [usage_put, expiry_put]
         if number == self.batch_count - 1:
@@ -141,6 +142,13 @@ def write_batches(journal, build_puts, numbers):
             time.sleep(random.random())
 
 
+async def read_journal_time(journal):
+    store = await open_store(journal)
+    result = await store.transact(Transaction(reads=[keys.CLOCK]))
+    await store.close()
+    return decode_reading(result.find_entry(keys.CLOCK)).time_s
+
+
 async def fill_store(backlog):
     """Return at about the time when the oldest outcome expires."""
     loop, count = asyncio.get_running_loop(), backlog.batch_count
@@ -154,5 +162,6 @@ async def fill_store(backlog):
 
         await write_in_parallel(backlog.build_pack_puts)
         end_at = time.time() + count / BATCH_FILL_PER_S
-        await write_in_parallel(functools.partial(backlog.build_batch_puts, end_at))
+        end_journal_s = await read_journal_time(backlog.journal) + count / BATCH_FILL_PER_S
+        await write_in_parallel(functools.partial(backlog.build_batch_puts, end_at, end_journal_s))
     await asyncio.sleep(end_at - time.time())

@@ -9,10 +9,8 @@ from aiohttp.typedefs import Handler
 from prometheus_client import ProcessCollector
 from prometheus_client.aiohttp import make_aiohttp_handler
 
-from hearthline.journal.etcd.watermark import WATERMARK_PATH
 from hearthline.journal.registry import Change, RegistryError
 from hearthline.journal.store import StoreUnavailableError
-from hearthline.journal.stores import add_watermark_route
 from hearthline.journal.usage_export import CursorDeletedError, CursorMismatchError
 from hearthline.protocol.credentials import AUTHORITY_FILE
 from hearthline.router.admin.access import create_access_middleware
@@ -27,7 +25,7 @@ _DASHBOARD_FILES = {
     "/dashboard.css": ("dashboard.css", "text/css"),
     "/dashboard.js": ("dashboard.js", "text/javascript"),
 }
-_PUBLIC_PATHS = frozenset({"/status", "/metrics", WATERMARK_PATH, *_DASHBOARD_FILES})
+_PUBLIC_PATHS = frozenset({"/status", "/metrics", *_DASHBOARD_FILES})
 _RESPONSE_HEADERS = {
     "Cache-Control": "no-store",
     "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'",
@@ -44,7 +42,6 @@ def create_admin_application(router: Router) -> web.Application:
     )
     application.on_response_prepare.append(_add_response_headers)
     application.add_routes(_Endpoints(router).list_routes())
-    add_watermark_route(application, router.store)
     return application
 
 

@@ -1,0 +1,86 @@
+"""Corrupt values fail only their own requests, and a router never serves from a stale registry."""
+
+import asyncio
+import random
+
+import pytest
+
+from hearthline.journal import keys
+from hearthline.journal.corruption import count_corrupt_values
+from hearthline.journal.records import encode_value
+from hearthline.journal.registry import AddKey, CreateTenant, RevokeKey
+from hearthline.journal.store import Transaction
+from hearthline.protocol.credentials import hash_secret
+from hearthline.testbed.scenario import Journal
+from tests.support.journal_simulation import call_router, fetch_result, run_script
+from tests.support.simulator import METRO, create_cluster, submit_request
+
+PREFIXES = {name: value for name, value in vars(keys).items() if name.isupper()}
+CORRUPT_VALUES = (b"", b"\x01\xc1", b"\x81not zstd", b"\x7f\x80", encode_value("wrong type"))
+KEY_HASH = hash_secret("revoked")
+
+
+async def apply_changes(cluster, router_id, *changes):
+    def modify_registry(registry):
+        for change in changes:
+            change.apply(registry, 0.0)
+
+    await call_router(cluster, router_id, lambda router: router.registry.update(modify_registry))
+
+
+@pytest.mark.parametrize("name", PREFIXES)
+def test_metro_serves_and_expires_outcomes_after_corruption_of(name):
+    cluster, rng = create_cluster(journal=Journal(retention_s=8)), random.Random(name)
+    database, (first_id, second_id, _) = cluster.journals[METRO].database, cluster.routers
+
+    async def check_service():
+        await apply_changes(cluster, first_id, CreateTenant("a"), AddKey("a", KEY_HASH))
+        await apply_changes(cluster, first_id, RevokeKey(KEY_HASH))
+        records = [await submit_request(cluster, first_id, idempotency_key="batched")]
+        await asyncio.sleep(3)
+        records.append(await submit_request(cluster, first_id))
+        options = {"idempotency_key": "running", "is_background": True}
+        records.append(await submit_request(cluster, second_id, **options))
+        prefix = PREFIXES[name]
+        targets = [key for key in database.entries if key.startswith(prefix)] or [prefix + b"0"]
+        puts = [(k, rng.choice(CORRUPT_VALUES)) for k in (targets if b"/" in prefix else [prefix])]
+        database.apply_transaction(Transaction(puts=puts))
+        if name != "FORMAT_1_REGISTRY":
+            cluster.routers[second_id].kill()
+            cluster.routers[second_id].start()
+        await asyncio.sleep(3)
+        results = [await fetch_result(cluster, first_id, each.request_id) for each in records]
+        assert set(results) <= {"completed", "internal_error"}
+        if name in ("RECORD", "WORK", "PACK"):
+            assert results.count("internal_error") == 1 and count_corrupt_values()
+        assert await fetch_result(cluster, second_id, "", "revoked") == "invalid_api_key"
+        assert cluster.routers[second_id].router.registry.current.api_keys[KEY_HASH].is_revoked
+
+        request_id = (await submit_request(cluster, second_id, idempotency_key="new")).request_id
+        assert await fetch_result(cluster, first_id, request_id) == "completed"
+        await asyncio.sleep(15)
+        assert await fetch_result(cluster, first_id, request_id) == "request_expired"
+        assert not any(key.startswith((keys.RECORD, keys.WORK)) for key in database.entries)
+
+    run_script(cluster, check_service)
+
+
+def test_router_applies_a_revocation_before_it_serves_again():
+    cluster = create_cluster()
+    other_id, router_id, _ = cluster.routers
+    simulated = cluster.routers[router_id]
+
+    async def check_revocation():
+        await apply_changes(cluster, router_id, CreateTenant("a"), AddKey("a", KEY_HASH))
+        request_id = (await submit_request(cluster, other_id)).request_id
+        assert await fetch_result(cluster, router_id, request_id, "revoked") == "completed"
+        simulated.host.is_partitioned = True
+        await apply_changes(cluster, other_id, RevokeKey(KEY_HASH))
+        await asyncio.sleep(2)
+        simulated.host.is_partitioned = False
+        results = [
+            await fetch_result(cluster, router_id, request_id, "revoked") for _ in range(200)
+        ]
+        assert set(results) == {"journal_unavailable", "invalid_api_key"}
+
+    run_script(cluster, check_revocation)

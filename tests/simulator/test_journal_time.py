@@ -1,0 +1,106 @@
+"""No wall clock and no outage decides when an outcome or an idempotency key expires."""
+
+import asyncio
+
+import pytest
+
+from hearthline.journal import keys
+from hearthline.journal.batches import ExpiryBatch, get_batch_key
+from hearthline.journal.records import encode_value
+from hearthline.journal.registry import Registry
+from hearthline.journal.sessions import Member
+from hearthline.journal.store import Transaction
+from hearthline.router.cluster import registry_follower
+from hearthline.testbed.scenario import Journal
+from tests.support.journal_simulation import fetch_result, run_script
+from tests.support.simulator import METRO, create_cluster, submit_request
+
+RETENTION_S = 20
+
+
+def set_clock_offset(cluster, router_id, offset_s):
+    runtime = cluster.routers[router_id].process.runtime
+    runtime.get_wall_time = lambda: cluster.runtime.get_wall_time() + offset_s
+
+
+@pytest.mark.parametrize("offset_s", [-7200, 7200])
+@pytest.mark.parametrize("skewed_index", [0, 1])
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_retention_is_independent_of_a_routers_clock(offset_s, skewed_index, is_corrected):
+    """Router 0 maintains the journal, and router 1 accepts the request."""
+    cluster = create_cluster(journal=Journal(retention_s=RETENTION_S))
+    router_ids = list(cluster.routers)
+
+    async def submit_with_key():
+        options = {"idempotency_key": "key", "is_background": True}
+        return (await submit_request(cluster, router_ids[1], **options)).request_id
+
+    async def check_retention():
+        set_clock_offset(cluster, router_ids[skewed_index], offset_s * is_corrected)
+        request_id = await submit_with_key()
+        set_clock_offset(cluster, router_ids[skewed_index], offset_s * (not is_corrected))
+        assert await fetch_result(cluster, router_ids[2], request_id) == "completed"
+        await asyncio.sleep(RETENTION_S - 0.5)
+        assert await fetch_result(cluster, router_ids[2], request_id) == "completed"
+        assert await submit_with_key() == request_id
+        await asyncio.sleep(RETENTION_S)
+        assert await fetch_result(cluster, router_ids[2], request_id) != "completed"
+        assert await submit_with_key() not in (request_id, None)
+
+    run_script(cluster, check_retention)
+
+
+def test_journal_outage_consumes_no_retention():
+    cluster = create_cluster(journal=Journal(retention_s=RETENTION_S))
+    router_id, replicas = next(iter(cluster.routers)), cluster.journals[METRO].replicas.values()
+
+    async def check_retention():
+        finished = await submit_request(cluster, router_id)
+        await asyncio.sleep(4)
+        running = await submit_request(cluster, router_id, is_background=True)
+        for is_partitioned, duration_s in ((True, 2 * RETENTION_S), (False, RETENTION_S - 6)):
+            for replica in replicas:
+                replica.host.is_partitioned = is_partitioned
+            await asyncio.sleep(duration_s)
+        for record in (finished, running):
+            assert await fetch_result(cluster, router_id, record.request_id) == "completed"
+
+    run_script(cluster, check_retention)
+
+
+def test_outcomes_expire_while_a_full_disk_refuses_every_put():
+    cluster = create_cluster(journal=Journal(retention_s=RETENTION_S))
+    router_id, database = next(iter(cluster.routers)), cluster.journals[METRO].database
+
+    async def check_retention():
+        request_id = (await submit_request(cluster, router_id)).request_id
+        await asyncio.sleep(4)
+        database.is_quota_hard, database.quota_bytes = True, 1
+        await asyncio.sleep(RETENTION_S - 5)
+        assert await fetch_result(cluster, router_id, request_id) == "completed"
+        await asyncio.sleep(8)
+        assert await fetch_result(cluster, router_id, request_id) == "request_expired"
+
+    run_script(cluster, check_retention)
+
+
+def test_format_1_ends_and_its_data_ages_only_after_the_last_older_router(monkeypatch):
+    monkeypatch.setattr(registry_follower, "FORMAT_SWITCH_DELAY_S", 10.0)
+    cluster = create_cluster(journal=Journal(retention_s=RETENTION_S))
+    database, outcome_key = cluster.journals[METRO].database, keys.OUTCOME + b"old"
+    batch = ExpiryBatch(cluster.runtime.get_wall_time(), [outcome_key])
+    values = {keys.FORMAT_1_REGISTRY: Registry(), keys.NEXT_BATCH: 1, outcome_key: 0}
+    values[get_batch_key(keys.EXPIRY_BATCH, 0)] = batch
+    database.apply_transaction(Transaction(puts=[(k, encode_value(v)) for k, v in values.items()]))
+    heartbeat = Transaction(puts=[(keys.SESSION + b"a.1", encode_value(Member("a", "", True)))])
+
+    async def check_formats():
+        for _ in range(24):
+            database.apply_transaction(heartbeat)
+            await asyncio.sleep(0.5)
+        for delay_s, expected in ((9, ({1}, True)), (7, ({2}, True)), (12, ({2}, False))):
+            await asyncio.sleep(delay_s)
+            states = [each.router.membership.journal_state for each in cluster.routers.values()]
+            assert ({s.format_version for s in states}, outcome_key in database.entries) == expected
+
+    run_script(cluster, check_formats)

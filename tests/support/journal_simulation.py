@@ -1,0 +1,37 @@
+"""Simulated scenarios that act on the journal itself, outside of the history checker's model."""
+
+import asyncio
+
+from hearthline.protocol.errors import RequestError
+
+
+def run_script(cluster, run_steps):
+    async def run_when_ready():
+        await cluster.wait_until_ready()
+        await run_steps()
+
+    cluster.scheduler.run(run_when_ready())
+
+
+async def call_router(cluster, router_id, call):
+    """Return the result of the coroutine `call(router)`, run in that router's process."""
+    simulated = cluster.routers[router_id]
+    task = simulated.process.start_task(call(simulated.router))
+    while not task.done():
+        await asyncio.sleep(0.01)
+    return task.result()
+
+
+async def fetch_result(cluster, router_id, request_id, api_key=None):
+    """Return `completed` or an error code."""
+
+    async def fetch_outcome(router):
+        try:
+            if api_key:
+                router.service.authenticate(api_key)
+            failure = (await router.service.fetch("tenant", request_id, 30)).failure
+        except RequestError as error:
+            failure = error.failure
+        return failure.code if failure else "completed"
+
+    return await call_router(cluster, router_id, fetch_outcome)
