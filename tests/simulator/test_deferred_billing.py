@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from hearthline.journal import keys
-from hearthline.journal.records import UsageRecord, decode_value
+from hearthline.journal.batches import decode_usage_batch
 from hearthline.testbed.history import Call
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import Journal
@@ -32,7 +32,7 @@ def run_with_owner_fault(fail_owner, later_call=None, **options):
         if later_call:
             records.append(await later_call(cluster, other_id, records[0]))
         await asyncio.sleep(15)
-        prefixes = keys.OUTCOME, keys.PACK, keys.IDEMPOTENCY, keys.DEFERRED_USAGE
+        prefixes = keys.OUTCOME, keys.PACK, keys.IDEMPOTENCY, keys.CLAIM_BUCKET
         assert [key for key in journal.database.entries if key.startswith(prefixes)] == []
         await asyncio.sleep(SEALING_S)
 
@@ -43,7 +43,7 @@ def run_with_owner_fault(fail_owner, later_call=None, **options):
         (record.status, record.completion_tokens)
         for key, entry in journal.database.entries.items()
         if key.startswith(keys.USAGE_BATCH)
-        for record in decode_value(entry.value, list[UsageRecord])
+        for record in decode_usage_batch(entry).records
     ]
     return records, usage
 

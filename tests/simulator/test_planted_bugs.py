@@ -60,7 +60,9 @@ def bill_without_a_client(monkeypatch):
 
 
 def skip_deferred_billing(monkeypatch):
-    monkeypatch.setattr(requests, "bill_deferred_usage", lambda *_: asyncio.sleep(0, True))
+    monkeypatch.setattr(
+        requests.RequestJournal, "record_delivery", lambda *_: asyncio.sleep(0, True)
+    )
 
 
 def continue_stream_on_next_attempt(monkeypatch):

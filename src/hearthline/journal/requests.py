@@ -170,10 +170,12 @@ class RequestJournal(OutcomeStore):
 
     async def read_request(self, request_id: str, tenant: str) -> VersionedRecord | Outcome | None:
         """A record only ever becomes an outcome, so the second read cannot miss the request."""
+        return await self.read_record(request_id) or await self.read_outcome(request_id, tenant)
+
+    async def read_record(self, request_id: str) -> VersionedRecord | None:
         key = keys.RECORD + request_id.encode()
-        if entry := (await self._store.transact(Transaction(reads=[key]))).find_entry(key):
-            return _decode_record(entry)
-        return await self.read_outcome(request_id, tenant)
+        entry = (await self._store.transact(Transaction(reads=[key]))).find_entry(key)
+        return _decode_record(entry) if entry else None
 
     async def read_claim(self, idempotency_hash: bytes) -> IdempotencyClaim | None:
         key = keys.IDEMPOTENCY + idempotency_hash

@@ -28,10 +28,6 @@ class JournalSpace:
         """Prompts and outcomes. Exponential decay over `retention_s` stands for their expiry."""
         self._decayed_journal_s = 0.0
 
-    @property
-    def is_full(self) -> bool:
-        return self._limit_bytes <= 0
-
     def has_space(self, tenant: str) -> bool:
         return self._bytes_by_tenant.get(tenant, 0.0) < self._limit_bytes
 

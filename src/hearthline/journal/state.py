@@ -16,6 +16,3 @@ class JournalState:
     @property
     def has_format_2(self) -> bool:
         return self.format_version == 2
-
-    def get_time_s(self) -> float:
-        return self.time_s

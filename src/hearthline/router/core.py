@@ -7,6 +7,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from hearthline.journal.registry import GRANT_KINDS
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
 from hearthline.journal.store import Store
@@ -61,7 +62,9 @@ class Router:
         )
         self.fleet = fleet = Fleet(config.metro, runtime, prefix_affinity=config.prefix_affinity)
         self.homes = Homes(fleet)
-        self.registry = RegistryFollower(store, membership, self.tenants, self.homes)
+        self.registry = RegistryFollower(store, membership, runtime)
+        self.registry.add_listener(self._apply_registry)
+        self._journal = RequestJournal(store, membership.journal_state, config.journal.retention_s)
         self.placer = create_placer(fleet, runtime)
         self._peers = Peers(network, runtime)
         self._load_exchange = LoadExchange(membership, self._peers, self.tenants)
@@ -77,7 +80,7 @@ class Router:
         )
         dependencies = Dependencies(
             runtime,
-            RequestJournal(store),
+            self._journal,
             membership,
             fleet,
             self.placer,
@@ -120,7 +123,7 @@ class Router:
                 self.config.metro,
                 self.runtime,
                 self.membership,
-                self.readiness,
+                self._journal.space,
                 self.store,
                 self.config.journal.retention_s,
             ).run(),
@@ -200,6 +203,11 @@ class Router:
             self._peers.handle_tick()
             self.requests.handle_tick(now)
             self._recovery.handle_tick(now)
+
+    def _apply_registry(self, changed_kinds: set[str]) -> None:
+        self.tenants.apply_registry(self.registry.current)
+        if not changed_kinds.issubset(GRANT_KINDS):
+            self.homes.apply_registry(self.registry.current)
 
     def _handle_session_end(self) -> None:
         self.requests.disown_requests()

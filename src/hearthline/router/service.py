@@ -46,7 +46,7 @@ class RouterService:
     def is_ready(self) -> bool:
         return (
             not self._readiness.is_withdrawn
-            and self._tenants.is_loaded
+            and self._membership.is_registry_current
             and self._readiness.is_discovery_complete
             and self._membership.is_journal_available
             and any(not node.health.is_unresponsive for node in self._fleet.nodes.values())
@@ -99,8 +99,8 @@ class RouterService:
 
     async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
         try:
-            outcome = await self._get_outcome(
-                Query(Operation.FOLLOW, tenant, request_id, cursor), sink
+            outcome = await self.resolve_outcome(
+                Query(Operation.FOLLOW, tenant, request_id, cursor), sink, is_new_call=False
             )
             if not outcome.failure:
                 _check_cursor(cursor, outcome)
@@ -110,10 +110,10 @@ class RouterService:
         return outcome
 
     async def fetch(self, tenant: str, request_id: str, wait_s: float | None) -> Outcome:
-        return await self._get_outcome(Query(Operation.FETCH, tenant, request_id, wait_s=wait_s))
+        return await self.resolve_outcome(Query(Operation.FETCH, tenant, request_id, wait_s=wait_s))
 
     async def cancel(self, tenant: str, request_id: str) -> Outcome:
-        return await self._get_outcome(Query(Operation.CANCEL, tenant, request_id))
+        return await self.resolve_outcome(Query(Operation.CANCEL, tenant, request_id))
 
     async def delete(self, tenant: str, request_id: str) -> None:
         await self._resolver.resolve_query(Query(Operation.DELETE, tenant, request_id))
@@ -128,8 +128,10 @@ class RouterService:
         is_released = isinstance(state, Outcome) and was_refused(state)
         return failures.KEY_RELEASED if is_released else state
 
-    async def _get_outcome(self, query: Query, sink: Sink | None = None) -> Outcome:
-        answer = await self._resolver.resolve_query(query, sink)
+    async def resolve_outcome(
+        self, query: Query, sink: Sink | None = None, *, is_new_call: bool = True
+    ) -> Outcome:
+        answer = await self._resolver.resolve_query(query, sink, is_new_call=is_new_call)
         assert answer.outcome, f"{query.operation.name} was answered without an outcome"
         return answer.outcome
 
@@ -178,7 +180,8 @@ class _Handle:
             except asyncio.CancelledError:
                 self.abandon()
                 raise
-        return await self._service.fetch(self.info.tenant, self.info.request_id, None)
+        query = Query(Operation.FETCH, self.info.tenant, self.info.request_id)
+        return await self._service.resolve_outcome(query, is_new_call=False)
 
 
 def _check_cursor(cursor: Cursor, outcome: Outcome) -> None:

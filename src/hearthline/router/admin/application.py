@@ -67,9 +67,7 @@ class _Endpoints:
             web.post("/registry", self._change_registry),
             web.post("/registry/upgrade", self._upgrade_format),
             web.get("/requests/{request_id}", self._get_history),
-            *list_usage_routes(
-                self._store, self._router.config.metro, self._router.context.runtime
-            ),
+            *list_usage_routes(self._store, self._router.config.metro, self._router.runtime),
         ]
 
     async def _get_readiness(self, request: web.Request) -> web.Response:

@@ -114,13 +114,13 @@ class Monitor(Collector):
             yield GaugeMetricFamily(f"hearthline_{name}", description, value)
 
     def _list_journal_scalars(self) -> Iterator[tuple[str, str, float]]:
-        state = self._router.context.membership.journal_state
+        state = self._router.membership.journal_state
         yield "journal_format", "The journal's format version, or 0.", state.format_version or 0
         yield "journal_corrupt_values", "Distinct undecodable values read.", count_corrupt_values()
         yield (
             "wall_time_seconds",
             "This router's clock.",
-            self._router.context.runtime.get_wall_time(),
+            self._router.runtime.get_wall_time(),
         )
 
     def _describe_home(self, node_id: str) -> Home:

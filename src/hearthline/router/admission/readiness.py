@@ -17,7 +17,6 @@ _MAX_START_S = 5.0
 
 class Readiness:
     def __init__(self, runtime: Runtime, membership: Membership, commit_lag: CommitLag) -> None:
-        self.has_journal_space = True
         self.is_withdrawn = False
         """The router reports that it is not ready, so that balancers stop choosing it."""
         self.is_draining = False
@@ -60,9 +59,9 @@ class Readiness:
             return failures.JOURNAL_UNAVAILABLE
         if self._commit_lag.get_lag_s(now) > TRANSACTION_TIMEOUT_S:
             return failures.JOURNAL_UNAVAILABLE
-        if now < self._ready_at:
-            return failures.NOT_READY
-        return None if self.has_journal_space else failures.JOURNAL_FULL
+        if not membership.is_registry_current:
+            return failures.JOURNAL_UNAVAILABLE
+        return failures.NOT_READY if now < self._ready_at else None
 
     def classify_refusal(self, failure: Failure) -> Failure:
         """Busy means load. If the cause may be this router, its client should try another."""

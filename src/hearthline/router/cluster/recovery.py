@@ -98,10 +98,10 @@ class Recovery:
         if not request_id:
             return True
         try:
-            found = await self._journal.read_request(request_id)
+            found = await self._journal.read_record(request_id)
         except StoreUnavailableError:
             return False
-        if not isinstance(found, VersionedRecord) or found.revision != revision:
+        if not found or found.revision != revision:
             return False
         return await self.take_over_request(found, needs_node=True)
 
@@ -180,7 +180,9 @@ class Recovery:
             if not session_id or is_leaving or not membership.is_journal_available:
                 return False
             try:
-                current, work = await self._journal.claim(previous, session_id)
+                current, work = await self._journal.claim_request(
+                    previous, session_id, self._runtime.get_wall_time(), is_forced=is_forced
+                )
             except OwnershipLostError:
                 return False
             except StoreUnavailableError:

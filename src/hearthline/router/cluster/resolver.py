@@ -66,7 +66,10 @@ class Resolver:
         self._recovery = recovery
         self._retention_s = retention_s
 
-    async def resolve_query(self, query: Query, sink: Sink | None = None) -> Answer:
+    async def resolve_query(
+        self, query: Query, sink: Sink | None = None, *, is_new_call: bool = True
+    ) -> Answer:
+        """A new call needs a current registry, because its API key may have been revoked."""
         origin = parse_request_id(query.request_id, query.tenant)
         if not origin:
             raise RequestError(failures.NOT_FOUND)
@@ -74,6 +77,8 @@ class Resolver:
         try:
             if origin.metro != self._metro:
                 return await self._query_other_metro(origin.metro, query, sink)
+            if is_new_call and not self._membership.is_registry_current:
+                raise RequestError(failures.JOURNAL_UNAVAILABLE)
             answer = await self._query_own_metro(query, sink, origin.created_at)
             if answer.info.tenant != query.tenant:
                 raise RequestError(failures.NOT_FOUND)
@@ -92,7 +97,7 @@ class Resolver:
         """A router of this metro has read the journal already, and needs only the owner."""
         if peer_metro != self._metro:
             try:
-                return await self.resolve_query(query, sink)
+                return await self.resolve_query(query, sink, is_new_call=False)
             except RequestError:
                 if not self._readiness.is_stopping:
                     raise
@@ -105,7 +110,7 @@ class Resolver:
         if outcome.is_deleted:
             raise RequestError(failures.DELETED)
         if query.operation is Operation.DELETE:
-            await self._journal.erase(outcome)
+            await self._journal.erase_outcome(outcome)
             return
         if query.cursor and not outcome.failure:
             failure = find_cursor_conflict(
@@ -113,7 +118,7 @@ class Resolver:
             )
             if failure:
                 raise RequestError(failure)
-        if not await self._journal.bill(outcome, self._runtime.get_wall_time()):
+        if not await self._journal.record_delivery(outcome, self._runtime.get_wall_time()):
             raise RequestError(failures.EXPIRED)
 
     async def _query_own_metro(self, query: Query, sink: Sink | None, created_at: float) -> Answer:
@@ -153,10 +158,8 @@ class Resolver:
 
     async def _read_request(self, query: Query, created_at: float) -> VersionedRecord | Outcome:
         """Memory is not enough: another router may have taken over, served or deleted it."""
-        if found := await self._journal.read_request(query.request_id):
-            return (
-                found if isinstance(found, Outcome) else VersionedRecord(query.request_id, found, 0)
-            )
+        if found := await self._journal.read_request(query.request_id, query.tenant):
+            return found
         is_expired = self._runtime.get_wall_time() - created_at > self._retention_s
         raise RequestError(failures.EXPIRED if is_expired else failures.NOT_FOUND)
 

@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from hearthline.journal.records import Mode, Outcome, Work
-from hearthline.journal.requests import OwnershipLostError, VersionedRecord
+from hearthline.journal.requests import Finalized, OwnershipLostError, VersionedRecord
 from hearthline.journal.store import BATCH_DELAY_S
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Adopt, Confirm, Grant, Priority
@@ -62,6 +62,7 @@ class OwnedRequest:
         self._dependencies = dependencies
         self._table = table
         self._work = work
+        self._work_bytes = 0
         self._ticket = ticket
         self._body_hash = body_hash
         self._pending_events: list[events.RequestEvent] = []
@@ -270,14 +271,14 @@ class OwnedRequest:
         delay_s = 0.0
         if self._attempt:
             delay_s = min(BATCH_DELAY_S, (self._attempt.predicted_at - now) / 4)
-        create = self._dependencies.journal.create
+        create = self._dependencies.journal.create_request
         send = functools.partial(create, self._work, self.state.record, self._body_hash, delay_s)
         self._start_write(send, self._handle_record)
 
     def _update_record(self, effect: events.UpdateRecord, now: float) -> None:
         record = self.state.record
         current = VersionedRecord(self.info.request_id, record, self.state.revision)
-        send = functools.partial(self._dependencies.journal.update, current, record)
+        send = functools.partial(self._dependencies.journal.update_record, current, record)
         self._start_write(send, self._handle_record)
 
     def _handle_record(self, current: VersionedRecord) -> None:
@@ -287,6 +288,7 @@ class OwnedRequest:
         )
         if not self.state.revision:
             self._ticket.record_commit()
+            self._work_bytes = current.work_bytes
         self.handle_event(events.Committed(current.revision, has_stalled))
 
     def _commit_outcome(self, effect: events.CommitOutcome, now: float) -> None:
@@ -294,30 +296,30 @@ class OwnedRequest:
         self._release_capacity(now)
         if self._attempt:
             self._progress = self._attempt.measure_progress()
+        has_reader = bool(self.readers.waiters) or self.is_submitter_expected
         settlement = settle_request(
             self._work,
             state.record,
             effect.result,
             self._progress,
             dependencies.runtime.get_wall_time(),
-            has_reader=bool(self.readers.waiters) or self.is_submitter_expected,
+            has_reader=has_reader,
             has_known_client=self._has_known_client,
         )
-        outcome = replace(settlement.outcome, is_usage_deferred=bool(settlement.deferred_usage))
-        usage = settlement.deferred_usage or settlement.usage
-        assert usage
         send = functools.partial(
-            dependencies.journal.finalize,
-            VersionedRecord(self.info.request_id, state.record, state.revision),
-            outcome,
-            usage,
-            should_release_key=was_refused(outcome),
+            dependencies.journal.finalize_request,
+            VersionedRecord(self.info.request_id, state.record, state.revision, self._work_bytes),
+            settlement.outcome,
+            settlement.usage,
+            deferred_usage=settlement.deferred_usage,
+            is_delivered=has_reader,
+            should_release_key=was_refused(settlement.outcome),
         )
-        self._start_write(send, functools.partial(self._handle_outcome, outcome))
+        self._start_write(send, self._handle_outcome)
 
-    def _handle_outcome(self, outcome: Outcome, revision: int) -> None:
-        self._outcome = outcome
-        self.handle_event(events.Committed(revision))
+    def _handle_outcome(self, finalized: Finalized) -> None:
+        self._outcome = finalized.outcome
+        self.handle_event(events.Committed(finalized.revision))
 
     def _start_write(
         self, send: Callable[[], Awaitable[_T]], handle_commit: Callable[[_T], None]

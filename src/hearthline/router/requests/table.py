@@ -44,6 +44,8 @@ class RequestTable:
         now = runtime.get_time()
         if failure := dependencies.readiness.find_refusal(now):
             return failure
+        if not dependencies.journal.space.has_space(tenant):
+            return failures.JOURNAL_FULL
         if admission.get_crash_count(tenant, now) > MAX_TENANT_CRASH_COUNT:
             return failures.CRASH_LIMIT_EXCEEDED
         ticket = admission.admit_request(
@@ -70,7 +72,7 @@ class RequestTable:
             submission.include_usage,
             submission.api_context,
             idempotency_hash,
-            created_journal_s=self._get_journal_time_s(),
+            created_journal_s=self._dependencies.journal.state.time_s,
             key_id=submission.key_id,
             is_flex=submission.is_flex,
             is_stored=submission.is_stored,
@@ -109,20 +111,18 @@ class RequestTable:
             request.handle_event(events.OwnershipLost())
 
     def handle_tick(self, now: float) -> None:
-        journal_time_s = self._get_journal_time_s()
+        journal_time_s = self._dependencies.journal.state.time_s
         with_reader = events.Tick(journal_time_s, may_have_reader=True)
         is_isolated = not self._dependencies.membership.is_session_certain
         without_reader = events.Tick(journal_time_s, may_have_reader=is_isolated)
         for request in list(self.by_id.values()):
             request.handle_tick(now, with_reader if request.readers.waiters else without_reader)
 
-    def _get_journal_time_s(self) -> float:
-        return self._dependencies.runtime.get_time()
-
     def _create_state(
         self, info: RequestInfo, record: Record, revision: int, *, needs_confirmation: bool
     ) -> RequestState:
-        created_s = self._get_journal_time_s()
+        if (created_s := info.created_journal_s) is None:
+            created_s = self._dependencies.journal.state.time_s
         return RequestState(
             record,
             revision,

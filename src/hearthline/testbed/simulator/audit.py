@@ -10,13 +10,15 @@ from dataclasses import dataclass, field
 from http import HTTPStatus
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.journal import keys
-from hearthline.journal.deferred_usage import NEVER_FETCHED_STATUS
+from hearthline.journal.batches import decode_usage_batch
 from hearthline.journal.records import (
-    DeferredUsage,
+    NEVER_FETCHED_STATUS,
+    Hold,
     Outcome,
-    Receipt,
+    PendingUsage,
     Record,
     UsageRecord,
     Work,
@@ -89,14 +91,11 @@ class Audit:
         for journal in self._cluster.journals.values():
             for key, entry in journal.database.entries.items():
                 usage: list[UsageRecord] = []
-                if key.startswith(keys.RECEIPT):
-                    usage = [decode_value(entry.value, Receipt).usage]
-                elif key.startswith(keys.USAGE_BATCH):
-                    usage = decode_value(entry.value, list[UsageRecord])
-                elif key.startswith(keys.DEFERRED_USAGE):
-                    deferred = decode_value(entry.value, DeferredUsage)
-                    usage = [] if deferred.is_billed else [deferred.usage]
-                for each in usage:
+                if key.startswith(keys.PENDING_USAGE):
+                    usage = [decode_value(entry.value, PendingUsage).usage]
+                elif key.startswith(keys.USAGE_BATCH) and (batch := decode_usage_batch(entry)):
+                    usage = batch.records
+                for each in (each for each in usage if not each.is_adjustment):
                     is_unbilled = each.status == NEVER_FETCHED_STATUS
                     billed[each.request_id, "completed" if is_unbilled else each.status] += 1
         expected = Counter(
@@ -140,8 +139,8 @@ class Audit:
                 self._observe_outcome(sender, request_id, decode_value(value, Outcome))
             elif key.startswith(keys.WORK):
                 self._observe_work(metro, decode_value(value, Work))
-            elif key.startswith(keys.RECEIPT):
-                self._observe_usage(decode_value(value, Receipt).usage)
+            elif key.startswith(keys.PENDING_USAGE):
+                self._observe_usage(decode_value(value, PendingUsage))
 
     def _observe_work(self, metro: str, work: Work) -> None:
         request_id, claim = work.info.request_id, (metro, work.info.idempotency_hash)
@@ -153,8 +152,10 @@ class Audit:
             self.add_violation("P1", "key_used_twice", f"{request_id} repeats a request")
         self._idempotency_hashes.add(claim)
 
-    def _observe_usage(self, usage: UsageRecord) -> None:
-        if usage.status == "completed":
+    def _observe_usage(self, pending: PendingUsage) -> None:
+        """A held record covers only the part of a completion that was delivered."""
+        usage = pending.usage
+        if usage.status == "completed" and pending.hold is Hold.NONE:
             self.traces[usage.request_id].billed_at = self._cluster.runtime.get_wall_time()
 
     def _observe_record(
@@ -178,7 +179,7 @@ class Audit:
             trace.outcome, trace.finished_at = outcome, self._cluster.runtime.get_wall_time()
             if was_refused(outcome):
                 self._idempotency_hashes.discard((trace.metro, outcome.info.idempotency_hash))
-        elif not outcome.is_deleted:
+        elif not outcome.is_deleted and outcome != replace(trace.outcome, adjustment=None):
             self.add_violation(
                 "P1", "second_outcome", f"{sender.name} finalized {request_id} again"
             )
