@@ -41,7 +41,7 @@ def create_stalling_cluster(monkeypatch, step, stall_s, **scenario_fields):
     scheduler = cluster.scheduler
     handle_event, create, send_grant = (
         OwnedRequest.handle_event,
-        RequestJournal.create,
+        RequestJournal.create_request,
         NodeLink.send_grant,
     )
 
@@ -73,7 +73,7 @@ def create_stalling_cluster(monkeypatch, step, stall_s, **scenario_fields):
             try_stall("after_send")
 
     monkeypatch.setattr(OwnedRequest, "handle_event", handle_event_with_stall)
-    monkeypatch.setattr(RequestJournal, "create", create_with_stall)
+    monkeypatch.setattr(RequestJournal, "create_request", create_with_stall)
     monkeypatch.setattr(NodeLink, "send_grant", send_grant_with_stall)
     return cluster
 
@@ -143,13 +143,13 @@ def test_grant_on_a_link_that_closed_during_the_stall_is_refused(monkeypatch, ke
 
 
 def delay_creations(monkeypatch, delay_s):
-    create = RequestJournal.create
+    create = RequestJournal.create_request
 
     async def create_slowly(*arguments):
         await asyncio.sleep(delay_s)
         return await create(*arguments)
 
-    monkeypatch.setattr(RequestJournal, "create", create_slowly)
+    monkeypatch.setattr(RequestJournal, "create_request", create_slowly)
 
 
 def test_slow_commit_does_not_hide_an_earlier_stall(monkeypatch):

@@ -93,7 +93,7 @@ class UsageBatcher:
         time_s: float,
     ) -> Transaction:
         has_format_2 = self._state.has_format_2 or bool(position.checksum)
-        originals = [each for each in due.values() if not each.usage.is_adjustment]
+        originals = [each for each in due.values() if not each.is_delivery]
         retained = [each for each in originals if each.hold is not Hold.RETENTION]
         hashes = [p.idempotency_hash for p in retained if p.idempotency_hash and has_format_2]
         packing, bucket_puts = await asyncio.gather(

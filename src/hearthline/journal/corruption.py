@@ -22,7 +22,7 @@ def decode_entry(entry: Entry, value_type: type[_T]) -> _T | None:
         if version not in _reported_versions and len(_reported_versions) < _MAX_REPORTED_COUNT:
             _reported_versions.add(version)
             fields = {"key": entry.key.decode(errors="backslashreplace"), "error": str(error)}
-            _logger.error("journal value is corrupt", extra=fields)
+            _logger.warning("journal value is corrupt", extra=fields)
         return None
 
 

@@ -35,7 +35,7 @@ from hearthline.protocol.errors import Failure
 _MAX_CONFLICT_COUNT = 50
 
 _Puts: TypeAlias = list[tuple[bytes, bytes]]
-_Modify: TypeAlias = Callable[[Outcome, PendingUsage | None], tuple[Outcome, PendingUsage | None]]
+_Modify: TypeAlias = Callable[[Outcome, PendingUsage | None], tuple[Outcome, _Puts]]
 
 
 def encode_outcome(
@@ -117,25 +117,22 @@ class OutcomeStore:
 
         def apply_adjustment(
             stored: Outcome, pending: PendingUsage | None
-        ) -> tuple[Outcome, PendingUsage | None]:
+        ) -> tuple[Outcome, _Puts]:
             if not stored.adjustment:
-                return stored, None
-            usage = replace(stored.adjustment, finished_at=wall_time)
-            if pending:
-                usage = replace(usage.add_counts(pending.usage), is_adjustment=False)
-            return replace(stored, adjustment=None), replace(
-                pending or PendingUsage(usage),
-                usage=usage,
+                return stored, []
+            delivery = PendingUsage(
+                replace(stored.adjustment, finished_at=wall_time),
                 written_journal_s=self.state.time_s,
-                hold=Hold.NONE,
                 text_state=TextState.STORED if stored.info.is_stored else TextState.DELIVERED,
+                is_delivery=True,
             )
+            return replace(stored, adjustment=None), _encode_delivery(delivery, pending)
 
         return not outcome.adjustment or await self._rewrite_outcome(outcome.info, apply_adjustment)
 
     async def erase_outcome(self, outcome: Outcome) -> None:
         """Replace `outcome` with a tombstone, unless it has expired."""
-        await self._rewrite_outcome(outcome.info, lambda each, _: (_build_tombstone(each), None))
+        await self._rewrite_outcome(outcome.info, lambda each, _: (_build_tombstone(each), []))
 
     async def _rewrite_outcome(self, info: RequestInfo, modify: _Modify) -> bool:
         """Commit the result of the idempotent `modify`. Return False if there is no outcome."""
@@ -148,14 +145,23 @@ class OutcomeStore:
                     return False
                 entry = result.find_entry(pending_key)
                 before = decode_entry(stored, Outcome) or build_corrupt_outcome(info)
-                after, pending = modify(
-                    before, decode_entry(entry, PendingUsage) if entry else None
-                )
+                after, puts = modify(before, decode_entry(entry, PendingUsage) if entry else None)
                 if after == before:
                     return True
-                if (await self._store.transact(_plan_rewrite(result, after, pending))).is_applied:
+                if (await self._store.transact(_plan_rewrite(result, after, puts))).is_applied:
                     return True
         raise StoreUnavailableError(f"{_MAX_CONFLICT_COUNT} other rewrites of a pack came first")
+
+
+def _encode_delivery(delivery: PendingUsage, original: PendingUsage | None) -> _Puts:
+    """An unbatched `original` gives its counts to `delivery`, and remains only for the expiry."""
+    key, puts = keys.PENDING_USAGE + delivery.usage.request_id.encode(), []
+    if original:
+        emptied = replace(original, usage=delivery.usage.clear_counts(original.usage.status))
+        puts.append((key, encode_value(emptied, version=2)))
+        total = replace(delivery.usage.add_counts(original.usage), is_adjustment=False)
+        delivery = replace(delivery, usage=total)
+    return [*puts, (key + b"/delivery", encode_value(delivery, version=2))]
 
 
 def _select_outcome(request_id: str, tenant: str, other_keys: Sequence[bytes] = ()) -> Transaction:
@@ -171,17 +177,16 @@ def _select_outcome(request_id: str, tenant: str, other_keys: Sequence[bytes] = 
     )
 
 
-def _plan_rewrite(read: Result, outcome: Outcome, pending: PendingUsage | None) -> Transaction:
+def _plan_rewrite(read: Result, outcome: Outcome, usage_puts: _Puts) -> Transaction:
     holder, request_id, value = read.entries[0], outcome.info.request_id, encode_value(outcome)
     if holder.key.startswith(keys.PACK):
         if (pack := packs.decode_pack(holder)) is None:
             return Transaction()
         value = encode_value(pack | {request_id: value})
-    conditions, puts = [(holder.key, holder.revision)], [(holder.key, value)]
-    if pending:
+    conditions, puts = [(holder.key, holder.revision)], [(holder.key, value), *usage_puts]
+    if usage_puts:
         key = keys.PENDING_USAGE + request_id.encode()
         conditions.append((key, read.get_revision(key)))
-        puts.append((key, encode_value(pending, version=2)))
     return Transaction(conditions, puts, is_quota_exempt=True, tenant=outcome.info.tenant)
 
 

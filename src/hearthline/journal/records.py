@@ -193,6 +193,8 @@ class PendingUsage(Stored, frozen=True):
     written_journal_s: float = 0.0
     hold: Hold = Hold.NONE
     text_state: TextState = TextState.STORED
+    is_delivery: bool = False
+    """It was written after the outcome, whose expiry follows from the original value."""
 
     @property
     def awaits_delivery(self) -> bool:
