@@ -71,6 +71,8 @@ class RegistryClient:
         self._head: RegistryHead | None = None
         """The position in the log that `current` includes, once no shard is left to scan."""
         self._scanned_shard_count = 0
+        self._needs_repair = False
+        """The first scan skipped a corrupt entry, of which other routers may have a copy."""
         self._revision = ABSENT
         """That of the key on which a change is conditional: the head, or the format 1 value."""
         self._format_1_registry = Registry()
@@ -106,6 +108,8 @@ class RegistryClient:
 
     async def write_missing_entries(self) -> None:
         """Store the entries that only this router has, until a conflict."""
+        if self._needs_repair and self.is_loaded:
+            self._needs_repair = not await self._replace_head(self._revision)
         while self.cache.unwritten:
             async with self._lock:
                 await self._read_changes()
@@ -214,6 +218,8 @@ class RegistryClient:
             for each in stored:
                 if decoded := decode_entry(each, RegistryEntry):
                     cache.merge_stored(decoded, each.revision)
+                elif not self.is_loaded:
+                    self._needs_repair = True
             for entry in (each for each in known if each.entry_id not in cache.revisions):
                 if entry.version == FORMAT_1_VERSION and not entry.is_revocation:
                     cache.remove_entry(*entry.entry_id)
@@ -262,14 +268,13 @@ class RegistryClient:
             else:
                 cache.set_entry(RegistryEntry.create(kind, name, FORMAT_1_VERSION, value))
 
-    async def _replace_head(self, revision: int) -> None:
-        """Start a new log, which makes every router scan the entries."""
+    async def _replace_head(self, revision: int) -> bool:
+        """Start a new log, which makes every router scan. Return False after a conflict."""
         head = RegistryHead(self._head.sequence if self._head else 0, self._create_nonce(), 0)
         value = encode_value(replace(head, entry_count=len(self.cache.revisions)), version=2)
         key = keys.REGISTRY_HEAD
-        await self._store.transact(
-            Transaction([(key, revision)], [(key, value)], is_quota_exempt=True)
-        )
+        write = Transaction([(key, revision)], [(key, value)], is_quota_exempt=True)
+        return (await self._store.transact(write)).is_applied
 
     async def _list_format_1_routers(self) -> list[str]:
         members = (await read_members(self._store)).values()

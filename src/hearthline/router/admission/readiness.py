@@ -60,7 +60,8 @@ class Readiness:
         if self._commit_lag.get_lag_s(now) > TRANSACTION_TIMEOUT_S:
             return failures.JOURNAL_UNAVAILABLE
         if not membership.is_registry_current:
-            return failures.JOURNAL_UNAVAILABLE
+            has_failed = math.isinf(membership.journal_state.registry_read_at)
+            return failures.JOURNAL_UNAVAILABLE if has_failed else failures.ROUTER_STALLED
         return failures.NOT_READY if now < self._ready_at else None
 
     def classify_refusal(self, failure: Failure) -> Failure:
