@@ -1,19 +1,33 @@
 """`hearthline node` as a homeowner runs it."""
 
 import contextlib
+import http.server
 import json
 import os
+import signal
+import socket
 import subprocess
+import threading
+import time
+import tomllib
 
 import psutil
 import pytest
 import tomli_w
+from msgspec.structs import replace
 
 from hearthline.node.config import NodeConfig
+from hearthline.node.engine_record import EngineRecord
 from hearthline.node.state_files import WATCHDOG_PID_FILE, find_process
+from hearthline.node.tracked_engine import TrackedEngine
+from hearthline.node.watchdog.processes import ExternalEngine
+from hearthline.runtime import Runtime
+from hearthline.testbed.fake_engine.config import FakeEngineConfig
 from tests.support.cluster import override_config
 from tests.support.commands import HEARTHLINE, run_hearthline
-from tests.support.waiting import wait_until
+from tests.support.managed_home import ManagedHome
+from tests.support.node import ScriptedEngine, build_engine_config, build_node_config
+from tests.support.waiting import wait_for_result, wait_until
 
 NODE_ID = "local-node-0"
 
@@ -100,7 +114,75 @@ def test_unusable_configuration_names_its_cause(tmp_path, arguments, engine_keys
 
 def test_stale_pid_file_never_names_a_process_that_reused_the_id(tmp_path):
     pid_path = tmp_path / "engine.pid"
+    engine = build_engine_config(pid_path=pid_path)
+    config = build_node_config(state_directory=tmp_path, engines=(engine,))
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as unrelated:
+        pid_path.write_text(f"{unrelated.pid}\n")
+        assert find_process(pid_path) is None
+        assert ExternalEngine(config, engine, Runtime()).find_process_id() is None
+
+
+def test_engine_is_identified_by_its_port_and_not_by_a_file_time(tmp_path):
+    pid_path = tmp_path / "engine.pid"
     pid_path.write_text(f"{os.getpid()}\n")
-    assert find_process(pid_path) == psutil.Process()
-    os.utime(pid_path, (0, psutil.Process().create_time() - 60))
-    assert find_process(pid_path) is None
+    os.utime(pid_path, (0, 0))
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        own, other = (
+            build_engine_config(url=url, pid_path=pid_path),
+            build_engine_config(pid_path=pid_path),
+        )
+        config = build_node_config(state_directory=tmp_path, engines=(own, other))
+        assert ExternalEngine(config, own, Runtime()).find_process_id() == os.getpid()
+        assert ExternalEngine(config, other, Runtime()).find_process_id() is None
+
+
+class SlowPanelHandler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        time.sleep(0.7)
+        body = json.dumps({"budget_watts": self.server.budget_watts}).encode()
+        with contextlib.suppress(ConnectionError):
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+
+
+def test_watchdog_follows_an_edited_file_and_shares_a_panel_with_one_connection(create_cluster):
+    def adjust_config(member_id, config):
+        if isinstance(config, FakeEngineConfig):
+            return replace(config, ignore_cancels=True)
+        return config
+
+    cluster = create_cluster(node_count=2, router_count=1, adjust_config=adjust_config)
+    home, donor = (ManagedHome(cluster, node.id) for node in cluster.description.nodes)
+    for process_id in (donor.node.pid, donor.node.watchdog_pid):
+        os.kill(process_id, signal.SIGTERM)
+    cluster.kill_member("agent", NODE_ID)
+    with http.server.HTTPServer(("127.0.0.1", 0), SlowPanelHandler) as panel:
+        panel.budget_watts = 1000
+        threading.Thread(target=panel.handle_request, daemon=True).start()
+        table = tomllib.loads(home.config_path.read_text())
+        table["engines"] = tomllib.loads(donor.config_path.read_text())["engines"]
+        table["panel_url"] = f"http://localhost:{panel.server_port}"
+        home.config_path.write_text(tomli_w.dumps(table))
+        with run_agent(home.config_path):
+            stream = home.create_chat("Hi", stream=True, extra_body={"fake_output_tokens": 9000})
+            assert next(stream).choices
+            panel.budget_watts = 0
+            time.sleep(3)
+            assert psutil.Process(donor.node.engines[0].pid).status() == psutil.STATUS_STOPPED
+
+
+@pytest.mark.parametrize(
+    ("field", "cause"), [("config_digest", "another panel_url"), ("timer_process_id", "stop timer")]
+)
+async def test_gpu_is_withheld_unless_the_watchdog_can_enforce_the_agents_lease(field, cause):
+    record = EngineRecord(checked_at=time.monotonic(), **{field: 1})
+    runtime, verdicts = Runtime(), []
+    engine = TrackedEngine(ScriptedEngine(), record, None, runtime, needs_watchdog=True)
+    runtime.spawn_task(engine.watch_health(verdicts.append))
+    await wait_for_result(lambda: verdicts and cause in engine.get_unavailable_reason(), 0.01)
+    assert not any(verdicts)
+    setattr(record, field, 0)
+    await wait_for_result(lambda: verdicts[-1], 0.01)
+    await runtime.cancel_tasks()

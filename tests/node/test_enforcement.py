@@ -4,6 +4,8 @@ One cluster has a home for each fault, and all of them are cut at once.
 """
 
 import contextlib
+import os
+import signal
 import time
 from dataclasses import dataclass
 
@@ -31,6 +33,7 @@ class Case:
     has_gauge: bool = True
     is_suspended: bool = False
     restart_disk: str = "intact"
+    watchdog_signal: signal.Signals | None = None
 
 
 CASES = {
@@ -49,6 +52,11 @@ CASES = {
     "cancel ignored": Case(ignores_cancels=True, is_suspended=True),
     "cancel ignored, partial cut": Case(None, ONE_SLOT_WATTS, True, is_suspended=True),
     "cancel ignored, agent killed": Case("kill", ignores_cancels=True, is_suspended=True),
+    "watchdog paused": Case(watchdog_signal=signal.SIGSTOP),
+    "agent and watchdog paused": Case("pause", is_suspended=True, watchdog_signal=signal.SIGSTOP),
+    "cancel ignored, watchdog killed": Case(
+        ignores_cancels=True, is_suspended=True, watchdog_signal=signal.SIGKILL
+    ),
 }
 NODE_IDS = {name: f"local-node-{index}" for index, name in enumerate(CASES)}
 CASES_BY_NODE = {NODE_IDS[name]: case for name, case in CASES.items()}
@@ -94,6 +102,8 @@ class Outage:
                 self.cluster.kill_member("agent", node_id)
             elif case.agent_fault == "pause":
                 self.cluster.pause_member("agent", node_id)
+            if case.watchdog_signal:
+                os.kill(self.nodes[node_id].watchdog_pid, case.watchdog_signal)
             if case.budget_watts is None:
                 self.cluster.set_panel_silent(node_id, True)
             else:
@@ -111,6 +121,8 @@ class Outage:
                 self.cluster.restart_member("agent", node_id, case.restart_disk)
             elif case.agent_fault == "pause":
                 self.cluster.resume_member("agent", node_id)
+            if case.watchdog_signal == signal.SIGSTOP:
+                os.kill(self.nodes[node_id].watchdog_pid, signal.SIGCONT)
 
     def read_runs(self, node_id):
         return read_runs(self.cluster.state_directory / node_id / "engine-0.jsonl")
@@ -158,7 +170,10 @@ def test_engine_serves_again_without_its_old_work(outage, name):
     assert outage.cluster.read_engine_stats(outage.nodes[node_id])[0]["peak_active"] == SLOTS
 
 
-@pytest.mark.parametrize("name", [name for name in CASES if CASES[name].ignores_cancels])
+@pytest.mark.parametrize(
+    "name",
+    [name for name in CASES if CASES[name].ignores_cancels and not CASES[name].watchdog_signal],
+)
 def test_engine_that_ignored_a_cancel_is_killed_without_running_again(outage, name):
     node = outage.nodes[NODE_IDS[name]]
     wait_until(lambda: get_engine_status(node) in (psutil.STATUS_DEAD, psutil.STATUS_ZOMBIE))

@@ -10,10 +10,10 @@ import pytest
 from hearthline.config import ConfigError
 from hearthline.node.calls import CallTable
 from hearthline.node.engine import HttpEngine
+from hearthline.node.engine_record import EngineRecord
 from hearthline.node.gauge import ActivityGauge
 from hearthline.node.http import HttpPoller
 from hearthline.node.panel import HttpPanel
-from hearthline.node.state_files import EngineRecord
 from hearthline.protocol.messages import StopReason
 from hearthline.runtime import Runtime
 from hearthline.testbed.fake_engine.config import FakeEngineConfig
@@ -24,6 +24,7 @@ from tests.support.node import ScriptedEngine, build_engine_config
 from tests.support.waiting import wait_for_result
 
 STREAM_HEAD = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n"
+BODY = b'{"model":"m","messages":[{"role":"user","content":"Hello"}]}'
 FINISH = build_chunk_fields({}, "stop")
 
 
@@ -38,6 +39,9 @@ class Recorder:
     def handle_chunk(self, chunk):
         self.output.append(chunk)
 
+    def handle_progress(self):
+        pass
+
     def handle_finish(self, chunk, usage):
         self.finish = (chunk, usage)
 
@@ -50,7 +54,11 @@ class Recorder:
         self.closed.set()
 
 
-def start_call(engine, body=b"{}"):
+def create_engine(url):
+    return HttpEngine(build_engine_config(url=url), EngineRecord(), Runtime())
+
+
+def start_call(engine, body=BODY):
     recorder = Recorder()
     recorder.call = engine.start_call(body, recorder)
     return recorder
@@ -71,6 +79,9 @@ async def serve_script(respond):
 
 def serve_bytes(response, write_size=1 << 20, bodies=None):
     async def respond(body, writer):
+        if not body:
+            writer.write(encode_response(200, b"{}"))
+            return
         if bodies is not None:
             bodies.append(body)
         for offset in range(0, len(response), write_size):
@@ -80,9 +91,9 @@ def serve_bytes(response, write_size=1 << 20, bodies=None):
     return serve_script(respond)
 
 
-async def call_engine(response, body=b"{}", **options):
+async def call_engine(response, body=BODY, **options):
     async with serve_bytes(response, **options) as url:
-        recorder = start_call(HttpEngine(build_engine_config(url=url), Runtime()), body)
+        recorder = start_call(create_engine(url), body)
         await recorder.closed.wait()
     return recorder
 
@@ -116,7 +127,7 @@ async def test_llama_server_stream_becomes_plain_text():
     ]
     recorder = await call_engine(encode_stream(*(envelope | chunk for chunk in chunks)))
     assert recorder.output == [{"system_fingerprint": "b1", **chunks[1]}, "b", "c"]
-    last_chunk = {"system_fingerprint": "b1", "timings": {"cache_n": 0}, **FINISH}
+    last_chunk = {"system_fingerprint": "b1", **FINISH}
     assert recorder.finish == (last_chunk, USAGE)
 
 
@@ -138,11 +149,19 @@ async def test_general_chunks_pass_intact_except_for_the_role():
     assert recorder.finish == (last_chunk, USAGE)
 
 
-async def test_request_fields_reach_the_engine_unchanged():
-    bodies = []
-    body = b'{"top_k":20,"kwargs":{"a":1.10},"seed":123456789012345678901234,"stream":false}'
-    await call_engine(encode_stream(FINISH), body, bodies=bodies)
-    assert bodies == [body.replace(b"false}", b'true,"stream_options":{"include_usage":true}}')]
+async def test_engine_gets_sampling_fields_but_not_the_end_users_identity():
+    bodies, fields = [], json.loads(BODY) | {"top_k": 20, "kwargs": {"a": 1.1}}
+    private_fields = {
+        "user": "u",
+        "metadata": {"a": "b"},
+        "safety_identifier": "s",
+        "stream": False,
+    }
+    await call_engine(
+        encode_stream(FINISH), json.dumps(fields | private_fields).encode(), bodies=bodies
+    )
+    stream_fields = {"stream": True, "stream_options": {"include_usage": True}}
+    assert [json.loads(body) for body in bodies] == [fields | stream_fields]
 
 
 @pytest.mark.parametrize(
@@ -182,10 +201,37 @@ async def test_refusal_is_the_requests_failure(status, message, reason):
         assert (await call_engine(response)).failure == (reason, message)
 
 
-async def test_body_that_is_no_json_object_never_reaches_the_engine():
+@pytest.mark.parametrize(
+    "body",
+    [
+        b"[1]",
+        BODY.replace(b'"Hello"', b'[{"type":"image_url","image_url":{"url":"http://a.invalid"}}]'),
+        *(BODY[:-1] + b',"%b":4}' % name for name in (b"n", b"n_cmpl", b"id_slot", b"keep_alive")),
+    ],
+)
+async def test_invalid_or_harmful_body_never_reaches_the_engine(body):
     bodies = []
-    recorder = await call_engine(b"", b"[1]", bodies=bodies)
+    recorder = await call_engine(b"", body, bodies=bodies)
     assert (recorder.failure[0], bodies) == (StopReason.INVALID_REQUEST, [])
+
+
+async def test_crash_is_charged_to_the_call_that_has_no_token():
+    has_crashed = asyncio.Event()
+
+    async def respond(body, writer):
+        if b"Hello" in body:
+            writer.write(encode_stream(build_chunk_fields({"content": "a"}), end=b""))
+            await has_crashed.wait()
+        has_crashed.set()
+
+    async with serve_script(respond) as url:
+        engine = create_engine(url)
+        bystander = start_call(engine)
+        await wait_for_result(lambda: bystander.output, 0.01)
+        culprit = start_call(engine, BODY.replace(b"Hello", b"crash"))
+        await asyncio.gather(bystander.closed.wait(), culprit.closed.wait())
+    assert bystander.failure[0] is StopReason.ENGINE_FAILED
+    assert culprit.failure[0] is StopReason.ENGINE_CRASHED
 
 
 async def test_every_reset_or_refused_connection_closes_its_call():
@@ -194,7 +240,7 @@ async def test_every_reset_or_refused_connection_closes_its_call():
         writer.transport.abort()
 
     async with serve_script(respond) as url:
-        engine = HttpEngine(build_engine_config(url=url), Runtime())
+        engine = create_engine(url)
         recorders = [start_call(engine) for _ in range(50)]
         await asyncio.gather(*(recorder.closed.wait() for recorder in recorders))
     recorders.append(start_call(engine))
@@ -206,7 +252,7 @@ async def test_every_reset_or_refused_connection_closes_its_call():
 async def test_call_closes_only_after_the_engine_has_freed_its_slot(prompt_tokens):
     body = json.dumps(build_chat_body(prompt_tokens, fake_output_tokens=2000)).encode()
     async with serve_engine(FakeEngineConfig(listen="127.0.0.1:0")) as url:
-        engine = HttpEngine(build_engine_config(url=url), Runtime())
+        engine = create_engine(url)
         never_sent = start_call(engine, body)
         never_sent.call.cancel()
         await never_sent.closed.wait()
@@ -227,7 +273,7 @@ async def test_paused_output_arrives_on_resume_and_the_end_without_one():
         await is_done.wait()
 
     async with serve_script(respond) as url:
-        recorder = start_call(HttpEngine(build_engine_config(url=url), Runtime()))
+        recorder = start_call(create_engine(url))
         writer = await writers.get()
         recorder.call.pause_output()
         writer.write(encode_stream(build_chunk_fields({"content": "a"}), end=b""))
@@ -251,7 +297,7 @@ async def test_cancelled_call_stays_charged_while_the_gauge_counts_it():
 
     record = EngineRecord()
     async with serve_script(respond) as url:
-        gauge = ActivityGauge(build_engine_config(url=url), "running")
+        gauge = ActivityGauge(url, "running")
         engine = CallTable(ScriptedEngine(), record, gauge, Runtime())
         cancelled, _ = start_call(engine), start_call(engine)
         cancelled.call.cancel()

@@ -86,7 +86,7 @@ def test_any_chunks_give_an_engine_error_or_events_that_a_router_accepts(chunks)
     translator = ChunkTranslator(output)
     try:
         for chunk in [*chunks, {"choices": [{"finish_reason": "stop"}]}]:
-            translator.translate_payload(json.dumps(chunk).encode())
+            translator.translate_chunk(json.loads(json.dumps(chunk)))
     except EngineError:
         return
     translator.finish_stream()

@@ -1,11 +1,13 @@
 """The watchdog's decisions, in virtual time."""
 
+import math
 from asyncio import sleep
+from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 
-from hearthline.node.state_files import EngineRecord, Phase
+from hearthline.node.engine_record import EngineRecord, Phase
 from hearthline.node.watchdog.enforcer import Enforcer
 from tests.support.node import (
     FULL_WATTS,
@@ -24,9 +26,17 @@ class ScriptedProcess:
         self.process_id = 100
         self.active_count = None
         self.signals = []
+        self.start_count = 0
 
     def find_process_id(self):
         return self.process_id
+
+    def start_process(self):
+        self.start_count += 1
+        self.process_id = 100 + self.start_count
+
+    def set_stop_deadline(self, stop_at):
+        self.record.stop_at = stop_at
 
     def is_stopped(self):
         return self.signals[-1:] == [SIGSTOP]
@@ -51,13 +61,15 @@ class WatchedHome:
         self.engines = [ScriptedProcess(), ScriptedProcess()]
         self.engine = self.engines[0]
         self.is_agent_alive = True
+        self.relayed_answers = []
+        self.engine_config = build_engine_config()
 
     def start_watchdog(self):
-        config = build_node_config(engines=(build_engine_config(),) * 2)
+        config = build_node_config(engines=(self.engine_config, build_engine_config()))
         enforcer = Enforcer(
             config, self.runtime, self.panel, self.engines, lambda: self.is_agent_alive
         )
-        self.runtime.spawn_task(enforcer.run())
+        self.runtime.spawn_task(enforcer.run(lambda *answer: self.relayed_answers.append(answer)))
 
     def cancel_calls(self, engine, uncancelled_count=0):
         engine.record.uncancelled_count = uncancelled_count
@@ -199,19 +211,110 @@ async def test_restarted_watchdog_resumes_what_its_predecessor_suspended(home):
 
 
 @with_busy_home
-async def test_watchdog_that_starts_without_a_panel_enforces_0_watts(home):
+async def test_watchdog_that_starts_without_a_panel_or_a_lease_enforces_0_watts(home):
     await home.runtime.cancel_tasks()
+    for engine in home.engines:
+        engine.record.lease_asked_at = 0
     home.start_watchdog()
     await home.set_budget(None, 1)
     assert home.engine.signals == [SIGSTOP]
 
 
-@pytest.mark.parametrize(("budget_watts", "expected_signals"), [(FULL_WATTS, []), (0, [SIGSTOP])])
 @with_busy_home
-async def test_new_work_is_suspended_unless_the_budget_rises(home, budget_watts, expected_signals):
+async def test_new_work_is_suspended_unless_the_watchdog_has_relayed_a_rise(home):
     home.engine.set_counts(1, 1)
     await home.set_budget(2 * IDLE_WATTS + SLOT_WATTS, 5)
+    home.panel.budget_watts += SLOT_WATTS
+    while home.relayed_answers[-1][0] != home.panel.budget_watts:
+        await sleep(0.001)
+    home.engine.set_counts(2, 2)
+    await sleep(5)
+    assert not home.engine.signals
     home.engine.set_counts(3, 3)
-    await sleep(0.45)
-    await home.set_budget(budget_watts, 0.55)
-    assert home.engine.signals == expected_signals
+    await sleep(0.4)
+    assert home.engine.signals == [SIGSTOP]
+
+
+@with_busy_home
+async def test_restarted_watchdog_honours_the_inherited_lease_and_no_more(home):
+    await home.runtime.cancel_tasks()
+    home.start_watchdog()
+    await home.set_budget(None, 2.5)
+    assert not home.engine.signals
+    await sleep(0.4)
+    assert home.engine.signals == [SIGSTOP]
+
+
+@with_busy_home
+async def test_stop_deadline_is_always_ahead_and_within_3_s_of_any_cut(home):
+    rng, record, get_time = home.runtime.rng, home.engine.record, home.runtime.get_time
+    covered_at = get_time()
+    for _ in range(2000):
+        if home.panel.budget_watts == FULL_WATTS:
+            covered_at = get_time()
+        if rng.random() < 0.05:
+            home.panel.budget_watts = rng.choice([FULL_WATTS, 2 * IDLE_WATTS + SLOT_WATTS, 0, None])
+        assert record.stop_at > get_time()
+        if record.phase != Phase.RUNNING:
+            home.engine.set_counts(0, 0)
+        elif record.charged_count:
+            assert record.stop_at < covered_at + 3
+        elif home.relayed_answers[-1][0] == home.panel.budget_watts == FULL_WATTS:
+            home.engine.set_counts(3, 3)
+        await sleep(0.07)
+    assert home.engine.signals.count(SIGSTOP) > 3
+
+
+@with_busy_home
+async def test_prefill_that_no_gauge_shows_is_suspended_and_then_resumed(home):
+    home.engine.set_counts(0, 0)
+    home.engine.record.hidden_work_until = home.runtime.get_time() + 60
+    await home.set_budget(0, 2.9)
+    assert home.engine.signals == [SIGSTOP]
+    await sleep(600)
+    await home.set_budget(FULL_WATTS, 10)
+    await home.set_budget(0, 2.9)
+    assert home.engine.signals == [SIGSTOP, SIGCONT, SIGSTOP]
+    await home.set_budget(FULL_WATTS, 60)
+    await home.set_budget(0, 10)
+    assert home.engine.signals == [SIGSTOP, SIGCONT] * 2
+
+
+@with_busy_home
+async def test_gauge_of_0_does_not_override_an_open_prefill(home):
+    home.engine.active_count, home.engine.record.hidden_work_until = 0, math.inf
+    await home.set_budget(0, 2.9)
+    assert home.engine.signals == [SIGSTOP]
+
+
+async def create_managed_home(runtime):
+    home = WatchedHome(runtime)
+    home.engine_config = build_engine_config(kind="llama-server", model_path=Path("model.gguf"))
+    home.engine.process_id, home.panel.budget_watts = None, 0
+    home.start_watchdog()
+    await sleep(1.001)
+    return home
+
+
+@run_in_virtual_time(create_managed_home)
+async def test_managed_engine_loads_its_model_only_under_a_lease(home):
+    assert home.engine.start_count == 0
+    await home.set_budget(FULL_WATTS, 1)
+    await home.set_budget(0, 2.9)
+    assert (home.engine.start_count, home.engine.signals) == (1, [SIGSTOP])
+    await home.set_budget(FULL_WATTS, 10)
+    home.engine.record.ready_at = home.runtime.get_time()
+    await home.set_budget(0, 10)
+    assert (home.engine.start_count, home.engine.signals) == (1, [SIGSTOP, SIGCONT])
+
+
+@pytest.mark.parametrize("field", ["unhealthy_since", "cancelled_at"])
+@run_in_virtual_time(create_managed_home)
+async def test_managed_engine_that_hangs_is_restarted(home, field):
+    await home.set_budget(FULL_WATTS, 1)
+    home.engine.record.ready_at = home.runtime.get_time()
+    setattr(home.engine.record, field, home.runtime.get_time())
+    await sleep(59)
+    assert not home.engine.signals
+    await sleep(120)
+    assert (home.engine.start_count, home.engine.signals) == (2, [SIGKILL])

@@ -9,7 +9,7 @@ from typing import Any
 
 from hearthline.node.agent import Agent
 from hearthline.node.config import EngineConfig, NodeConfig
-from hearthline.node.state_files import EngineRecord
+from hearthline.node.engine_record import EngineRecord
 from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.protocol.framing import FrameDecoder, encode_frame
 from hearthline.protocol.link import Identity, Role

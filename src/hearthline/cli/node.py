@@ -47,7 +47,7 @@ def command(routers: tuple[str, ...], **overrides: object) -> None:
 @_config_option
 @click.option("--json", "as_json", is_flag=True, help="Print one JSON object.")
 def print_status(as_json: bool) -> None:
-    """Show the running agent's lease, load and links."""
+    """Show the running agent's lease, load and links. Exit with 1 if a GPU has failed."""
     status = read_status(_load_node_config({}))
     click.echo(msgspec.json.encode(status).decode() if as_json else format_status(status))
 
@@ -55,12 +55,11 @@ def print_status(as_json: bool) -> None:
 @command.command("watchdog")
 @_config_option
 def run_watchdog() -> None:
-    """Enforce the power lease on the engines by signal. The agent starts this by default."""
-    config = _load_node_config({})
+    """Run managed engines, and enforce the power lease. The agent starts this by default."""
     # A terminal that suspends or hangs up on the agent must not take the watchdog with it.
     for terminal_signal in (signal.SIGHUP, signal.SIGTSTP, signal.SIGTTOU):
         signal.signal(terminal_signal, signal.SIG_IGN)
-    run_until_signal(serve_watchdog(config))
+    run_until_signal(serve_watchdog(lambda: _load_node_config({})))
 
 
 def _load_node_config(overrides: dict[str, object]) -> NodeConfig:

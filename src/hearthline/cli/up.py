@@ -2,15 +2,19 @@
 
 import json
 import shlex
+from functools import partial
 from pathlib import Path
+from typing import get_args
 
 import click
 
 from hearthline.cli._options import state_directory_option
+from hearthline.node.config import EngineKind
 from hearthline.process import run_until_signal
 from hearthline.testbed.cluster.allocation import DEFAULT_PORT
 from hearthline.testbed.cluster.description import DESCRIPTION_FILE, ClusterDescription
 from hearthline.testbed.cluster.local import DEFAULT_SCENARIO, resize_scenario, run_local_cluster
+from hearthline.testbed.cluster.managed_engines import build_model_engine, substitute_engine
 from hearthline.testbed.cluster.settings import ClusterSettings, JournalKind
 from hearthline.testbed.scenario import load_scenario
 
@@ -18,7 +22,7 @@ _COUNT = click.IntRange(1, 4000)
 
 
 @click.command()
-@click.option("--nodes", type=_COUNT, help="Homes in each metro.  [default: 4]")
+@click.option("--nodes", type=_COUNT, help="Homes in each metro.  [default: 4; 1 with --model]")
 @click.option("--routers", type=_COUNT, help="Routers in each metro.  [default: 2]")
 @click.option(
     "--journal",
@@ -34,6 +38,21 @@ _COUNT = click.IntRange(1, 4000)
     type=click.IntRange(0, 65535),
     help=f"The first router's API port; 0 picks free ports.  [default: {DEFAULT_PORT} if free]",
 )
+@click.option(
+    "--model",
+    "model_path",
+    type=click.Path(exists=True, path_type=Path),
+    help="Serve this model file, such as a GGUF, with a real engine in each home.",
+)
+@click.option(
+    "--engine",
+    "engine_kind",
+    type=click.Choice(get_args(EngineKind)),
+    default="llama-server",
+    show_default=True,
+    help="The program on PATH that runs --model.",
+)
+@click.option("--engine-arguments", default="", help="Appended to the engine's command.")
 @click.option("--demo", is_flag=True, help="First show a stream that survives a power cut.")
 def command(
     nodes: int | None,
@@ -42,16 +61,25 @@ def command(
     scenario_path: Path | None,
     state_directory: Path,
     port: int | None,
+    model_path: Path | None,
+    engine_kind: EngineKind,
+    engine_arguments: str,
     demo: bool,
 ) -> None:
-    """Run a local cluster with fake engines until SIGINT or SIGTERM."""
+    """Run a local cluster until SIGINT or SIGTERM. Its engines are fake, except with --model."""
+    settings = ClusterSettings(journal=journal)
+    if model_path:
+        if demo:
+            raise click.UsageError("--demo needs fake engines, so it excludes --model.")
+        engine = build_model_engine(engine_kind, model_path.absolute(), engine_arguments)
+        settings = ClusterSettings(journal, adjust_config=partial(substitute_engine, engine))
+        nodes = nodes or 1
     scenario = load_scenario(scenario_path) if scenario_path else DEFAULT_SCENARIO
     if scenario.events or scenario.needs_link_emulation:
         click.echo("`up` ignores the scenario's links and events; `bench` applies them.", err=True)
     scenario = resize_scenario(scenario, nodes, routers)
 
     async def serve_cluster() -> None:
-        settings = ClusterSettings(journal=journal)
         async with run_local_cluster(scenario, state_directory, settings, port) as started:
             cluster, description = started
             click.echo(

@@ -9,8 +9,8 @@ import asyncio
 import logging
 from collections import deque
 
+from hearthline.node.engine_record import EngineRecord
 from hearthline.node.interfaces import Engine, EngineCall, EngineListener, Gauge, JsonObject
-from hearthline.node.state_files import EngineRecord
 from hearthline.node.time_budget import (
     INITIAL_STOP_TIME_S,
     MAX_STOP_TIME_S,

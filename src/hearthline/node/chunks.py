@@ -1,5 +1,6 @@
 """Translation of an engine's chunks and errors into calls of an `EngineListener`."""
 
+import enum
 import re
 from typing import Any
 
@@ -13,17 +14,45 @@ _ENGINE_FAULT_STATUSES = frozenset({401, 403, 404, 405, 407, 408, 429})
 """4xx statuses that describe this engine's set-up or load, not the request."""
 _FAILED_FINISH_REASONS = ("abort", "error")
 _CONTEXT_OVERFLOW = re.compile(r"context[ _](length|size|window)|maximum model length", re.I)
+_MEMORY_EXHAUSTED = re.compile(
+    r"out of memory|more system memory|failed to allocate|context size has been exceeded", re.I
+)
+"""The last is llama-server's message to every running call when a shared KV cache is full."""
+_WORKER_DIED = re.compile(r"runner (has unexpectedly|process has)|EngineCore|EngineDeadError")
+_PRIVATE_KEYS = ENVELOPE_KEYS | {"timings", "prompt_progress"}
+"""llama-server's two additions count the tokens that a prompt shares with any other."""
 _EMPTY_VALUES: tuple[Any, ...] = (None, "", [], {})
 _STANDARD_CHOICE_KEYS = frozenset({"index", "delta", "finish_reason"})
 _decode_object = msgspec.json.Decoder(JsonObject).decode
 
 
+class Suspect(enum.Enum):
+    """What a further check of the engine could show to be the cause of an `ENGINE_FAILED`."""
+
+    NOTHING = enum.auto()
+    CRASH = enum.auto()
+    CRASH_OR_REQUEST = enum.auto()
+
+
 class EngineError(Exception):
     """The engine reported an error, or sent something invalid."""
 
-    def __init__(self, message: str, reason: StopReason = StopReason.ENGINE_FAILED) -> None:
+    def __init__(
+        self,
+        message: str,
+        reason: StopReason = StopReason.ENGINE_FAILED,
+        suspect: Suspect = Suspect.NOTHING,
+    ) -> None:
         super().__init__(message)
         self.reason = reason
+        self.suspect = suspect
+
+
+def decode_chunk(payload: bytes) -> JsonObject:
+    try:
+        return _decode_object(payload)
+    except (ValueError, RecursionError) as error:
+        raise EngineError(f"the engine sent an invalid chunk: {error}") from error
 
 
 def classify_error(status: int, body: bytes) -> EngineError:
@@ -36,12 +65,19 @@ def classify_error(status: int, body: bytes) -> EngineError:
     details = fields.get("error", fields)
     message = str(details.get("message", text) if isinstance(details, dict) else details)
     is_client_error = 400 <= status < 500 and status not in _ENGINE_FAULT_STATUSES
+    description = f"the engine answered with status {status}: {message}"
+    if not is_client_error and _MEMORY_EXHAUSTED.search(text):
+        return EngineError(description, suspect=Suspect.CRASH)
+    if not is_client_error and _WORKER_DIED.search(text):
+        return EngineError(description, StopReason.ENGINE_CRASHED)
     # Some versions of vLLM answer a context overflow with 500.
     if (is_client_error or status == 500) and _CONTEXT_OVERFLOW.search(text):
         return EngineError(message, StopReason.CONTEXT_OVERFLOW)
     if is_client_error:
         return EngineError(message, StopReason.INVALID_REQUEST)
-    return EngineError(f"the engine answered with status {status}: {message}")
+    if status in (500, 501):
+        return EngineError(message or description, suspect=Suspect.CRASH_OR_REQUEST)
+    return EngineError(description)
 
 
 class ChunkTranslator:
@@ -60,9 +96,11 @@ class ChunkTranslator:
         self._last_choice: JsonObject | None = None
         self._usage: JsonObject | None = None
 
-    def translate_payload(self, payload: bytes) -> None:
-        """Process the data of one server-sent event, or raise `EngineError`."""
-        fields, choice = self._parse_payload(payload)
+    def translate_chunk(self, fields: JsonObject) -> None:
+        """Process one chunk, or raise `EngineError`."""
+        if "prompt_progress" in fields:
+            self._listener.handle_progress()
+        choice = self._take_choice(fields)
         delta = choice["delta"]
         filled_keys = [key for key, value in delta.items() if value not in _EMPTY_VALUES]
         has_extension = any(
@@ -96,26 +134,27 @@ class ChunkTranslator:
     def finish_stream(self) -> None:
         """Pass on the last chunk, or raise `EngineError` if the engine has not sent one."""
         if self._last_choice is None:
-            raise EngineError("the stream ended without a finish reason")
+            raise EngineError("the stream ended without a finish reason", suspect=Suspect.CRASH)
         chunk = self._pending_fields | {"choices": [self._last_choice]}
         self._listener.handle_finish(chunk, self._usage)
 
-    def _parse_payload(self, payload: bytes) -> tuple[JsonObject, JsonObject]:
-        """Return the top-level fields that pass through, and the choice without its role."""
-        try:
-            fields = _decode_object(payload)
-        except (ValueError, RecursionError) as error:
-            raise EngineError(f"the engine sent an invalid chunk: {error}") from error
-        if details := fields.get("error"):
+    def _take_choice(self, fields: JsonObject) -> JsonObject:
+        """Return the choice without its role, and leave in `fields` those that pass through."""
+        if details := fields if fields.get("object") == "error" else fields.get("error"):
             code = details.get("code") if isinstance(details, dict) else None
-            raise classify_error(code if isinstance(code, int) else 500, payload)
+            raise classify_error(
+                code if isinstance(code, int) else 500, msgspec.json.encode(fields)
+            )
         self._usage = fields.get("usage") or self._usage
-        for key in ENVELOPE_KEYS:
-            fields.pop(key, None)
+        for key in _PRIVATE_KEYS.intersection(fields):
+            del fields[key]
         choices = fields.pop("choices", None) or [{"index": 0}]
         if type(choices) is not list or len(choices) > 1 or type(choices[0]) is not dict:
             raise EngineError("the engine's choices are not a list of at most one object")
-        choice = choices[0]
+        choice: JsonObject = choices[0]
+        if choice.get("index"):
+            message = "the request makes the engine generate more than one choice"
+            raise EngineError(message, StopReason.INVALID_REQUEST)
         delta = choice["delta"] = choice.get("delta") or {}
         if type(delta) is not dict:
             raise EngineError("the engine's delta is not an object")
@@ -127,4 +166,4 @@ class ChunkTranslator:
             validate_chunk({**fields, "choices": choices})
         except ValueError as error:
             raise EngineError(f"the engine sent an invalid chunk: {error}") from error
-        return fields, choice
+        return choice

@@ -1,208 +1,239 @@
-"""The client of an OpenAI-compatible engine.
-
-Each call has a connection of its own. A cancel closes only the write side, so the engine's own
-close shows when it has noticed.
-"""
+"""The client of an engine: it checks each request, and finds out whom to blame for a failure."""
 
 import asyncio
 import contextlib
-import logging
-import socket
-from collections.abc import Callable
-from typing import cast
+import math
 
-import httptools
-import msgspec
-
-from hearthline.node.chunks import ChunkTranslator, EngineError, classify_error
+from hearthline.node.chunks import EngineError, Suspect
 from hearthline.node.config import EngineConfig
-from hearthline.node.http import PARSER_ERRORS, Endpoint, HttpPoller, parse_endpoint
-from hearthline.node.interfaces import EngineCall, EngineListener
-from hearthline.node.output import OutputTooLargeError
-from hearthline.node.sse import SseDecoder
+from hearthline.node.connection import EngineConnection
+from hearthline.node.engine_record import EngineRecord
+from hearthline.node.health import HealthMonitor
+from hearthline.node.interfaces import EngineCall, EngineListener, HealthHandler, JsonObject
+from hearthline.node.kinds.generic import OpenAiStreamDecoder, create_refusal
+from hearthline.node.time_budget import HIDDEN_WORK_TIMEOUT_S, STOP_TIMEOUT_S
+from hearthline.protocol.engine_request import decode_granted_request
+from hearthline.protocol.errors import RequestError
 from hearthline.protocol.messages import StopReason
 from hearthline.runtime import Runtime
 
-_CONNECT_TIMEOUT_S = 2.0
-_HEALTH_TIMEOUT_S = 2.0
-_HEALTHY_INTERVAL_S = 1.0
-_UNHEALTHY_INTERVAL_S = 0.25
-_MAX_ERROR_BODY_BYTES = 1 << 16
-_MAX_WITHHELD_BYTES = 1 << 15
-_READ_BYTES = 1 << 16
-_STREAM_FIELDS = {"stream": True, "stream_options": {"include_usage": True}}
-_decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
-_logger = logging.getLogger(__name__)
+MAX_SILENCE_S = 300.0
+"""Limit on a silence that a buffered tool call or a preemption explains."""
+
+_SILENCE_CHECK_INTERVAL_S = 1.0
+_PROBE_FIELDS = {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 1}
 
 
-class _HttpCall(asyncio.Protocol):
-    """The protocol of one connection, and the callbacks of its `HttpResponseParser`."""
+class _Probe:
+    """The `EngineListener` of a generation that only shows whether the engine works."""
 
-    def __init__(self, request: bytes, listener: EngineListener) -> None:
-        self._request = request
+    def __init__(self) -> None:
+        self.has_finished = False
+        self.is_closed = asyncio.Event()
+        self.connection: EngineConnection
+
+    def handle_text(self, text: str, token_count: int) -> None:
+        """The output is discarded."""
+
+    def handle_chunk(self, chunk: JsonObject) -> None:
+        """The output is discarded."""
+
+    def handle_progress(self) -> None:
+        """The stall timeout of the call that sent the probe goes on."""
+
+    def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
+        self.has_finished = True
+
+    def handle_failure(self, reason: StopReason, message: str) -> None:
+        self.connection.cancel()
+
+    def handle_close(self) -> None:
+        self.is_closed.set()
+
+
+class _Call:
+    """Sits between a connection and its listener. It keeps the slot while it diagnoses an error."""
+
+    def __init__(self, engine: "HttpEngine", listener: EngineListener, runtime: Runtime) -> None:
+        self.connection: EngineConnection
+        self.has_tools = False
+        self.has_output = False
+        self.is_settled = False
+        """Whether the engine itself has finished or failed the call."""
+        self.is_cancelled = False
+        self.silent_check_count = 0
+        self._engine = engine
         self._listener = listener
-        self._parser = httptools.HttpResponseParser(self)
-        self._decoder = SseDecoder()
-        self._translator = ChunkTranslator(listener)
-        self._transport: asyncio.Transport | None = None
-        self._socket: socket.socket | None = None
-        self._status = 0
-        self._error_body = b""
-        self._is_settled = False
-        """Whether the call has finished, failed or been cancelled. Later output is discarded."""
-        self._is_closed = False
+        self._runtime = runtime
+        self._is_connection_closed: asyncio.Event | None = None
+        """Exists from the start of a diagnosis."""
 
     def cancel(self) -> None:
-        self._is_settled = True
-        if self._transport is not None and not self._transport.is_closing():
-            # An error means that the engine has reset the connection, which `connection_lost` sees.
-            with contextlib.suppress(OSError):
-                self._transport.write_eof()
+        self.is_cancelled = True
+        if self.has_output or self.is_settled or not self._engine.health.adapter.defers_cancel:
+            self.connection.cancel()
 
     def pause_output(self) -> None:
-        # Unlike `pause_reading`, a low-water mark lets the engine's close wake the loop at once.
-        if self._socket is not None:
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, _MAX_WITHHELD_BYTES)
+        self.connection.pause_output()
 
     def resume_output(self) -> None:
-        if self._socket is None:
-            return
-        try:
-            data = self._socket.recv(_READ_BYTES, socket.MSG_DONTWAIT)
-        except OSError:
-            data = b""  # Nothing was withheld, or the transport is about to see a reset.
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
-        if data:
-            self.data_received(data)
+        self.connection.resume_output()
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        if self._is_settled:
-            transport.close()
+    def handle_text(self, text: str, token_count: int) -> None:
+        if self._record_output():
+            self._listener.handle_text(text, token_count)
+
+    def handle_chunk(self, chunk: JsonObject) -> None:
+        if self._record_output():
+            self._listener.handle_chunk(chunk)
+
+    def handle_progress(self) -> None:
+        self._listener.handle_progress()
+
+    def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
+        self.is_settled = True
+        if self._record_output():
+            self._listener.handle_finish(chunk, usage)
+
+    def handle_failure(self, reason: StopReason, message: str) -> None:
+        self.is_settled = True
+        suspect = self.connection.suspect
+        # A request usually crashes an engine before its first token.
+        is_bystander = self.has_output and self._engine.has_prefill()
+        if suspect is Suspect.NOTHING:
+            self._report_failure(reason, message, is_bystander)
         else:
-            self._socket = transport.get_extra_info("socket").dup()
-            self._transport.write(self._request)
-        self._request = b""
+            self.connection.cancel()
+            self._is_connection_closed = asyncio.Event()
+            self._runtime.spawn_task(self._diagnose_failure(suspect, message, is_bystander))
 
-    def data_received(self, data: bytes) -> None:
-        try:
-            self._parser.feed_data(data)
-        except PARSER_ERRORS as error:
-            if error.__context__:
-                _logger.exception("processing the engine's output failed")
-            self.report_failure(EngineError(f"the engine sent invalid HTTP: {error}"))
+    def handle_close(self) -> None:
+        if self._is_connection_closed:
+            self._is_connection_closed.set()
+        else:
+            self._release_slot()
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        if self._socket is not None:
-            self._socket.close()
-            self._socket = None
-        if not self._is_closed:
-            self._is_closed = True
-            self._end_response()
-            self._listener.handle_close()
-            # Reference cycles would keep the output alive until a rare garbage collection.
-            del self._listener, self._translator, self._parser
+    def _record_output(self) -> bool:
+        """Return whether the listener takes the output."""
+        self.silent_check_count = 0
+        if not self.has_output:
+            self.has_output = True
+            self._engine.publish_hidden_work()
+            if self.is_cancelled:
+                self.connection.cancel()
+        return not self.is_cancelled
 
-    def on_headers_complete(self) -> None:
-        self._status = self._parser.get_status_code()
+    def _report_failure(self, reason: StopReason, message: str, is_bystander: bool) -> None:
+        if self.is_cancelled:
+            self.connection.cancel()
+        elif reason is StopReason.ENGINE_CRASHED and is_bystander:
+            self._listener.handle_failure(StopReason.ENGINE_FAILED, message)
+        else:
+            self._listener.handle_failure(reason, message)
 
-    def on_body(self, data: bytes) -> None:
-        if self._is_settled:
-            return
-        if self._status != 200:
-            self._error_body += data[: _MAX_ERROR_BODY_BYTES - len(self._error_body)]
-            return
-        try:
-            for payload in self._decoder.decode_payloads(data):
-                if payload == b"[DONE]":
-                    self._end_response()
-                elif payload and not self._is_settled:
-                    self._translator.translate_payload(payload)
-        except EngineError as error:
-            self.report_failure(error)
-        except OutputTooLargeError as error:
-            self.report_failure(EngineError(str(error), StopReason.OUTPUT_TOO_LARGE))
+    def _release_slot(self) -> None:
+        self._engine.remove_call(self)
+        self._listener.handle_close()
 
-    def on_message_complete(self) -> None:
-        self._end_response()
-        if self._transport is not None:
-            self._transport.abort()
-
-    def report_failure(self, error: EngineError) -> None:
-        if not self._is_settled:
-            self._is_settled = True
-            self._listener.handle_failure(error.reason, str(error))
-
-    def _end_response(self) -> None:
-        if self._is_settled:
-            return
-        if self._status not in (0, 200):
-            self.report_failure(classify_error(self._status, self._error_body))
-            return
-        try:
-            self._translator.finish_stream()
-        except EngineError as error:
-            self.report_failure(error)
-        # An engine that keeps the response open after its last event must not keep the slot.
-        self.cancel()
+    async def _diagnose_failure(self, suspect: Suspect, message: str, is_bystander: bool) -> None:
+        """A request is at fault if the engine fails it, and then serves another in its slot."""
+        is_closed, reason = self._is_connection_closed, StopReason.ENGINE_FAILED
+        assert is_closed is not None
+        if await self._engine.health.has_crashed():
+            reason, message = StopReason.ENGINE_CRASHED, f"the engine crashed: {message}"
+        elif suspect is Suspect.CRASH_OR_REQUEST:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(is_closed.wait(), STOP_TIMEOUT_S)
+            if is_closed.is_set() and not self.is_cancelled:
+                probe = self._engine.start_probe()
+                self.connection = probe.connection
+                await probe.is_closed.wait()
+                if probe.has_finished:
+                    reason = StopReason.INVALID_REQUEST
+        self._report_failure(reason, message, is_bystander)
+        await is_closed.wait()
+        self._release_slot()
 
 
 class HttpEngine:
-    def __init__(self, config: EngineConfig, runtime: Runtime) -> None:
-        root_url = config.url.rstrip("/")
-        self._endpoint = parse_endpoint(f"{root_url}/v1/chat/completions")
-        self._health_poller = HttpPoller(root_url + config.health_path)
-        self._fixed_fields = config.extra_request_fields | _STREAM_FIELDS
+    def __init__(self, config: EngineConfig, record: EngineRecord, runtime: Runtime) -> None:
+        self.health = HealthMonitor(config, record, runtime)
+        self._config = config
+        self._record = record
         self._runtime = runtime
-        self._handle_health: Callable[[bool], None] = lambda _: None
+        self._calls: dict[_Call, None] = {}
+        self._silence_timer: asyncio.TimerHandle | None = None
+        self._hidden_work_until = min(
+            record.hidden_work_until, runtime.get_time() + HIDDEN_WORK_TIMEOUT_S
+        )
+        self.publish_hidden_work()
 
     def start_call(self, body: bytes, listener: EngineListener) -> EngineCall:
+        call = _Call(self, listener, self._runtime)
+        self._calls[call] = None
+        self.publish_hidden_work()
         try:
-            request = self._encode_request(body)
-        except (ValueError, RecursionError) as error:
-            call = _HttpCall(b"", listener)
-            failure = EngineError(f"invalid request body: {error}", StopReason.INVALID_REQUEST)
-            asyncio.get_running_loop().call_soon(_abort_call, call, failure)
-        else:
-            call = _HttpCall(request, listener)
-            self._runtime.spawn_task(self._connect_call(call, self._endpoint))
+            request = decode_granted_request(body)
+            call.has_tools = bool(request.get("tools"))
+            call.connection = self._open_connection(request, call)
+        except (EngineError, RequestError, RecursionError) as error:
+            message = error.failure.message if isinstance(error, RequestError) else str(error)
+            call.connection = EngineConnection(b"", OpenAiStreamDecoder(), call)
+            asyncio.get_running_loop().call_soon(call.connection.abort, create_refusal(message))
+        self._schedule_silence_check()
         return call
 
-    async def watch_health(self, handle_health: Callable[[bool], None]) -> None:
-        self._handle_health = handle_health
-        last_error = ""
-        with contextlib.closing(self._health_poller):
-            while True:
-                try:
-                    await self._health_poller.fetch_body(_HEALTH_TIMEOUT_S)
-                    last_error = ""
-                except (OSError, ValueError) as error:
-                    if repr(error) != last_error:
-                        last_error = repr(error)
-                        details = {"engine": self._endpoint.authority, "error": last_error}
-                        _logger.warning("the engine's health check failed", extra=details)
-                handle_health(not last_error)
-                interval_s = _UNHEALTHY_INTERVAL_S if last_error else _HEALTHY_INTERVAL_S
-                await asyncio.sleep(self._runtime.add_jitter(interval_s))
+    async def watch_health(self, handle_health: HealthHandler) -> None:
+        await self.health.watch_health(handle_health)
 
-    def _encode_request(self, body: bytes) -> bytes:
-        body = msgspec.json.encode(_decode_fields(body) | self._fixed_fields)
-        headers = (
-            f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n"
-            "Connection: close\r\n"
+    def start_probe(self) -> _Probe:
+        probe, request = _Probe(), {"model": self._config.model} | _PROBE_FIELDS
+        probe.connection = self._open_connection(request, probe)
+        return probe
+
+    def has_prefill(self) -> bool:
+        return any(not call.has_output for call in self._calls)
+
+    def remove_call(self, call: _Call) -> None:
+        del self._calls[call]
+        if self.health.hides_prefills and not (call.has_output or call.is_settled):
+            self._hidden_work_until = self._runtime.get_time() + HIDDEN_WORK_TIMEOUT_S
+        self.publish_hidden_work()
+
+    def publish_hidden_work(self) -> None:
+        is_open = self.health.hides_prefills and self.has_prefill()
+        self._record.hidden_work_until = math.inf if is_open else self._hidden_work_until
+
+    def _open_connection(self, request: JsonObject, listener: EngineListener) -> EngineConnection:
+        endpoint = self.health.adapter.chat_endpoint
+        body, decoder = self.health.adapter.adapt_request(request)
+        connection = EngineConnection(endpoint.encode_post(body), decoder, listener)
+
+        async def send_request() -> None:
+            try:
+                await connection.send_request(endpoint)
+            except OSError as error:
+                self.health.report_error(error)
+                connection.abort(EngineError(f"cannot connect to the engine: {error!r}"))
+
+        self._runtime.spawn_task(send_request())
+        return connection
+
+    def _schedule_silence_check(self) -> None:
+        if self._calls and self._silence_timer is None:
+            loop = asyncio.get_running_loop()
+            self._silence_timer = loop.call_later(_SILENCE_CHECK_INTERVAL_S, self._check_silence)
+
+    def _check_silence(self) -> None:
+        """Report progress for a call that is buffering a tool call, or waiting for memory."""
+        self._silence_timer, calls = None, list(self._calls)
+        may_be_preempted = self.health.adapter.may_preempt and any(
+            call.has_output and not call.silent_check_count for call in calls
         )
-        return self._endpoint.encode_request("POST", headers) + body
-
-    async def _connect_call(self, call: _HttpCall, endpoint: Endpoint) -> None:
-        loop = asyncio.get_running_loop()
-        try:
-            async with asyncio.timeout(_CONNECT_TIMEOUT_S):
-                await loop.create_connection(lambda: call, endpoint.host, endpoint.port)
-        except OSError as error:
-            self._handle_health(False)
-            _abort_call(call, EngineError(f"cannot connect to the engine: {error!r}"))
-
-
-def _abort_call(call: _HttpCall, error: EngineError) -> None:
-    call.report_failure(error)
-    call.connection_lost(None)
+        for call in calls:
+            call.silent_check_count += 1
+            is_explained = (call.has_tools or may_be_preempted) and not call.is_settled
+            is_within_limit = call.silent_check_count * _SILENCE_CHECK_INTERVAL_S < MAX_SILENCE_S
+            if is_explained and is_within_limit and not self._record.unhealthy_since:
+                call.handle_progress()
+        self._schedule_silence_check()

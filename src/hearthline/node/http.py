@@ -5,16 +5,23 @@ a third to the memory of both the agent and the watchdog.
 """
 
 import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
 import httptools
+import msgspec
 
 from hearthline.config import ConfigError
 
 MAX_RESPONSE_BYTES = 1 << 20
 
 PARSER_ERRORS = (httptools.HttpParserError, httptools.HttpParserUpgrade)
+
+_MAX_QUOTED_BYTES = 200
+_T = TypeVar("_T")
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,6 +37,20 @@ class Endpoint:
         return (
             f"{method} {self.target} HTTP/1.1\r\nHost: {self.authority}\r\n{headers}\r\n".encode()
         )
+
+    def encode_post(self, fields: dict[str, Any]) -> bytes:
+        """Return a whole request with `fields` as its JSON body, the last of its connection."""
+        body = msgspec.json.encode(fields)
+        headers = f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n"
+        return self.encode_request("POST", f"{headers}Connection: close\r\n") + body
+
+    async def open_connection(self, connect: Callable[[str], Awaitable[_T]]) -> _T:
+        """Return `connect(host)`. `localhost` bypasses the resolver, which dead DNS can block."""
+        if self.host != "localhost":
+            return await connect(self.host)
+        with contextlib.suppress(OSError):
+            return await connect("::1")
+        return await connect("127.0.0.1")
 
 
 def parse_endpoint(url: str) -> Endpoint:
@@ -71,9 +92,12 @@ class _Response:
 class HttpPoller:
     """Fetches one URL repeatedly over a persistent connection, one request at a time."""
 
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, body: dict[str, Any] | None = None) -> None:
+        """With `body`, the method is POST."""
         self._endpoint = parse_endpoint(url)
         self._request = self._endpoint.encode_request("GET", "Cache-Control: no-cache\r\n")
+        if body is not None:
+            self._request = self._endpoint.encode_post(body)
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
 
     async def fetch_body(self, timeout_s: float) -> bytes:
@@ -90,7 +114,8 @@ class HttpPoller:
                 self.close()
             del response.parser  # It forms a reference cycle.
         if response.status != 200:
-            raise ValueError(f"HTTP status {response.status}, expected 200")
+            text = " ".join(response.body[:_MAX_QUOTED_BYTES].decode(errors="replace").split())
+            raise ValueError(f"HTTP status {response.status}, expected 200: {text}")
         return response.body
 
     def close(self) -> None:
@@ -102,8 +127,10 @@ class HttpPoller:
         if self._streams is None or self._streams[0].at_eof() or self._streams[1].is_closing():
             self.close()
             endpoint = self._endpoint
-            self._streams = await asyncio.open_connection(
-                endpoint.host, endpoint.port, ssl=endpoint.uses_tls or None
+            tls: dict[str, Any] = {"ssl": True, "server_hostname": endpoint.host}
+            options = tls if endpoint.uses_tls else {}
+            self._streams = await endpoint.open_connection(
+                lambda host: asyncio.open_connection(host, endpoint.port, **options)
             )
         reader, writer = self._streams
         writer.write(self._request)
@@ -115,3 +142,9 @@ class HttpPoller:
             response.parser.feed_data(data)
         if not response.status:
             raise ConnectionResetError("the connection closed before a response")
+
+
+async def fetch_body(url: str, timeout_s: float, body: dict[str, Any] | None = None) -> bytes:
+    """Like `HttpPoller.fetch_body`, on a connection of its own."""
+    with contextlib.closing(HttpPoller(url, body)) as poller:
+        return await poller.fetch_body(timeout_s)

@@ -1,62 +1,126 @@
 """The node agent on real sockets and processes."""
 
 import asyncio
+import functools
+import logging
+
+from msgspec.structs import replace
 
 from hearthline.config import ConfigError
 from hearthline.node.agent import Agent
 from hearthline.node.config import NodeConfig
 from hearthline.node.engine import HttpEngine
-from hearthline.node.gauge import create_gauge
+from hearthline.node.engine_record import EngineRecord
+from hearthline.node.interfaces import Panel
+from hearthline.node.lease_relay import RelayedPanel
 from hearthline.node.panel import HttpPanel
-from hearthline.node.state_files import AGENT_PID_FILE, lock_pid_file, map_engine_record
+from hearthline.node.power import compute_spare_watts
+from hearthline.node.state_files import (
+    AGENT_PID_FILE,
+    compute_config_digest,
+    lock_pid_file,
+    map_engine_record,
+)
 from hearthline.node.status import publish_status
 from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.node.watchdog.launcher import WatchdogLauncher
-from hearthline.node.watchdog.main import get_pid_paths
+from hearthline.node.watchdog.main import check_engines
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.runtime import Runtime, read_lease_clock
+
+_logger = logging.getLogger(__name__)
 
 
 async def serve_node(config: NodeConfig) -> None:
     """Run one home's agent until cancelled. Many may share an event loop."""
-    runtime, directory = Runtime(read_lease_clock), config.state_directory
-    needs_watchdog = config.watchdog != "off"
-    if needs_watchdog:
-        get_pid_paths(config)
-    try:
-        network = TlsNetwork(config.credentials_directory, config.source_host)
-    except (OSError, ValueError) as error:
-        message = f"credentials_directory {config.credentials_directory} is unusable: {error}"
-        raise ConfigError(message) from error
-    with lock_pid_file(directory / AGENT_PID_FILE):
-        records = [map_engine_record(directory, index) for index in range(len(config.engines))]
-        engines = [
-            TrackedEngine(
-                HttpEngine(engine, runtime),
-                record,
-                create_gauge(engine),
-                runtime,
-                needs_watchdog=needs_watchdog,
-            )
-            for engine, record in zip(config.engines, records, strict=True)
-        ]
-        agent = Agent(config, runtime, network, HttpPanel(config.panel_url, runtime), engines)
+    check_engines(config)
+    network = _create_network(config)
+    with lock_pid_file(config.state_directory / AGENT_PID_FILE):
+        records = [map_engine_record(config.state_directory, engine) for engine in config.engines]
+        runtime = Runtime()
         launcher = WatchdogLauncher(config, runtime) if config.watchdog == "spawn" else None
-        agent.start()
-        runtime.spawn_task(publish_status(agent, engines, runtime))
-        if config.enrolment_addresses:
-            # Imported here, so that the watchdog does not hold these libraries in memory too.
-            from hearthline.node.enrolment import renew_credentials
-
-            runtime.spawn_task(
-                renew_credentials(config, runtime, agent.links, network.reload_credentials)
-            )
+        if launcher:
+            runtime.spawn_task(launcher.supervise())
         try:
-            await (launcher.supervise() if launcher else asyncio.Event().wait())
+            while True:
+                await _run_agent(config, records, network)
+                network = _create_network(config)
+                _logger.info("restarting the agent to announce an engine's slots and context")
         finally:
-            await agent.stop()
             await runtime.cancel_tasks()
-            await network.abort_connections()
             # Work that an engine has not stopped still needs the watchdog.
             if launcher and not any(record.charged_count for record in records):
                 await launcher.stop()
+
+
+async def _run_agent(config: NodeConfig, records: list[EngineRecord], network: TlsNetwork) -> None:
+    """Return once an engine's limits differ from those that the agent has told the routers."""
+    runtime = Runtime(read_lease_clock)
+    clients = [HttpEngine(*pair, runtime) for pair in zip(config.engines, records, strict=True)]
+    agent, engines = _create_agent(config, records, clients, runtime, network)
+    agent.start()
+    runtime.spawn_task(publish_status(agent, engines, runtime))
+    if config.enrolment_addresses:
+        # Imported here, so that the watchdog does not hold these libraries in memory too.
+        from hearthline.node.enrolment import renew_credentials
+
+        runtime.spawn_task(
+            renew_credentials(config, runtime, agent.links, network.reload_credentials)
+        )
+    try:
+        changes = [runtime.spawn_task(client.health.has_other_limits.wait()) for client in clients]
+        await asyncio.wait(changes, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        await agent.stop()
+        await runtime.cancel_tasks()
+        await network.abort_connections()
+
+
+def _create_agent(
+    config: NodeConfig,
+    records: list[EngineRecord],
+    clients: list[HttpEngine],
+    runtime: Runtime,
+    network: TlsNetwork,
+) -> tuple[Agent, list[TrackedEngine]]:
+    def has_power(gpu_index: int) -> bool:
+        counts = [max(r.charged_count, index == gpu_index) for index, r in enumerate(records)]
+        budget_watts = agent.lease.get_newest_watts(runtime.get_time())
+        return compute_spare_watts(offered_engines, counts, budget_watts) >= 0
+
+    engines, offered_engines = [], []
+    for index, client in enumerate(clients):
+        client.health.has_power = functools.partial(has_power, index)
+        slots, context_tokens = client.health.offered_limits
+        engine = config.engines[index]
+        # The watchdog derives the default of `active_watts` from the file's `slots`.
+        watts = (
+            engine.slots * engine.watts_per_slot
+            if engine.active_watts is None
+            else engine.active_watts
+        )
+        offered_engines.append(
+            replace(engine, slots=slots, context_tokens=context_tokens, active_watts=watts)
+        )
+        tracked_engine = TrackedEngine(
+            client,
+            records[index],
+            client.health.adapter.gauge,
+            runtime,
+            needs_watchdog=config.watchdog != "off",
+            config_digest=compute_config_digest(config),
+        )
+        engines.append(tracked_engine)
+    panel: Panel = RelayedPanel(config.state_directory)
+    if config.watchdog == "off":
+        panel = HttpPanel(config.panel_url, runtime)
+    agent = Agent(replace(config, engines=tuple(offered_engines)), runtime, network, panel, engines)
+    return agent, engines
+
+
+def _create_network(config: NodeConfig) -> TlsNetwork:
+    try:
+        return TlsNetwork(config.credentials_directory, config.source_host)
+    except (OSError, ValueError) as error:
+        message = f"credentials_directory {config.credentials_directory} is unusable: {error}"
+        raise ConfigError(message) from error

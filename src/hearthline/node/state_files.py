@@ -1,74 +1,68 @@
-"""The files in `state_directory` through which agent and watchdog know of each other."""
+"""The files in `state_directory` through which agent and watchdog know of each other.
+
+A file that exists is only overwritten in place, so both can restart on a full disk.
+"""
 
 import contextlib
 import ctypes
-import enum
 import fcntl
 import mmap
 import os
+import time
+import zlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
+import msgspec
 import psutil
 
 from hearthline.config import ConfigError
+from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.node.engine_record import EngineRecord
+from hearthline.node.http import parse_endpoint
 
 AGENT_PID_FILE = "agent.pid"
 WATCHDOG_PID_FILE = "watchdog.pid"
 
-_START_TIME_TOLERANCE_S = 5.0
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+_LOCK_ATTEMPT_COUNT = 20
+_LOCK_RETRY_INTERVAL_S = 0.01
+_AGENT_ONLY_KEYS = {
+    "prefill_tokens_per_s": 1.0,
+    "decode_tokens_per_s": 1.0,
+    "stall_timeout_s": 2.0,
+    "health_path": "/",
+    "extra_request_fields": {},
+}
+"""Keys of an engine that the watchdog does not read, with arbitrary valid values."""
 
 
-class Phase(enum.IntEnum):
-    """What the watchdog has done to an engine."""
-
-    RUNNING = 0
-    SUSPENDED = 1
-    DRAINING = 2
-    """Resumed, and expected to drop the work that it had."""
-
-
-class EngineRecord(ctypes.Structure):
-    """Shared memory that outlives both processes. Each field has one writer.
-
-    A new field goes last, where it is 0 in the file of an earlier version.
-    """
-
-    charged_count: int
-    """Agent: calls that the engine may be working on. Raised before a call is sent."""
-    uncancelled_count: int
-    """Agent: the part of `charged_count` that the engine has not been asked to stop."""
-    phase: int
-    """Watchdog: a `Phase`."""
-    suspended_count: int
-    """Watchdog: the calls that the engine had when it was suspended."""
-    process_id: int
-    """Watchdog: the process to which `phase` refers."""
-    checked_at: float
-    """Watchdog: when it last made sure that it can signal the engine, on the monotonic clock."""
-    cancelled_at: float
-    """Agent: when it cancelled the oldest call that the engine has not dropped, or 0."""
-    has_ignored_cancel: int
-    """Watchdog: whether the engine still worked on a cancelled call when it was suspended."""
-
-    _fields_ = (
-        ("charged_count", ctypes.c_int64),
-        ("uncancelled_count", ctypes.c_int64),
-        ("phase", ctypes.c_int64),
-        ("suspended_count", ctypes.c_int64),
-        ("process_id", ctypes.c_int64),
-        ("checked_at", ctypes.c_double),
-        ("cancelled_at", ctypes.c_double),
-        ("has_ignored_cancel", ctypes.c_int64),
-    )
+def map_engine_record(state_directory: Path, engine: EngineConfig) -> EngineRecord:
+    """Return the record of the server at `engine.url`, whatever its index in the configuration."""
+    size_bytes, endpoint = ctypes.sizeof(EngineRecord), parse_endpoint(engine.url)
+    name = f"engine-{endpoint.port}-{zlib.crc32(engine.url.encode()):08x}.state"
+    with open_state_file(state_directory / name) as file:
+        try:
+            os.posix_fallocate(file.fileno(), 0, size_bytes)
+        except OSError as error:
+            raise ConfigError(f"state_directory is unusable: {error}") from error
+        record = EngineRecord.from_buffer(mmap.mmap(file.fileno(), size_bytes))
+        fcntl.flock(file, fcntl.LOCK_EX)
+        if record.boot_id != (boot_id := _BOOT_ID_PATH.read_bytes()):
+            limits = record.slots, record.context_tokens
+            ctypes.memset(ctypes.addressof(record), 0, size_bytes)
+            record.boot_id, (record.slots, record.context_tokens) = boot_id, limits
+        fcntl.flock(file, fcntl.LOCK_UN)
+    record.path = state_directory / name
+    return record
 
 
-def map_engine_record(state_directory: Path, gpu_index: int) -> EngineRecord:
-    size_bytes = ctypes.sizeof(EngineRecord)
-    with open_state_file(state_directory / f"engine-{gpu_index}.state") as file:
-        os.posix_fallocate(file.fileno(), 0, size_bytes)
-        return EngineRecord.from_buffer(mmap.mmap(file.fileno(), size_bytes))
+def compute_config_digest(config: NodeConfig) -> int:
+    """Return a checksum of the keys on which agent and watchdog must agree."""
+    engines = [msgspec.structs.replace(engine, **_AGENT_ONLY_KEYS) for engine in config.engines]
+    keys = (config.panel_url, config.engine_user, engines)
+    return zlib.crc32(msgspec.json.encode(keys, enc_hook=os.path.abspath, order="sorted"))
 
 
 def open_state_file(path: Path) -> BinaryIO:
@@ -87,32 +81,41 @@ def lock_pid_file(path: Path) -> Iterator[Callable[[], bool]]:
     Yields a function that returns whether `path` is still the file that was locked.
     """
     with open_state_file(path) as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError as error:
-            raise ConfigError(f"{path} is locked: this home's {path.stem} is running") from error
-        file.truncate()
-        file.write(b"%d\n" % os.getpid())
-        try:
-            yield lambda: _is_same_file(path, file)
-        finally:
-            file.truncate(0)
+        for _ in range(_LOCK_ATTEMPT_COUNT):  # `find_process` holds a shared lock for an instant.
+            if _try_lock(file, fcntl.LOCK_EX):
+                break
+            time.sleep(_LOCK_RETRY_INTERVAL_S)
+        else:
+            raise ConfigError(f"{path} is locked: this home's {path.stem} is running")
+        with contextlib.suppress(OSError):  # The lock alone excludes a second process.
+            file.write(b"%d\n" % os.getpid())
+            file.truncate()
+        yield lambda: _is_same_file(path, file)
+
+
+def is_locked(pid_path: Path) -> bool:
+    """Return whether a live process holds `pid_path` through `lock_pid_file`."""
+    try:
+        with pid_path.open("rb") as file:
+            return not _try_lock(file, fcntl.LOCK_SH)
+    except OSError:
+        return False
 
 
 def find_process(pid_path: Path) -> psutil.Process | None:
-    """Return the live process that `pid_path` names, if this process may signal it.
+    """Return the process that holds `pid_path` through `lock_pid_file`."""
+    with contextlib.suppress(OSError, ValueError, psutil.Error):
+        if is_locked(pid_path):
+            return psutil.Process(int(pid_path.read_bytes()))
+    return None
 
-    A process that is younger than the file has reused the ID of the one that the file meant.
-    """
+
+def _try_lock(file: BinaryIO, operation: int) -> bool:
     try:
-        process = psutil.Process(int(pid_path.read_bytes()))
-        is_reused = process.create_time() > pid_path.stat().st_mtime + _START_TIME_TOLERANCE_S
-        if is_reused or process.status() == psutil.STATUS_ZOMBIE:
-            return None
-        process.send_signal(0)
-    except (OSError, ValueError, psutil.Error):
-        return None
-    return process
+        fcntl.flock(file, operation | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
 
 
 def _is_same_file(path: Path, file: BinaryIO) -> bool:

@@ -19,9 +19,7 @@ LEASE_DURATION_S = 2.75
 
 POLL_INTERVAL_S = 0.25
 ANSWER_TIMEOUT_S = 1.0
-POLL_SKEW_S = POLL_INTERVAL_S
-"""How much earlier than the agent's lease the watchdog's can expire."""
-STREAM_LEASE_S = LEASE_DURATION_S - POLL_SKEW_S
+STREAM_LEASE_S = LEASE_DURATION_S
 START_WINDOW_S = 2.25
 
 MIN_STOP_TIME_S = 0.1
@@ -33,11 +31,15 @@ STOP_TIMEOUT_S = 1.0
 """An engine that keeps a cancelled call for longer gets no work until it drops the call."""
 ORPHAN_TIMEOUT_S = 2.0
 """Without a gauge, how long the calls of a killed agent are assumed to go on."""
+HIDDEN_WORK_TIMEOUT_S = 120.0
+"""How long a cancelled prefill is assumed to go on, on an engine that cannot show its end."""
+IDLE_TIMER_S = KILL_TIMER_S - ANSWER_TIMEOUT_S
+"""While no work can start, no future answer of the panel requires a stop sooner than this."""
 LEASE_CHECK_INTERVAL_S = 0.25
 """Event loop timers do not count a suspend to RAM, so this bounds the overrun after one."""
 
 # A panel that takes ANSWER_TIMEOUT_S for each answer must renew a lease before it expires.
 assert 2 * ANSWER_TIMEOUT_S < START_WINDOW_S
 assert MIN_STOP_TIME_S <= INITIAL_STOP_TIME_S <= MAX_STOP_TIME_S
-assert START_WINDOW_S + MAX_STOP_TIME_S + POLL_SKEW_S + GAUGE_TIMEOUT_S < KILL_TIMER_S
+assert START_WINDOW_S + MAX_STOP_TIME_S + GAUGE_TIMEOUT_S < KILL_TIMER_S
 assert KILL_TIMER_S + SAFETY_MARGIN_S <= NOTICE_S

@@ -1,16 +1,16 @@
-"""An engine with its charged calls. It is withheld unless the watchdog can signal it."""
+"""An engine with its charged calls. It is withheld unless the watchdog can stop it."""
 
 import asyncio
 
 from hearthline.node.calls import CallTable
+from hearthline.node.engine_record import EngineRecord, Phase
 from hearthline.node.interfaces import Engine, Gauge, HealthHandler
-from hearthline.node.state_files import EngineRecord, Phase
+from hearthline.node.time_budget import START_WINDOW_S
 from hearthline.protocol.messages import StopReason
 from hearthline.runtime import Runtime
 
-WATCHDOG_TIMEOUT_S = 4.0
-
 _RECORD_POLL_INTERVAL_S = 0.25
+_FIRST_POLL_INTERVAL_S = 0.01
 
 
 class TrackedEngine:
@@ -22,12 +22,14 @@ class TrackedEngine:
         runtime: Runtime,
         *,
         needs_watchdog: bool,
+        config_digest: int = 0,
     ) -> None:
         self.calls = CallTable(engine, record, gauge, runtime)
         self._engine = engine
         self._record = record
         self._runtime = runtime
         self._needs_watchdog = needs_watchdog
+        self._config_digest = config_digest
         self._is_engine_healthy = False
 
     async def watch_health(self, handle_health: HealthHandler) -> None:
@@ -42,23 +44,41 @@ class TrackedEngine:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._engine.watch_health(handle_engine_health))
             tasks.create_task(wait_for_orphans())
+            interval_s = _FIRST_POLL_INTERVAL_S
             while self._needs_watchdog:
                 handle_health(self.get_unavailable_reason() is None)
                 if self._is_suspended():
                     self.calls.fail_open_calls(StopReason.RECLAIMED, "stopped by the watchdog")
-                await asyncio.sleep(_RECORD_POLL_INTERVAL_S)
+                await asyncio.sleep(interval_s)
+                interval_s = min(1.2 * interval_s, _RECORD_POLL_INTERVAL_S)
 
     def get_unavailable_reason(self) -> str | None:
         """Return why the engine must not be given work, or None."""
+        if failure := self.get_failure():
+            return failure
         if self._is_suspended():
             return "suspended by the watchdog"
-        if not self._is_engine_healthy:
-            return "the health check fails"
         if self.calls.orphan_count:
             return "work of the previous agent process has not ended"
-        check_age_s = abs(self._runtime.get_time() - self._record.checked_at)
-        if self._needs_watchdog and check_age_s > WATCHDOG_TIMEOUT_S:
-            return "the watchdog is not running, or cannot signal the process in pid_path"
+        if self._needs_watchdog and self._record.armed_process_id != self._record.timer_process_id:
+            return "the watchdog's stop timer is starting"
+        return None
+
+    def get_failure(self) -> str | None:
+        """Return why the engine is unavailable, if that is not a consequence of a power cut."""
+        record = self._record
+        if self._needs_watchdog:
+            if (
+                not record.checked_at
+                or self._runtime.get_time() > record.checked_at + START_WINDOW_S
+            ):
+                return "the watchdog is not running, hangs, or has no such engine in its file"
+            if record.config_digest != self._config_digest:
+                return "the watchdog has another panel_url or other engines than the agent"
+            if record.process_error:
+                return record.process_error.decode(errors="replace")
+        if not (self._is_engine_healthy or self._is_suspended()):
+            return record.health_error.decode(errors="replace") or "the health check fails"
         return None
 
     def _is_suspended(self) -> bool:

@@ -4,34 +4,41 @@ An engine goes RUNNING -> SUSPENDED when its work exceeds every unexpired lease,
 until the newest lease covers that work. One that had already ignored a cancel is then killed
 without running again. Any other goes -> DRAINING once all of its work is cancelled, and -> RUNNING
 once the work is gone. It is killed if it keeps the work.
+
+Hidden work counts as one slot: the loading of a model, and a prefill that no gauge would show.
 """
 
 import asyncio
 import logging
-import math
 import signal
 from collections.abc import Callable, Sequence
-from typing import NamedTuple, Protocol
+from dataclasses import dataclass
+from typing import Protocol
 
-from hearthline.node.config import NodeConfig
-from hearthline.node.interfaces import Panel
+from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.node.engine_record import EngineRecord, Phase
+from hearthline.node.interfaces import Announcement, ConfirmationHandler, Panel
 from hearthline.node.power import PowerLease, compute_spare_watts, compute_work_watts
-from hearthline.node.state_files import EngineRecord, Phase
 from hearthline.node.time_budget import (
     GAUGE_TIMEOUT_S,
+    HIDDEN_WORK_TIMEOUT_S,
+    IDLE_TIMER_S,
+    KILL_TIMER_S,
     LEASE_CHECK_INTERVAL_S,
     LEASE_DURATION_S,
     MIN_STOP_TIME_S,
     ORPHAN_TIMEOUT_S,
+    START_WINDOW_S,
 )
 from hearthline.runtime import Runtime
 
 DRAIN_TIMEOUT_S = ORPHAN_TIMEOUT_S + 0.5
 """Outlasts the work that a restarted agent only assumes, which is no reason to kill an engine."""
+HANG_TIMEOUT_S = 60.0
+"""A managed engine is restarted if it fails its health check, or ignores a cancel, for so long."""
+LOAD_TIMEOUT_S = 900.0
 
-_FIRST_ANSWER_TIMEOUT_S = 0.5
-_RISE_TIMEOUT_S = 0.5
-_RISE_CHECK_INTERVAL_S = 0.02
+_MEASUREMENT_INTERVAL_S = 0.03
 _logger = logging.getLogger(__name__)
 
 
@@ -41,6 +48,12 @@ class WatchedEngine(Protocol):
 
     def find_process_id(self) -> int | None:
         """Return the ID of the engine's process, if it is alive and can be signalled."""
+
+    def start_process(self) -> None:
+        """Start a managed engine that has no process, unless its last start failed just now."""
+
+    def set_stop_deadline(self, stop_at: float) -> None:
+        """Have the kernel suspend the process that was last found at `stop_at`."""
 
     def is_stopped(self) -> bool:
         """Return whether the process that was last found is stopped by a signal."""
@@ -52,9 +65,29 @@ class WatchedEngine(Protocol):
         """Return the engine's own count of running requests, if it gives one in time."""
 
 
-class _Activity(NamedTuple):
-    slot_count: int
-    has_ignored_cancel: bool
+@dataclass(eq=False, slots=True)
+class _EngineState:
+    index: int
+    config: EngineConfig
+    engine: WatchedEngine
+    record: EngineRecord
+    resumed_at: float
+    found_at: float = 0.0
+    has_process: bool = False
+    call_count: int = 0
+    has_hidden_work: bool = False
+    has_ignored_cancel: bool = False
+    suspended_hidden_work_s: float = 0.0
+    """How long hidden work may go on after `resumed_at`."""
+
+    def count_slots(self) -> int:
+        return self.call_count or int(self.has_hidden_work)
+
+    def is_loading(self) -> bool:
+        return self.config.is_managed and self.record.ready_at < self.found_at
+
+    def get_hidden_work_end(self) -> float:
+        return max(self.record.hidden_work_until, self.resumed_at + self.suspended_hidden_work_s)
 
 
 class Enforcer:
@@ -69,139 +102,172 @@ class Enforcer:
         is_agent_alive: Callable[[], bool],
     ) -> None:
         self._config = config
-        self._runtime = runtime
+        self._get_time = runtime.get_time
         self._panel = panel
-        self._engines = engines
         self._is_agent_alive = is_agent_alive
+        self._states = [
+            _EngineState(index, config.engines[index], engine, engine.record, runtime.get_time())
+            for index, engine in enumerate(engines)
+        ]
         self._lease = PowerLease(LEASE_DURATION_S)
-        self._has_answer = asyncio.Event()
-        self._resumed_at = [runtime.get_time()] * len(engines)
-        self._checked_watts = math.inf
-        """The budget for running work at the start of the latest check."""
+        self._asked_at = -KILL_TIMER_S
+        inherited = max((engine.record for engine in engines), key=lambda r: r.lease_asked_at)
+        if inherited.lease_asked_at:
+            self._confirm_budget(inherited.lease_watts, inherited.lease_asked_at)
 
-    async def run(self) -> None:
-        """Enforce the lease until cancelled."""
+    async def run(self, relay_confirmation: ConfirmationHandler) -> None:
+        """Enforce the lease until cancelled, and pass each answer of the panel on to the agent."""
+
+        def handle_confirmation(
+            budget_watts: float, asked_at: float, announcement: Announcement | None = None
+        ) -> None:
+            self._confirm_budget(budget_watts, asked_at)
+            relay_confirmation(budget_watts, asked_at, announcement)
+
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._panel.watch_budget(self._handle_confirmation))
-            try:
-                await asyncio.wait_for(self._has_answer.wait(), _FIRST_ANSWER_TIMEOUT_S)
-            except TimeoutError:
-                _logger.warning("enforcing a budget of 0 W until the panel answers")
+            tasks.create_task(self._panel.watch_budget(handle_confirmation))
             while True:
-                checked_at = self._runtime.get_time()
-                due_at = min(
-                    checked_at + LEASE_CHECK_INTERVAL_S, self._lease.get_next_expiry(checked_at)
-                )
-                await self._check_engines(checked_at)
-                await asyncio.sleep(max(0.001, due_at - self._runtime.get_time()))
+                now = self._get_time()
+                due_at = min(now + LEASE_CHECK_INTERVAL_S, self._lease.get_next_expiry(now))
+                await self._check_engines(now)
+                await asyncio.sleep(max(0.001, due_at - self._get_time()))
 
-    def _handle_confirmation(self, budget_watts: float, asked_at: float) -> None:
+    def _confirm_budget(self, budget_watts: float, asked_at: float) -> None:
         self._lease.confirm_budget(budget_watts, asked_at)
-        self._has_answer.set()
+        self._asked_at = asked_at
+        for state in self._states:
+            state.record.lease_watts, state.record.lease_asked_at = budget_watts, asked_at
 
     async def _check_engines(self, now: float) -> None:
-        previous_watts = self._checked_watts
-        self._checked_watts = self._lease.get_running_watts(now)
-        slot_counts = [self._count_charged_slots(engine, now) for engine in self._engines]
-        is_draining = any(engine.record.phase == Phase.DRAINING for engine in self._engines)
-        if is_draining or not self._fits_running_lease(slot_counts):
-            # The agent's counts are an upper bound, and stale if the agent is dead or paused.
-            activities = await asyncio.gather(
-                *map(self._measure_activity, self._engines, slot_counts)
-            )
-            slot_counts = [activity.slot_count for activity in activities]
-            await self._wait_for_budget_rise(slot_counts, previous_watts)
-            self._suspend_excess(slot_counts, activities)
-        for index, engine in enumerate(self._engines):
-            if engine.record.checked_at != now:
-                continue  # Its process is gone, and the phase keeps the agent from using it.
-            if engine.record.phase == Phase.SUSPENDED:
-                if not engine.is_stopped():  # A SIGCONT to its process group has woken it.
-                    self._change_phase(index, Phase.SUSPENDED, signal.SIGSTOP)
-                self._try_end_suspension(index, slot_counts)
-            elif engine.record.phase == Phase.DRAINING:
-                self._check_drain(index, slot_counts[index])
+        for state in self._states:
+            self._read_record(state, now)
+        is_draining = any(state.record.phase == Phase.DRAINING for state in self._states)
+        is_cut = not self._fits_budget(self._lease.get_newest_watts(now))
+        if is_draining or (is_cut and not (self._fits_running_lease() and self._is_agent_alive())):
+            await self._measure_engines(now + GAUGE_TIMEOUT_S)
+            self._suspend_excess()
+        now = self._get_time()
+        for state in self._states:
+            if not state.has_process:
+                if state.config.is_managed and self._is_covered(state, 1, now):
+                    state.engine.start_process()
+                    self._read_record(state, now)
+            elif state.record.phase == Phase.SUSPENDED:
+                if not state.engine.is_stopped():  # A SIGCONT to its process group has woken it.
+                    self._change_phase(state, Phase.SUSPENDED, signal.SIGSTOP)
+                self._try_end_suspension(state, now)
+            elif state.record.phase == Phase.DRAINING:
+                self._check_drain(state, now)
+            elif state.config.is_managed and self._is_hung(state, now):
+                self._change_phase(state, Phase.DRAINING, signal.SIGKILL)
+        self._set_stop_deadlines(now)
 
-    def _count_charged_slots(self, engine: WatchedEngine, now: float) -> int:
-        record = engine.record
-        process_id = engine.find_process_id()
-        if process_id is None:
-            return 0
-        if process_id != record.process_id:
+    def _read_record(self, state: _EngineState, now: float) -> None:
+        record, process_id = state.record, state.engine.find_process_id()
+        if process_id is not None and process_id != record.process_id:
             record.process_id, record.phase = process_id, Phase.RUNNING
+            state.found_at = state.resumed_at = now
+            state.suspended_hidden_work_s = 0.0
         record.checked_at = now
-        return 0 if record.phase == Phase.SUSPENDED else record.charged_count
+        state.has_process = process_id is not None
+        is_running = state.has_process and record.phase != Phase.SUSPENDED
+        state.call_count = record.charged_count if is_running else 0
+        may_hide_work = state.is_loading() or now < state.get_hidden_work_end()
+        state.has_hidden_work = is_running and may_hide_work
+        state.has_ignored_cancel = False
 
-    async def _measure_activity(self, engine: WatchedEngine, charged_count: int) -> _Activity:
-        if not charged_count:
-            return _Activity(0, has_ignored_cancel=False)
-        record, asked_at = engine.record, self._runtime.get_time()
-        is_agent_alive = self._is_agent_alive()
-        active_count = await engine.fetch_active_count(GAUGE_TIMEOUT_S)
-        slot_count = record.charged_count if active_count is None else active_count
-        if not is_agent_alive:  # Its exit closed every call, and only a gauge shows the effect.
-            return _Activity(slot_count, has_ignored_cancel=bool(active_count))
-        is_overdue = 0 < record.cancelled_at <= asked_at - MIN_STOP_TIME_S
-        return _Activity(slot_count, is_overdue and slot_count > record.uncancelled_count)
-
-    def _fits_running_lease(self, slot_counts: list[int]) -> bool:
-        budget_watts = self._lease.get_running_watts(self._runtime.get_time())
-        return (
-            not any(slot_counts)
-            or compute_spare_watts(self._config.engines, slot_counts, budget_watts) >= 0
-        )
-
-    async def _wait_for_budget_rise(self, slot_counts: list[int], previous_watts: float) -> None:
-        """Excess work under a budget that has not fallen is new, so the agent saw a rise first.
-
-        The wait ends when the lease expires or falls, so it never extends the notice of a cut.
-        """
-        now = self._runtime.get_time()
-        if not self._lease.is_in_force(now) or self._lease.get_running_watts(now) < previous_watts:
-            return
-        deadline = min(now + _RISE_TIMEOUT_S, self._lease.get_next_expiry(now))
-        while now < deadline and not self._fits_running_lease(slot_counts):
-            await asyncio.sleep(max(0.001, min(_RISE_CHECK_INTERVAL_S, deadline - now)))
-            now = self._runtime.get_time()
-
-    def _suspend_excess(self, slot_counts: list[int], activities: Sequence[_Activity]) -> None:
-        """Engines with cancelled work go first, because its requests are about to run elsewhere."""
-
-        def get_priority(index: int) -> tuple[bool, float]:
-            slot_count, has_ignored_cancel = activities[index]
-            return has_ignored_cancel, compute_work_watts(self._config.engines[index], slot_count)
-
-        for index in sorted(range(len(activities)), key=get_priority, reverse=True):
-            if self._fits_running_lease(slot_counts):
+    async def _measure_engines(self, deadline: float) -> None:
+        """The agent's counts are an upper bound, and stale if the agent is dead or paused."""
+        while True:
+            busy_states = [state for state in self._states if state.call_count]
+            await asyncio.gather(*(self._measure_calls(state, deadline) for state in busy_states))
+            is_last = self._get_time() + 2 * _MEASUREMENT_INTERVAL_S > deadline
+            if is_last or self._fits_running_lease():
                 return
-            record = self._engines[index].record
-            record.suspended_count, record.has_ignored_cancel = activities[index]
-            self._change_phase(index, Phase.SUSPENDED, signal.SIGSTOP)
-            slot_counts[index] = 0
+            await asyncio.sleep(_MEASUREMENT_INTERVAL_S)
 
-    def _try_end_suspension(self, index: int, slot_counts: list[int]) -> None:
+    async def _measure_calls(self, state: _EngineState, deadline: float) -> None:
+        record, asked_at = state.record, self._get_time()
+        is_agent_alive = self._is_agent_alive()
+        active_count = await state.engine.fetch_active_count(max(0.001, deadline - asked_at))
+        state.call_count = record.charged_count if active_count is None else active_count
+        if is_agent_alive:
+            is_overdue = 0 < record.cancelled_at <= asked_at - MIN_STOP_TIME_S
+            state.has_ignored_cancel = is_overdue and state.call_count > record.uncancelled_count
+        else:  # Its exit closed every call, and only a gauge shows the effect.
+            state.has_ignored_cancel = bool(active_count)
+
+    def _fits_budget(self, budget_watts: float) -> bool:
+        slot_counts = [state.count_slots() for state in self._states]
+        spare_watts = compute_spare_watts(self._config.engines, slot_counts, budget_watts)
+        return spare_watts >= 0 or not any(slot_counts)
+
+    def _fits_running_lease(self) -> bool:
+        return self._fits_budget(self._lease.get_running_watts(self._get_time()))
+
+    def _is_covered(self, state: _EngineState, slot_count: int, now: float) -> bool:
+        """Return whether the newest lease would cover the home with `slot_count` on this engine."""
+        counts = [slot_count if other is state else other.count_slots() for other in self._states]
+        budget_watts = self._lease.get_newest_watts(now)
+        return compute_spare_watts(self._config.engines, counts, budget_watts) >= 0
+
+    def _suspend_excess(self) -> None:
+        """Engines whose work no client waits for go first."""
+
+        def get_priority(state: _EngineState) -> tuple[bool, float]:
+            is_expendable = state.has_ignored_cancel or not state.call_count
+            return is_expendable, compute_work_watts(state.config, state.count_slots())
+
+        busy_states = [state for state in self._states if state.count_slots()]
+        for state in sorted(busy_states, key=get_priority, reverse=True):
+            if self._fits_running_lease():
+                return
+            state.record.suspended_count = state.count_slots()
+            state.record.has_ignored_cancel = state.has_ignored_cancel
+            self._change_phase(state, Phase.SUSPENDED, signal.SIGSTOP)
+            remaining_s = state.get_hidden_work_end() - self._get_time()
+            state.suspended_hidden_work_s = min(remaining_s, HIDDEN_WORK_TIMEOUT_S)
+            state.call_count, state.has_hidden_work = 0, False
+
+    def _try_end_suspension(self, state: _EngineState, now: float) -> None:
         """A resumed engine computes until it reads the cancels, so its old work must fit.
 
         A kill waits for the same lease, because the restart that follows it loads a model.
         """
-        record, now = self._engines[index].record, self._runtime.get_time()
-        resumed_counts = [*slot_counts[:index], record.suspended_count, *slot_counts[index + 1 :]]
-        budget_watts = self._lease.get_newest_watts(now)
-        is_covered = compute_spare_watts(self._config.engines, resumed_counts, budget_watts) >= 0
-        if is_covered and (record.has_ignored_cancel or not record.uncancelled_count):
-            slot_counts[index] = record.suspended_count
-            self._resumed_at[index] = now
+        record = state.record
+        is_cancelled = record.has_ignored_cancel or not record.uncancelled_count
+        if is_cancelled and self._is_covered(state, record.suspended_count, now):
+            state.call_count, state.resumed_at = record.suspended_count, now
             number = signal.SIGKILL if record.has_ignored_cancel else signal.SIGCONT
-            self._change_phase(index, Phase.DRAINING, number)
+            self._change_phase(state, Phase.DRAINING, number)
 
-    def _check_drain(self, index: int, slot_count: int) -> None:
-        if not slot_count:
-            self._engines[index].record.phase = Phase.RUNNING
-        elif self._runtime.get_time() - self._resumed_at[index] > DRAIN_TIMEOUT_S:
-            self._change_phase(index, Phase.DRAINING, signal.SIGKILL)
+    def _check_drain(self, state: _EngineState, now: float) -> None:
+        if not state.call_count:
+            state.record.phase = Phase.RUNNING
+        elif now - state.resumed_at > DRAIN_TIMEOUT_S:
+            self._change_phase(state, Phase.DRAINING, signal.SIGKILL)
 
-    def _change_phase(self, index: int, phase: Phase, number: signal.Signals) -> None:
-        self._engines[index].send_signal(number)
-        self._engines[index].record.phase = phase
-        details = {"node": self._config.node_id, "gpu": index, "signal": number.name}
+    def _is_hung(self, state: _EngineState, now: float) -> bool:
+        timeout_s = LOAD_TIMEOUT_S if state.is_loading() else HANG_TIMEOUT_S
+        since = min(state.record.unhealthy_since or now, state.record.cancelled_at or now)
+        return now - max(since, state.resumed_at) > timeout_s and self._is_agent_alive()
+
+    def _set_stop_deadlines(self, now: float) -> None:
+        """Each is the time by which the engine must stop if this was the watchdog's last check."""
+        idle_deadline = busy_deadline = self._asked_at + KILL_TIMER_S
+        if not self._fits_budget(self._lease.get_newest_watts(now)):
+            expiry = self._lease.get_next_expiry(now)
+            busy_deadline = min(busy_deadline, expiry + KILL_TIMER_S - LEASE_DURATION_S)
+        if now > self._asked_at + START_WINDOW_S:
+            idle_deadline = now + IDLE_TIMER_S
+        for state in self._states:
+            if state.has_process:
+                deadline = busy_deadline if state.count_slots() else idle_deadline
+                state.engine.set_stop_deadline(deadline)
+
+    def _change_phase(self, state: _EngineState, phase: Phase, number: signal.Signals) -> None:
+        # The phase comes first, so that the agent does not take a kill for a crash.
+        state.record.phase = phase
+        state.engine.send_signal(number)
+        details = {"node": self._config.node_id, "gpu": state.index, "signal": number.name}
         _logger.warning("the watchdog signalled an engine", extra=details)

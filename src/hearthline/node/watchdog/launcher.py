@@ -11,7 +11,7 @@ import psutil
 import tomli_w
 
 from hearthline.node.config import NodeConfig
-from hearthline.node.state_files import WATCHDOG_PID_FILE, find_process
+from hearthline.node.state_files import WATCHDOG_PID_FILE, find_process, is_locked
 from hearthline.runtime import Runtime
 
 _CONFIG_FILE = "watchdog.toml"
@@ -43,7 +43,7 @@ class WatchdogLauncher:
             if self._child and self._child.poll() is not None:
                 _logger.error("the watchdog exited", extra={"status": self._child.returncode})
                 self._child = None
-            if self._child is None and find_process(self._pid_path) is None:
+            if self._child is None and not is_locked(self._pid_path):
                 try:
                     self._child = subprocess.Popen(
                         [*command, self._config_path], stdin=subprocess.DEVNULL

@@ -3,125 +3,105 @@
 import asyncio
 import contextlib
 import logging
-import signal
-from pathlib import Path
-
-import psutil
+from collections.abc import Callable
 
 from hearthline.config import ConfigError
-from hearthline.node.config import EngineConfig, NodeConfig
-from hearthline.node.gauge import create_gauge
+from hearthline.node.config import NodeConfig
+from hearthline.node.http import parse_endpoint
+from hearthline.node.lease_relay import open_relay
 from hearthline.node.panel import HttpPanel
 from hearthline.node.state_files import (
     AGENT_PID_FILE,
     WATCHDOG_PID_FILE,
-    EngineRecord,
-    Phase,
+    compute_config_digest,
     find_process,
+    is_locked,
     lock_pid_file,
-    map_engine_record,
 )
 from hearthline.node.watchdog.enforcer import Enforcer
+from hearthline.node.watchdog.managed_engine import ManagedEngine, find_engine_user
+from hearthline.node.watchdog.processes import EngineProcess, ExternalEngine
 from hearthline.runtime import Runtime, read_lease_clock
 
-_FILE_CHECK_INTERVAL_S = 1.0
+_FILE_CHECK_INTERVAL_S = 0.5
 _logger = logging.getLogger(__name__)
 
 
-class _EngineProcess:
-    def __init__(self, config: EngineConfig, pid_path: Path, record: EngineRecord) -> None:
-        self.record = record
-        self.process: psutil.Process | None = None
-        self._slots = config.slots
-        self._pid_path = pid_path
-        self._gauge = create_gauge(config)
-
-    def find_process_id(self) -> int | None:
-        # A process that was found stays the engine while it lives, even if the file is deleted.
-        if self.process and _get_status(self.process) != psutil.STATUS_ZOMBIE:
-            return self.process.pid
-        self.process = process = find_process(self._pid_path)
-        if process is None:
-            return None
-        if _get_status(process) == psutil.STATUS_STOPPED and self.record.phase != Phase.SUSPENDED:
-            # An earlier watchdog suspended it, and its record was lost.
-            self.record.process_id, self.record.phase = process.pid, Phase.SUSPENDED
-            self.record.suspended_count, self.record.has_ignored_cancel = self._slots, False
-        return process.pid
-
-    def is_stopped(self) -> bool:
-        with contextlib.suppress(psutil.Error):
-            return self.process is None or self.process.status() == psutil.STATUS_STOPPED
-        return True
-
-    def send_signal(self, number: signal.Signals) -> None:
-        if self.process is None:
-            return
-        processes = [self.process]
-        with contextlib.suppress(psutil.NoSuchProcess):
-            processes += self.process.children(recursive=True)
-        for process in processes:
-            try:
-                process.send_signal(number)
-            except psutil.Error as error:
-                _logger.error("cannot signal an engine's process", extra={"error": str(error)})
-
-    async def fetch_active_count(self, timeout_s: float) -> int | None:
-        try:
-            return await self._gauge.fetch_count(timeout_s) if self._gauge else None
-        except (OSError, ValueError):
-            return None
-
-
-def get_pid_paths(config: NodeConfig) -> list[Path]:
-    """Return each engine's `pid_path`, or raise `ConfigError` if one is missing."""
-    pid_paths = []
+def check_engines(config: NodeConfig) -> None:
+    """Raise `ConfigError` unless the configured watchdog can run or find every engine."""
+    parse_endpoint(config.panel_url)
+    endpoints = [parse_endpoint(engine.url) for engine in config.engines]
     for index, engine in enumerate(config.engines):
-        if engine.pid_path is None:
+        if endpoints.index(endpoints[index]) != index:
+            raise ConfigError(f"engines[{index}].url {engine.url} belongs to another engine too")
+        if engine.is_managed and config.watchdog == "off":
+            raise ConfigError(f"engines[{index}].model_path needs a watchdog to run the engine")
+        if engine.is_managed:
+            find_engine_user(config)
+        elif engine.pid_path is None and config.watchdog != "off":
             raise ConfigError(
                 f"engines[{index}].pid_path is missing: the watchdog needs it to stop the engine"
             )
-        pid_paths.append(engine.pid_path)
-    return pid_paths
 
 
-async def serve_watchdog(config: NodeConfig) -> None:
-    """Run one home's watchdog until cancelled. Many may share an event loop.
+async def serve_watchdog(load_config: Callable[[], NodeConfig]) -> None:
+    """Run one home's watchdog until cancelled. It loads the configuration again for each new agent.
 
     One that an agent spawned also returns once the agent and all engines are gone.
     """
-    while await _watch_home(config):
-        _logger.warning("state_directory was replaced", extra={"node": config.node_id})
+    config: NodeConfig | None = load_config()
+    while config:
+        check_engines(config)
+        config = await _watch_home(config, load_config)
 
 
-async def _watch_home(config: NodeConfig) -> bool:
-    """Return True when an agent runs on other state files, and False when the home is gone."""
+async def _watch_home(
+    config: NodeConfig, load_config: Callable[[], NodeConfig]
+) -> NodeConfig | None:
+    """Return the configuration with which to start again, or None when the home is gone."""
     runtime, directory = Runtime(read_lease_clock), config.state_directory
-    engines = [
-        _EngineProcess(config.engines[index], pid_path, map_engine_record(directory, index))
-        for index, pid_path in enumerate(get_pid_paths(config))
-    ]
-
-    def is_agent_alive() -> bool:
-        return find_process(directory / AGENT_PID_FILE) is not None
-
-    panel = HttpPanel(config.panel_url, runtime)
-    enforcer = Enforcer(config, runtime, panel, engines, is_agent_alive)
-    with lock_pid_file(directory / WATCHDOG_PID_FILE) as is_file_current:
+    with contextlib.ExitStack() as stack:
+        is_file_current = stack.enter_context(lock_pid_file(directory / WATCHDOG_PID_FILE))
+        engines: list[EngineProcess] = []
+        for engine_config in config.engines:
+            engine_type = ManagedEngine if engine_config.is_managed else ExternalEngine
+            engines.append(engine := engine_type(config, engine_config, runtime))
+            engine.record.config_digest = compute_config_digest(config)
+            stack.callback(lambda e: e.close(is_record_current=is_file_current()), engine)
+        panel = HttpPanel(config.panel_url, runtime)
+        relay_confirmation = stack.enter_context(open_relay(directory))
+        enforcer = Enforcer(
+            config, runtime, panel, engines, lambda: is_locked(directory / AGENT_PID_FILE)
+        )
         async with asyncio.TaskGroup() as tasks:
-            enforcing = tasks.create_task(enforcer.run())
-            while True:
-                await asyncio.sleep(_FILE_CHECK_INTERVAL_S)
-                is_replaced = not is_file_current() and is_agent_alive()
-                is_needed = config.watchdog != "spawn" or any(e.process for e in engines)
-                if is_replaced or not (is_needed or is_agent_alive()):
-                    break
+            enforcing = tasks.create_task(enforcer.run(relay_confirmation))
+            next_config = await _wait_for_change(config, load_config, engines, is_file_current)
             enforcing.cancel()
-    return is_replaced
+    return next_config
 
 
-def _get_status(process: psutil.Process) -> str:
-    try:
-        return process.status()
-    except psutil.Error:
-        return psutil.STATUS_ZOMBIE
+async def _wait_for_change(
+    config: NodeConfig,
+    load_config: Callable[[], NodeConfig],
+    engines: list[EngineProcess],
+    is_file_current: Callable[[], bool],
+) -> NodeConfig | None:
+    pid_path, known_agent = config.state_directory / AGENT_PID_FILE, None
+    while True:
+        await asyncio.sleep(_FILE_CHECK_INTERVAL_S)
+        if not is_locked(pid_path):
+            if config.watchdog == "spawn" and not any(engine.process for engine in engines):
+                return None
+        elif not is_file_current():
+            _logger.warning("state_directory was replaced", extra={"node": config.node_id})
+            return config
+        elif (agent := find_process(pid_path)) != known_agent:
+            known_agent = agent
+            try:
+                check_engines(new_config := load_config())
+            except ConfigError as error:
+                _logger.error("keeping the old configuration", extra={"error": str(error)})
+                continue
+            if compute_config_digest(new_config) != compute_config_digest(config):
+                _logger.warning("the configuration has changed", extra={"node": config.node_id})
+                return new_config

@@ -113,7 +113,10 @@ class Deployment:
 
     def _prepare_home(self, home: HomeLayout) -> Iterator[ProcessSpec]:
         node_id = home.home.node_id
+        engines = self._configs.build_node_config(home, is_packed=False).engines
         for index, config in enumerate(self._configs.build_engine_configs(home, is_packed=False)):
+            if any(engine.is_managed for engine in engines):
+                break
             path = self._write_config(node_id, f"engine-{index}", config)
             main = partial(run_subcommand, "fake-engine", "--config", str(path))
             log_path = path.with_suffix(".log")

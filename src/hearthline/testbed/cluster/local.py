@@ -11,6 +11,7 @@ from hearthline.testbed.cluster.allocation import create_loopback_allocator
 from hearthline.testbed.cluster.configs import get_home_panel_url
 from hearthline.testbed.cluster.launcher import Cluster, run_cluster
 from hearthline.testbed.cluster.layout import HomeLayout, build_layout
+from hearthline.testbed.cluster.managed_engines import wait_for_managed_engines
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
 from hearthline.testbed.cluster.processes import ProcessRole
 from hearthline.testbed.cluster.readiness import wait_for_journal
@@ -98,14 +99,22 @@ async def describe_cluster(cluster: Cluster) -> description.ClusterDescription:
         for status in await wait_for_journal(cluster.build_journal_config(name))
         if status.etcd_pid
     ]
-    nodes = [_describe_node(cluster, home) for home in cluster.layout.homes.values()]
+    homes = cluster.layout.homes.values()
+    configs = [cluster.configs.build_node_config(home, is_packed=False) for home in homes]
+    model = next((e.model for config in configs for e in config.engines if e.is_managed), MODEL)
+    nodes = [await _describe_node(cluster, home) for home in homes]
     api_keys, admin_token = list(cluster.configs.api_keys), cluster.state.saved.admin_token
-    return description.ClusterDescription(MODEL, api_keys, routers, replicas, nodes, admin_token)
+    return description.ClusterDescription(model, api_keys, routers, replicas, nodes, admin_token)
 
 
-def _describe_node(cluster: Cluster, layout: HomeLayout) -> description.NodeDescription:
+async def _describe_node(cluster: Cluster, layout: HomeLayout) -> description.NodeDescription:
     home = layout.home
-    engine_pids = _list_pids(cluster, home.node_id, "engine")
+    config = cluster.configs.build_node_config(layout, is_packed=False)
+    if any(engine.is_managed for engine in config.engines):
+        engines = await wait_for_managed_engines(config)
+    else:
+        engine_pids = _list_pids(cluster, home.node_id, "engine")
+        engines = [(pid, gpu.slots) for pid, gpu in zip(engine_pids, home.gpus, strict=True)]
     return description.NodeDescription(
         id=home.node_id,
         metro=home.metro,
@@ -114,10 +123,8 @@ def _describe_node(cluster: Cluster, layout: HomeLayout) -> description.NodeDesc
         panel_url=get_home_panel_url(layout),
         full_draw_watts=home.full_draw_watts,
         engines=[
-            description.EngineDescription(f"http://{address}", pid, gpu.slots)
-            for address, pid, gpu in zip(
-                layout.engine_addresses, engine_pids, home.gpus, strict=True
-            )
+            description.EngineDescription(f"http://{address}", *engine)
+            for address, engine in zip(layout.engine_addresses, engines, strict=True)
         ],
     )
 

@@ -4,8 +4,8 @@ from collections.abc import Sequence
 
 from hearthline.node.agent import Agent
 from hearthline.node.config import NodeConfig
-from hearthline.node.state_files import EngineRecord
-from hearthline.node.time_budget import POLL_INTERVAL_S
+from hearthline.node.engine_record import EngineRecord
+from hearthline.node.interfaces import Panel
 from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.protocol.link import Identity, Role
 from hearthline.testbed.engine_configs import build_fake_engine_config
@@ -15,7 +15,7 @@ from hearthline.testbed.simulator.engine import EngineClient, SimulatedEngine
 from hearthline.testbed.simulator.network import Fabric, Host, SimulatedNetwork
 from hearthline.testbed.simulator.panel import PanelClient, SimulatedPanel
 from hearthline.testbed.simulator.scheduler import Process, Program
-from hearthline.testbed.simulator.watchdog import EngineProbe
+from hearthline.testbed.simulator.watchdog import EngineProbe, RelayedPanelClient
 
 _SPARSE_POLL_INTERVAL_S = 1.0
 _START_DELAY_RANGE_S = (0.2, 1.2)
@@ -71,16 +71,16 @@ class SimulatedAgent(Program):
         self.network = SimulatedNetwork(self._fabric, home.host, process, identity)
         clients = [EngineClient(engine, process) for engine in home.engines]
         if self._probes:
+            panel: Panel = RelayedPanelClient(self._probes[0], process)
             engines = [
                 TrackedEngine(client, probe.record, probe, runtime, needs_watchdog=True)
                 for client, probe in zip(clients, self._probes, strict=True)
             ]
         else:
+            panel = PanelClient(home.panel, process, _SPARSE_POLL_INTERVAL_S)
             engines = [
                 TrackedEngine(client, EngineRecord(), None, runtime, needs_watchdog=False)
                 for client in clients
             ]
-        poll_interval_s = POLL_INTERVAL_S if self._probes else _SPARSE_POLL_INTERVAL_S
-        panel = PanelClient(home.panel, process, poll_interval_s)
         self.agent = Agent(config, runtime, self.network, panel, engines)
         process.call_later(runtime.rng.uniform(*_START_DELAY_RANGE_S), self.agent.start)

@@ -2,10 +2,12 @@
 
 import asyncio
 import signal
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 
 from hearthline.node.config import NodeConfig
-from hearthline.node.state_files import EngineRecord
+from hearthline.node.engine_record import EngineRecord
+from hearthline.node.interfaces import ConfirmationHandler
 from hearthline.node.time_budget import POLL_INTERVAL_S
 from hearthline.node.watchdog.enforcer import Enforcer
 from hearthline.testbed.simulator.engine import SimulatedEngine
@@ -20,11 +22,19 @@ class EngineProbe:
 
     def __init__(self, engine: SimulatedEngine) -> None:
         self.record = EngineRecord()
+        self.relay_confirmation: ConfirmationHandler = lambda *_: None
+        """Passes an answer of the panel to the agent. Only a home's first probe is used for it."""
         self._engine = engine
 
     def find_process_id(self) -> int | None:
         process = self._engine.process
         return None if process.has_exited else process.process_id
+
+    def start_process(self) -> None:
+        """No simulated engine is managed."""
+
+    def set_stop_deadline(self, stop_at: float) -> None:
+        """A simulated watchdog fails only together with its engines."""
 
     def is_stopped(self) -> bool:
         return self._engine.process.state is ProcessState.PAUSED
@@ -50,6 +60,18 @@ class EngineProbe:
             return None
 
 
+class RelayedPanelClient:
+    """The `Panel` of an agent that has a watchdog."""
+
+    def __init__(self, probe: EngineProbe, process: Process) -> None:
+        self._probe = probe
+        self._process = process
+
+    async def watch_budget(self, handle_confirmation: Callable[..., None]) -> None:
+        self._probe.relay_confirmation = partial(self._process.deliver, handle_confirmation)
+        await asyncio.Future()
+
+
 class SimulatedWatchdog(Program):
     def __init__(
         self,
@@ -72,7 +94,9 @@ class SimulatedWatchdog(Program):
         enforcer = Enforcer(
             self._config, process.runtime, panel, self._probes, self._is_agent_alive
         )
-        process.start_task(enforcer.run())
+        process.start_task(
+            enforcer.run(lambda *answer: self._probes[0].relay_confirmation(*answer))
+        )
 
     def _is_agent_alive(self) -> bool:
         return not self._agent.process.has_exited

@@ -1,0 +1,100 @@
+"""The shared memory of one engine. The stop timer imports this, so it has no dependencies."""
+
+import ctypes
+import enum
+from pathlib import Path
+
+_ERROR_BYTES = 600
+
+
+class Phase(enum.IntEnum):
+    """What the watchdog has done to an engine."""
+
+    RUNNING = 0
+    SUSPENDED = 1
+    DRAINING = 2
+    """Resumed, and expected to drop the work that it had."""
+
+
+class EngineRecord(ctypes.Structure):
+    """It outlives every process, but not a reboot. Each field has one writer.
+
+    Times are on the lease clock.
+    """
+
+    path: Path
+    """The mapped file. This attribute is not shared."""
+    boot_id: bytes
+    charged_count: int
+    """Agent: calls that the engine may be working on. Raised before a call is sent."""
+    uncancelled_count: int
+    """Agent: the part of `charged_count` that the engine has not been asked to stop."""
+    cancelled_at: float
+    """Agent: when it cancelled the oldest call that the engine has not dropped, or 0."""
+    hidden_work_until: float
+    """Agent: until when a prefill may run that no gauge counts. Infinite while its call is open."""
+    ready_at: float
+    """Agent: when the health check last began to pass."""
+    unhealthy_since: float
+    """Agent: when the health check began to fail, or 0."""
+    health_error: bytes
+    """Agent: why it fails."""
+    slots: int
+    """Agent: what it last read from the engine, or 0. It is kept across a reboot."""
+    context_tokens: int
+    """Agent: like `slots`."""
+    checked_at: float
+    """Watchdog: the start of its latest check."""
+    config_digest: int
+    """Watchdog: the result of `compute_config_digest` for its configuration."""
+    process_id: int
+    """Watchdog: the process to which `phase` refers."""
+    process_start_ticks: int
+    process_error: bytes
+    """Watchdog: why it cannot stop the engine, or empty."""
+    phase: int
+    """Watchdog: a `Phase`."""
+    suspended_count: int
+    """Watchdog: the calls that the engine had when it was suspended."""
+    has_ignored_cancel: int
+    """Watchdog: whether the engine still worked on a cancelled call when it was suspended."""
+    lease_watts: float
+    """Watchdog: the panel's latest answer, for the next watchdog process."""
+    lease_asked_at: float
+    stop_at: float
+    """Watchdog: when the stop timer suspends the engine."""
+    timer_process_id: int
+    """Watchdog: the stop timer. Any other timer exits without a signal."""
+    armed_process_id: int
+    """Stop timer: its own ID, once it is armed."""
+
+    _fields_ = (
+        ("boot_id", ctypes.c_char * 40),
+        ("charged_count", ctypes.c_int64),
+        ("uncancelled_count", ctypes.c_int64),
+        ("cancelled_at", ctypes.c_double),
+        ("hidden_work_until", ctypes.c_double),
+        ("ready_at", ctypes.c_double),
+        ("unhealthy_since", ctypes.c_double),
+        ("health_error", ctypes.c_char * _ERROR_BYTES),
+        ("slots", ctypes.c_int64),
+        ("context_tokens", ctypes.c_int64),
+        ("checked_at", ctypes.c_double),
+        ("config_digest", ctypes.c_int64),
+        ("process_id", ctypes.c_int64),
+        ("process_start_ticks", ctypes.c_int64),
+        ("process_error", ctypes.c_char * _ERROR_BYTES),
+        ("phase", ctypes.c_int64),
+        ("suspended_count", ctypes.c_int64),
+        ("has_ignored_cancel", ctypes.c_int64),
+        ("lease_watts", ctypes.c_double),
+        ("lease_asked_at", ctypes.c_double),
+        ("stop_at", ctypes.c_double),
+        ("timer_process_id", ctypes.c_int64),
+        ("armed_process_id", ctypes.c_int64),
+    )
+
+
+def encode_error(message: str) -> bytes:
+    """Return `message` as the value of an error field."""
+    return message.encode(errors="replace")[:_ERROR_BYTES]

@@ -1,0 +1,111 @@
+"""The health check of an engine, which also reads its kind, model, slots and context."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+
+from hearthline.node.config import EngineConfig
+from hearthline.node.engine_record import EngineRecord, Phase, encode_error
+from hearthline.node.http import HttpPoller, fetch_body
+from hearthline.node.interfaces import HealthHandler
+from hearthline.node.kinds import create_adapter, detect_adapter
+from hearthline.node.kinds.generic import QUERY_TIMEOUT_S, EngineLimits
+from hearthline.runtime import Runtime
+
+_HEALTHY_INTERVAL_S = 1.0
+_UNHEALTHY_INTERVAL_S = 0.25
+_LOAD_RETRY_INTERVAL_S = 5.0
+_logger = logging.getLogger(__name__)
+
+
+class HealthMonitor:
+    def __init__(self, config: EngineConfig, record: EngineRecord, runtime: Runtime) -> None:
+        self.adapter = create_adapter(config)
+        self.hides_prefills = True
+        """Like the adapter's, but also true without a working gauge."""
+        slots, context_tokens = self.adapter.configured_limits
+        self.offered_limits = EngineLimits(
+            record.slots or slots, record.context_tokens or context_tokens
+        )
+        """What the agent tells the routers. The engine is unhealthy while its own differ."""
+        self.has_other_limits = asyncio.Event()
+        self.has_power: Callable[[], bool] = lambda: True
+        """Returns whether the lease covers this GPU at work."""
+        self._config = config
+        self._record = record
+        self._runtime = runtime
+        self._handle_health: HealthHandler = lambda _: None
+        self._is_healthy = False
+        self._next_load_at = 0.0
+
+    async def watch_health(self, handle_health: HealthHandler) -> None:
+        self._handle_health = handle_health
+        while True:
+            try:
+                process_id = self._record.process_id
+                await self._inspect_engine()
+                with contextlib.closing(HttpPoller(self.adapter.health_url)) as poller:
+                    while self._is_healthy and self._record.process_id == process_id:
+                        await asyncio.sleep(self._runtime.add_jitter(_HEALTHY_INTERVAL_S))
+                        self.adapter.check_health(await poller.fetch_body(QUERY_TIMEOUT_S))
+            except (OSError, ValueError) as error:
+                self.report_error(error)
+            await asyncio.sleep(self._runtime.add_jitter(_UNHEALTHY_INTERVAL_S))
+
+    async def has_crashed(self) -> bool:
+        """Return whether the engine is gone or reports its death, without the watchdog's doing."""
+        try:
+            self.adapter.check_health(await fetch_body(self.adapter.health_url, QUERY_TIMEOUT_S))
+        except (OSError, ValueError) as error:
+            self.report_error(error)
+            return self._record.phase == Phase.RUNNING and not isinstance(error, TimeoutError)
+        return False
+
+    def report_error(self, error: Exception) -> None:
+        """Withhold the engine until it passes a whole inspection again."""
+        record, url = self._record, self._config.url
+        cause = str(error) or f"no answer within {QUERY_TIMEOUT_S:g} s"
+        message = encode_error(f"the health check of {url} fails: {cause}")
+        if message != record.health_error:
+            _logger.warning("the engine's health check failed", extra={"url": url, "error": cause})
+        record.health_error = message
+        record.unhealthy_since = record.unhealthy_since or self._runtime.get_time()
+        self._is_healthy = False
+        self._handle_health(False)
+
+    async def _inspect_engine(self) -> None:
+        """Mark the engine as healthy, or raise `OSError` or `ValueError` with the cause."""
+        record, adapter = self._record, await detect_adapter(self._config)
+        if type(adapter) is not type(self.adapter):
+            self.adapter = adapter
+        await self._require_model()
+        record.slots, record.context_tokens = limits = await self.adapter.fetch_limits()
+        if limits != self.offered_limits:
+            self.has_other_limits.set()
+            raise ValueError(f"the agent has yet to announce {limits}")
+        self.hides_prefills = self.adapter.hides_prefills or not await self._has_gauge()
+        record.health_error, record.unhealthy_since = b"", 0.0
+        record.ready_at = self._runtime.get_time()
+        self._is_healthy = True
+        self._handle_health(True)
+
+    async def _require_model(self) -> None:
+        adapter = self.adapter
+        body = await fetch_body(adapter.health_url, QUERY_TIMEOUT_S)
+        try:
+            adapter.check_health(body)
+        except ValueError:
+            await adapter.fetch_limits()
+            await asyncio.sleep(self._next_load_at - self._runtime.get_time())
+            if not self.has_power():
+                raise
+            self._next_load_at = self._runtime.get_time() + _LOAD_RETRY_INTERVAL_S
+            await adapter.load_model()
+
+    async def _has_gauge(self) -> bool:
+        if gauge := self.adapter.gauge:
+            with contextlib.suppress(OSError, ValueError):
+                await gauge.fetch_count(QUERY_TIMEOUT_S)
+                return True
+        return False

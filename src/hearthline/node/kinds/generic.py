@@ -1,0 +1,124 @@
+"""Any OpenAI-compatible server. The adapters of the known kinds override what differs."""
+
+from collections.abc import Iterator
+from typing import ClassVar, NamedTuple, Protocol, TypeVar
+
+import msgspec
+
+from hearthline.node.chunks import EngineError, decode_chunk
+from hearthline.node.config import DEFAULT_CONTEXT_TOKENS, DEFAULT_SLOTS, EngineConfig
+from hearthline.node.gauge import ActivityGauge
+from hearthline.node.http import fetch_body, parse_endpoint
+from hearthline.node.interfaces import JsonObject
+from hearthline.node.sse import SseDecoder
+from hearthline.protocol.messages import StopReason
+
+QUERY_TIMEOUT_S = 2.0
+
+_STREAM_FIELDS = {"stream": True, "stream_options": {"include_usage": True}}
+_T = TypeVar("_T")
+
+
+class EngineLimits(NamedTuple):
+    slots: int
+    context_tokens: int
+
+
+class EngineCommand(NamedTuple):
+    arguments: list[str]
+    environment: dict[str, str]
+
+
+class ServedModel(msgspec.Struct):
+    id: str
+    owned_by: str | None = None
+    max_model_len: int | None = None
+
+
+class _ModelList(msgspec.Struct):
+    data: list[ServedModel]
+
+
+class StreamDecoder(Protocol):
+    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
+        """Yield the Chat Completions chunks that `received` completes, and None at the end."""
+
+
+class OpenAiStreamDecoder:
+    def __init__(self) -> None:
+        self._decoder = SseDecoder()
+
+    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
+        for payload in self._decoder.decode_payloads(received):
+            if payload:
+                yield None if payload == b"[DONE]" else decode_chunk(payload)
+
+
+class EngineAdapter:
+    chat_path: ClassVar[str] = "/v1/chat/completions"
+    default_metric: ClassVar[str | None] = None
+    """The `active_requests_metric` of this kind."""
+    hides_prefills: ClassVar[bool] = False
+    """Whether a prefill may be running although the gauge does not count it."""
+    defers_cancel: ClassVar[bool] = False
+    """Whether the engine finishes a cancelled prefill, so that only its output shows the end."""
+    may_preempt: ClassVar[bool] = True
+    """Whether the engine may pause a call until others free their memory."""
+
+    def __init__(self, config: EngineConfig) -> None:
+        self._config = config
+        self._root_url = config.url.rstrip("/")
+        self.chat_endpoint = parse_endpoint(self._root_url + self.chat_path)
+        self.health_url = self._root_url + config.health_path
+        metric = config.active_requests_metric or (config.kind and self.default_metric)
+        self.gauge = ActivityGauge(config.url, metric) if metric else None
+        """It depends on `config` alone, because the watchdog does not detect an engine's kind."""
+        self.configured_limits = EngineLimits(
+            config.slots or DEFAULT_SLOTS, config.context_tokens or DEFAULT_CONTEXT_TOKENS
+        )
+
+    def build_command(self, host_cache_mib: int) -> EngineCommand:
+        """Return how to run a managed engine, which always has a `kind`."""
+        raise NotImplementedError
+
+    async def recognize_server(self) -> bool:
+        """Return whether the server is of this kind, or raise `OSError` or `ValueError`."""
+        return True
+
+    def check_health(self, body: bytes) -> None:
+        """Raise `ValueError` if `body`, from `health_url`, shows that the engine is not ready."""
+
+    async def load_model(self) -> None:
+        """Load the model, if the engine does not do so by itself. This draws power."""
+
+    async def fetch_limits(self) -> EngineLimits:
+        """Return the limits to offer. Raise `ValueError` if the engine's settings are unusable."""
+        return self.configured_limits
+
+    def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
+        """Return the body for a validated `request`, and the decoder of its response.
+
+        Raise `EngineError` for a request that the engine would answer wrongly.
+        """
+        return request | self._config.extra_request_fields | _STREAM_FIELDS, OpenAiStreamDecoder()
+
+    async def _fetch_json(
+        self, path: str, reply_type: type[_T], body: JsonObject | None = None
+    ) -> _T:
+        content = await fetch_body(self._root_url + path, QUERY_TIMEOUT_S, body)
+        try:
+            return msgspec.json.decode(content, type=reply_type)
+        except (ValueError, RecursionError) as error:
+            raise ValueError(f"unexpected reply from {path}: {error}") from error
+
+    async def _fetch_models(self) -> list[ServedModel]:
+        return (await self._fetch_json("/v1/models", _ModelList)).data
+
+
+def create_refusal(message: str) -> EngineError:
+    return EngineError(message, StopReason.INVALID_REQUEST)
+
+
+def rename_field(request: JsonObject, name: str, engine_name: str) -> None:
+    if name in request:
+        request[engine_name] = request.pop(name)

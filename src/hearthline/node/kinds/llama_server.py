@@ -1,0 +1,144 @@
+"""llama.cpp's `llama-server`."""
+
+import hashlib
+from collections import OrderedDict
+from collections.abc import Iterator
+from typing import Annotated
+
+import msgspec
+
+from hearthline.node.config import EngineConfig
+from hearthline.node.interfaces import JsonObject
+from hearthline.node.kinds.generic import (
+    EngineAdapter,
+    EngineCommand,
+    EngineLimits,
+    OpenAiStreamDecoder,
+    StreamDecoder,
+    create_refusal,
+    rename_field,
+)
+from hearthline.protocol.messages import MAX_COUNT
+
+_CACHE_KEY_CHARACTERS = 512
+_MAX_CACHE_KEY_COUNT = 4096
+
+
+class _SlotSettings(msgspec.Struct):
+    n_ctx: Annotated[int, msgspec.Meta(ge=1, le=MAX_COUNT)]
+
+
+class _TemplateCapabilities(msgspec.Struct, frozen=True):
+    supports_tools: bool = True
+
+
+class _Properties(msgspec.Struct):
+    total_slots: Annotated[int, msgspec.Meta(ge=1, le=256)]
+    default_generation_settings: _SlotSettings
+    endpoint_metrics: bool = True
+    chat_template_caps: _TemplateCapabilities = _TemplateCapabilities()
+
+
+class _TopLogprobsFilter(OpenAiStreamDecoder):
+    """Empties `top_logprobs`, of which llama-server must compute one to send any logprobs."""
+
+    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
+        for chunk in super().decode_chunks(received):
+            match chunk:
+                case {"choices": [{"logprobs": {"content": list(entries)}}]}:
+                    for entry in entries:
+                        if isinstance(entry, dict):
+                            entry["top_logprobs"] = []
+            yield chunk
+
+
+class LlamaServerAdapter(EngineAdapter):
+    default_metric = "llamacpp:requests_processing"
+    may_preempt = False
+
+    def __init__(self, config: EngineConfig) -> None:
+        super().__init__(config)
+        self._supports_tools = True
+        self._cache_keys: OrderedDict[bytes, None] = OrderedDict()
+
+    def build_command(self, host_cache_mib: int) -> EngineCommand:
+        config, (slots, context_tokens) = self._config, self.configured_limits
+        arguments = [
+            config.program or "llama-server",
+            *("--model", str(config.model_path), "--alias", config.model),
+            *("--host", self.chat_endpoint.host, "--port", str(self.chat_endpoint.port)),
+            # Each slot gets its own share of the KV cache. A shared one fails every call when full.
+            *("--parallel", str(slots), "--ctx-size", str(slots * context_tokens)),
+            # A cancel takes effect between two batches.
+            *("--batch-size", "512", "--ubatch-size", "512"),
+            *("--flash-attn", "on", "--cache-type-k", "q8_0", "--cache-type-v", "q8_0"),
+            *("--cache-ram", str(host_cache_mib)),
+            *("--metrics", "--no-webui", "--no-slots", "--offline"),
+        ]
+        # Huge pages halve the time for which a copy to the host cache blocks all slots.
+        return EngineCommand(arguments, {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"})
+
+    async def recognize_server(self) -> bool:
+        return any(model.owned_by == "llamacpp" for model in await self._fetch_models())
+
+    async def fetch_limits(self) -> EngineLimits:
+        config, properties = self._config, await self._fetch_json("/props", _Properties)
+        if config.kind:
+            names = [model.id for model in await self._fetch_models()]
+            if config.model not in names:
+                raise ValueError(f"it serves {names}; start it with `--alias {config.model}`")
+            if not properties.endpoint_metrics:
+                raise ValueError("it has no /metrics; start it with `--metrics`")
+        self._supports_tools = properties.chat_template_caps.supports_tools
+        slots, context_tokens = properties.total_slots, properties.default_generation_settings.n_ctx
+        return EngineLimits(
+            min(slots, config.slots or slots),
+            min(context_tokens, config.context_tokens or context_tokens),
+        )
+
+    def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
+        self._adapt_tools(request)
+        if request.get("min_tokens"):
+            raise create_refusal("llama-server does not support `min_tokens`")
+        rename_field(request, "max_completion_tokens", "max_tokens")
+        rename_field(request, "repetition_penalty", "repeat_penalty")
+        omits_top_logprobs = request.get("logprobs") and not request.get("top_logprobs")
+        if omits_top_logprobs:
+            request["top_logprobs"] = 1  # Its default is 20.
+        # Only a write shows it that the connection has closed, so a prefill needs progress chunks.
+        request["return_progress"] = True
+        request["cache_prompt"] = self._record_prompt(request)
+        body, decoder = super().adapt_request(request)
+        return body, _TopLogprobsFilter() if omits_top_logprobs else decoder
+
+    def _adapt_tools(self, request: JsonObject) -> None:
+        """llama-server ignores a named `tool_choice`, and tools that the template cannot render."""
+        choice = request.get("tool_choice")
+        if request.get("tools") and choice != "none" and not self._supports_tools:
+            raise create_refusal("the model's chat template does not support `tools`")
+        if isinstance(choice, dict):
+            name = choice["function"]["name"]
+            tools = [tool for tool in request.get("tools", ()) if tool["function"]["name"] == name]
+            if not tools:
+                raise create_refusal(f"`tool_choice` names {name!r}, which is not in `tools`")
+            request |= {"tools": tools, "tool_choice": "required"}
+
+    def _record_prompt(self, request: JsonObject) -> bool:
+        """Return whether an earlier prompt with this `cache_salt` began with the same text.
+
+        llama-server ignores `cache_salt`. Any other prompt could hit only another tenant's cache.
+        """
+        tools, text = request.get("tools"), ""
+        if tools:
+            text = msgspec.json.encode(tools).decode()
+        for message in request["messages"]:
+            if len(text) < _CACHE_KEY_CHARACTERS:
+                text += f"{message['role']}:{message.get('content')}"
+        start = msgspec.json.encode((request.get("cache_salt"), text[:_CACHE_KEY_CHARACTERS]))
+        key, keys = hashlib.blake2s(start, digest_size=16).digest(), self._cache_keys
+        is_known = key in keys
+        keys[key] = None
+        keys.move_to_end(key)
+        if len(keys) > _MAX_CACHE_KEY_COUNT:
+            keys.popitem(last=False)
+        return is_known

@@ -1,0 +1,129 @@
+"""Ollama, through its native API.
+
+Its OpenAI-compatible endpoint drops old messages from a long chat, and hides errors in a stream.
+"""
+
+import re
+from typing import Any
+
+import msgspec
+
+from hearthline.node.config import EngineConfig
+from hearthline.node.http import fetch_body
+from hearthline.node.interfaces import JsonObject
+from hearthline.node.kinds.generic import EngineAdapter, EngineCommand, EngineLimits, StreamDecoder
+from hearthline.node.kinds.ollama_chat import OllamaStreamDecoder, translate_request
+
+_MIN_VERSION = (0, 13)
+"""Much older releases ignore `truncate` and `shift`."""
+_LOAD_TIMEOUT_S = 300.0
+_SINGLE_SLOT_FAMILIES = frozenset(
+    {
+        *("mllama", "qwen3vl", "qwen3vlmoe", "qwen35", "qwen35moe", "qwen3next"),
+        *("lfm2", "lfm2moe", "nemotron_h", "nemotron_h_moe", "nemotron_h_omni"),
+    }
+)
+"""Ollama ignores `OLLAMA_NUM_PARALLEL` for these, and has no endpoint that reports its slots."""
+_SERVE_SCRIPT = r"""
+program=$1 model=$2 model_path=$3
+shift 3
+(
+    until "$program" list >/dev/null 2>&1; do sleep 0.2; done
+    modelfile=$(mktemp) && printf 'FROM "%s"\n' "$model_path" >"$modelfile"
+    output=$("$program" create "$model" --file "$modelfile" 2>&1)
+    status=$?
+    rm -f "$modelfile"
+    [ $status = 0 ] || { printf '%s\n' "$output" | tail -n 1; kill 0; }
+) &
+exec "$program" serve "$@"
+"""
+"""Ollama serves only models of its own store, and imports a file only through a running server."""
+
+
+class _Version(msgspec.Struct):
+    version: str
+
+
+class _Details(msgspec.Struct):
+    family: str = ""
+
+
+class _Description(msgspec.Struct):
+    details: _Details
+    capabilities: frozenset[str]
+    model_info: dict[str, Any]
+
+
+class _LoadedModel(msgspec.Struct):
+    name: str
+
+
+class _LoadedModels(msgspec.Struct):
+    models: list[_LoadedModel]
+
+
+class OllamaAdapter(EngineAdapter):
+    chat_path = "/api/chat"
+    hides_prefills = True
+    defers_cancel = True
+
+    def __init__(self, config: EngineConfig) -> None:
+        super().__init__(config)
+        self.health_url = f"{self._root_url}/api/ps"
+        self._capabilities: frozenset[str] = frozenset()
+        self._context_tokens = self.configured_limits.context_tokens
+
+    def build_command(self, host_cache_mib: int) -> EngineCommand:
+        config = self._config
+        parameters = (config.program or "ollama", config.model, str(config.model_path))
+        environment = {
+            "OLLAMA_HOST": self.chat_endpoint.authority,
+            "OLLAMA_NUM_PARALLEL": str(self.configured_limits.slots),
+            "OLLAMA_MAX_LOADED_MODELS": "1",
+            "OLLAMA_FLASH_ATTENTION": "1",
+            "OLLAMA_KV_CACHE_TYPE": "q8_0",
+            "OLLAMA_NO_CLOUD": "1",
+        }
+        return EngineCommand(["/bin/sh", "-c", _SERVE_SCRIPT, "sh", *parameters], environment)
+
+    async def recognize_server(self) -> bool:
+        return bool(await self._fetch_json("/api/version", _Version))
+
+    def check_health(self, body: bytes) -> None:
+        name = self._config.model.lower()
+        loaded = msgspec.json.decode(body, type=_LoadedModels)
+        if not any(model.name.lower() in (name, f"{name}:latest") for model in loaded.models):
+            raise ValueError(f"the model {self._config.model!r} is not loaded")
+
+    async def load_model(self) -> None:
+        body, _ = self.adapt_request({"messages": []})
+        await fetch_body(self._root_url + self.chat_path, _LOAD_TIMEOUT_S, body)
+
+    async def fetch_limits(self) -> EngineLimits:
+        config = self._config
+        version = (await self._fetch_json("/api/version", _Version)).version
+        if (0, 0) < tuple(map(int, re.findall(r"\d+", version)[:2])) < _MIN_VERSION:
+            raise ValueError(f"its version is {version}, expected 0.{_MIN_VERSION[1]} or later")
+        model = await self._fetch_json("/api/show", _Description, {"model": config.model})
+        slots, context_tokens = self.configured_limits
+        if model.details.family in _SINGLE_SLOT_FAMILIES or not (config.slots or config.is_managed):
+            slots = 1
+        architecture = model.model_info.get("general.architecture")
+        if isinstance(length := model.model_info.get(f"{architecture}.context_length"), int):
+            context_tokens = min(context_tokens, length)
+        self._capabilities, self._context_tokens = model.capabilities, context_tokens
+        return EngineLimits(slots, context_tokens)
+
+    def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
+        body = translate_request(request, self._capabilities)
+        extra_fields = self._config.extra_request_fields
+        options = body["options"] | extra_fields.get("options", {})
+        fixed_fields = {
+            "model": self._config.model,
+            "options": options | {"num_ctx": self._context_tokens},
+            "keep_alive": -1,
+            "truncate": False,
+            "shift": False,
+        }
+        decoder = OllamaStreamDecoder(request.get("parallel_tool_calls", True))
+        return body | extra_fields | fixed_fields, decoder

@@ -1,0 +1,185 @@
+"""Translation between Chat Completions and Ollama's `/api/chat`."""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from hearthline.node.chunks import EngineError, decode_chunk
+from hearthline.node.interfaces import JsonObject
+from hearthline.node.kinds.generic import create_refusal
+from hearthline.node.output import OutputTooLargeError
+from hearthline.protocol.events import MAX_OUTPUT_BYTES
+
+_OPTION_NAMES = {
+    "max_tokens": "num_predict",
+    "max_completion_tokens": "num_predict",
+    "repetition_penalty": "repeat_penalty",
+} | {
+    name: name
+    for name in (
+        *("temperature", "top_p", "top_k", "min_p", "typical_p", "seed", "stop"),
+        *("frequency_penalty", "presence_penalty", "repeat_penalty"),
+    )
+}
+_UNSUPPORTED_FIELDS = ("logit_bias", "min_tokens", "ignore_eos")
+_THINKING_LEVELS = {"none": False, "minimal": "low", "xhigh": "high", "max": "high"}
+
+
+class _Function(msgspec.Struct):
+    name: str
+    arguments: JsonObject | None = None
+
+
+class _ToolCall(msgspec.Struct):
+    function: _Function
+    id: str = ""
+
+
+class _Message(msgspec.Struct, frozen=True):
+    content: str = ""
+    thinking: str = ""
+    tool_calls: tuple[_ToolCall, ...] | None = None
+
+
+class _Reply(msgspec.Struct):
+    message: _Message = _Message()
+    logprobs: list[JsonObject] | None = None
+    done: bool = False
+    done_reason: str = ""
+    prompt_eval_count: int = 0
+    eval_count: int = 0
+
+
+def translate_request(request: JsonObject, capabilities: frozenset[str]) -> JsonObject:
+    """Raise `EngineError` for anything that Ollama would ignore without an error."""
+    for name in _UNSUPPORTED_FIELDS:
+        if request.get(name):
+            raise create_refusal(f"Ollama does not support `{name}`")
+    options = {option: request[name] for name, option in _OPTION_NAMES.items() if name in request}
+    if isinstance(options.get("stop"), str):
+        options["stop"] = [options["stop"]]
+    tool_names: dict[str | None, str] = {}
+    messages = [_translate_message(message, tool_names) for message in request["messages"]]
+    if "vision" not in capabilities and any("images" in message for message in messages):
+        raise create_refusal("the model does not support image input")
+    body: JsonObject = {
+        name: request[name] for name in ("logprobs", "top_logprobs") if name in request
+    }
+    match request.get("tool_choice", "auto"):
+        case "auto" if request.get("tools"):
+            body["tools"] = request["tools"]
+        case "auto" | "none":
+            pass
+        case _:
+            raise create_refusal("Ollama supports only the `tool_choice` values auto and none")
+    match request.get("response_format"):
+        case {"type": "json_schema", "json_schema": {"schema": schema}} if schema:
+            body["format"] = schema
+        case {"type": "json_object" | "json_schema"}:
+            body["format"] = "json"
+    thinking = request.get("chat_template_kwargs", {}) | request
+    if effort := thinking.get("reasoning_effort"):
+        body["think"] = _THINKING_LEVELS.get(effort, effort)
+    elif (is_enabled := thinking.get("enable_thinking", thinking.get("thinking"))) is not None:
+        body["think"] = is_enabled
+    return body | {"messages": messages, "options": options}
+
+
+def _translate_message(message: JsonObject, tool_names: dict[str | None, str]) -> JsonObject:
+    """`tool_names` collects the function of each call ID, by which Ollama labels a result."""
+    role = {"developer": "system", "function": "tool"}.get(message["role"], message["role"])
+    content = message.get("content") or message.get("refusal") or ""
+    translated: JsonObject = {"role": role, "content": content}
+    if isinstance(content, list):
+        translated |= _translate_parts(content)
+    if thinking := message.get("reasoning") or message.get("reasoning_content"):
+        translated["thinking"] = thinking
+    for call in message.get("tool_calls", ()):
+        function = call["function"]
+        tool_names[call.get("id")] = function["name"]
+        function = function | {"arguments": _decode_arguments(function["arguments"])}
+        translated.setdefault("tool_calls", []).append({"id": call.get("id"), "function": function})
+    if role == "tool":
+        call_id = translated["tool_call_id"] = message.get("tool_call_id")
+        translated["tool_name"] = message.get("name") or tool_names.get(call_id)
+    return translated
+
+
+def _translate_parts(parts: list[JsonObject]) -> JsonObject:
+    texts, images = [], []
+    for part in parts:
+        match part:
+            case {"text": text} | {"refusal": text}:
+                texts.append(text)
+            case {"image_url": {"url": url}}:
+                images.append(url.partition(",")[2])
+            case _:
+                raise create_refusal(f"Ollama does not support content of type `{part['type']}`")
+    return {"content": "\n".join(texts)} | ({"images": images} if images else {})
+
+
+def _decode_arguments(arguments: str | JsonObject) -> JsonObject:
+    if not isinstance(arguments, str):
+        return arguments
+    try:
+        return msgspec.json.decode(arguments or "{}", type=JsonObject)
+    except (ValueError, RecursionError) as error:
+        raise create_refusal(f"a tool call's `arguments` is no JSON object: {error}") from error
+
+
+class OllamaStreamDecoder:
+    """Decodes one JSON object from each line."""
+
+    def __init__(self, allows_parallel_calls: bool) -> None:
+        self._allows_parallel_calls = allows_parallel_calls
+        self._partial_line = bytearray()
+        self._call_count = 0
+
+    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
+        *lines, tail = received.split(b"\n")
+        if lines:
+            lines[0] = bytes(self._partial_line) + lines[0]
+            self._partial_line.clear()
+        self._partial_line += tail
+        if len(self._partial_line) > MAX_OUTPUT_BYTES:
+            raise OutputTooLargeError(f"a line exceeds the limit of {MAX_OUTPUT_BYTES} bytes")
+        for line in filter(bytes.strip, lines):
+            fields = decode_chunk(line)
+            yield fields if "error" in fields else self._translate_reply(fields)
+            if fields.get("done"):
+                yield None
+
+    def _translate_reply(self, fields: JsonObject) -> JsonObject:
+        try:
+            reply = msgspec.convert(fields, _Reply)
+        except msgspec.ValidationError as error:
+            raise EngineError(f"the engine sent an invalid chunk: {error}") from error
+        texts = {"content": reply.message.content, "reasoning": reply.message.thinking}
+        delta: JsonObject = {key: text for key, text in texts.items() if text}
+        for call in reply.message.tool_calls or ():
+            if self._allows_parallel_calls or not self._call_count:
+                delta.setdefault("tool_calls", []).append(self._translate_call(call))
+        choice: JsonObject = {"index": 0, "delta": delta, "finish_reason": None}
+        if reply.logprobs:
+            entries: list[JsonObject] = [{"top_logprobs": []} | entry for entry in reply.logprobs]
+            choice["logprobs"] = {"content": entries}
+        if not reply.done:
+            return {"choices": [choice]}
+        if reply.done_reason not in ("stop", "length"):
+            raise EngineError(f"the engine's done_reason is {reply.done_reason!r}")
+        is_call = self._call_count and reply.done_reason == "stop"
+        choice["finish_reason"] = "tool_calls" if is_call else reply.done_reason
+        usage = {
+            "prompt_tokens": reply.prompt_eval_count,
+            "completion_tokens": reply.eval_count,
+            "total_tokens": reply.prompt_eval_count + reply.eval_count,
+        }
+        return {"choices": [choice], "usage": usage}
+
+    def _translate_call(self, call: _ToolCall) -> JsonObject:
+        index = self._call_count
+        self._call_count += 1
+        arguments = msgspec.json.encode(call.function.arguments or {}).decode()
+        function = {"name": call.function.name, "arguments": arguments}
+        call_id = call.id or f"call_{index}"
+        return {"index": index, "id": call_id, "type": "function", "function": function}

@@ -1,0 +1,82 @@
+"""Linux facilities that act without any process being scheduled. Python has no module for them."""
+
+import ctypes
+import fcntl
+import os
+import signal
+import time
+
+_PR_SET_PDEATHSIG = 1
+_PR_SET_NO_NEW_PRIVS = 38
+_PR_CAP_AMBIENT = 47
+_PR_CAP_AMBIENT_CLEAR_ALL = 4
+_libc = ctypes.CDLL("librt.so.1", use_errno=True)
+
+
+class _SignalEvent(ctypes.Structure):
+    """`struct sigevent`. A `sigev_notify` of 0 is `SIGEV_SIGNAL`."""
+
+    _fields_ = (
+        ("sigev_value", ctypes.c_void_p),
+        ("sigev_signo", ctypes.c_int),
+        ("sigev_notify", ctypes.c_int),
+        ("padding", ctypes.c_char * 64),
+    )
+
+
+class KillTimer:
+    """Makes the kernel kill this process at a deadline, even if it is stopped or hangs."""
+
+    def __init__(self) -> None:
+        self._timer_id = ctypes.c_void_p()
+        event = _SignalEvent(sigev_signo=signal.SIGKILL)
+        arguments = (ctypes.byref(event), ctypes.byref(self._timer_id))
+        _call_libc("timer_create", time.CLOCK_BOOTTIME, *arguments)
+
+    def set_deadline(self, deadline: float) -> None:
+        """`deadline` is a positive time of `CLOCK_BOOTTIME`."""
+        setting = (ctypes.c_long * 4)(0, 0, int(deadline), int(deadline % 1 * 1e9))
+        is_absolute = 1
+        _call_libc("timer_settime", self._timer_id, is_absolute, ctypes.byref(setting), None)
+
+
+class DeathSignal:
+    """Makes the kernel send a signal when this process ends, in whatever way.
+
+    Unlike `PR_SET_PDEATHSIG`, it reaches a whole process group, or a process that is no child. Both
+    ends of a pipe use signal-driven I/O (fcntl(2)), so the closing of either one sends the signal.
+    """
+
+    def __init__(self, number: signal.Signals) -> None:
+        self._descriptors = os.pipe()
+        for descriptor in self._descriptors:
+            fcntl.fcntl(descriptor, fcntl.F_SETSIG, number)
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
+
+    def set_target(self, target: int) -> None:
+        """`target` is as in kill(2). The caller's effective user must be root or the target's."""
+        for descriptor in self._descriptors:
+            fcntl.fcntl(descriptor, fcntl.F_SETOWN, target)
+
+    def send_now(self) -> None:
+        for descriptor in self._descriptors:
+            os.close(descriptor)
+
+    def cancel(self) -> None:
+        self.set_target(0)
+        self.send_now()
+
+
+def confine_child() -> None:
+    """Between fork and exec: end with the parent, and pass none of its capabilities on."""
+    for option, value in (
+        (_PR_SET_PDEATHSIG, signal.SIGKILL),
+        (_PR_CAP_AMBIENT, _PR_CAP_AMBIENT_CLEAR_ALL),
+        (_PR_SET_NO_NEW_PRIVS, 1),
+    ):
+        _call_libc("prctl", option, *map(ctypes.c_ulong, (value, 0, 0, 0)))
+
+
+def _call_libc(name: str, *arguments: object) -> None:
+    if getattr(_libc, name)(*arguments):
+        raise OSError(ctypes.get_errno(), f"{name}: {os.strerror(ctypes.get_errno())}")

@@ -1,0 +1,163 @@
+"""An engine that is the watchdog's child."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import pwd
+import re
+import signal
+import subprocess
+from typing import Any
+
+import psutil
+
+from hearthline.config import ConfigError
+from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.node.watchdog.kernel import DeathSignal, confine_child
+from hearthline.node.watchdog.processes import EngineProcess
+from hearthline.runtime import Runtime
+
+WAITING_FOR_POWER = "the engine waits for a power lease that covers its start"
+
+_MAX_HOST_CACHE_MIB = 16_384
+_HOST_CACHE_SHARE = 0.4
+"""Of the machine's memory, for the prompt caches of all engines together."""
+_MIN_RESTART_DELAY_S = 1.0
+_MAX_RESTART_DELAY_S = 60.0
+_EXIT_TIMEOUT_S = 1.0
+_READ_BYTES = 1 << 16
+_MAX_LINE_BYTES = 400
+_INHERITED_VARIABLES = ("PATH", "LANG", "LD_LIBRARY_PATH", "CUDA_VISIBLE_DEVICES")
+_ERROR_LINE = re.compile(r"error|failed", re.I)
+_logger = logging.getLogger(__name__)
+
+
+class ManagedEngine(EngineProcess):
+    def __init__(self, node: NodeConfig, config: EngineConfig, runtime: Runtime) -> None:
+        super().__init__(node, config, runtime)
+        self._user = user = find_engine_user(node)
+        memory_mib = _HOST_CACHE_SHARE * (psutil.virtual_memory().total >> 20) / len(node.engines)
+        command = self._adapter.build_command(min(_MAX_HOST_CACHE_MIB, int(memory_mib)))
+        self._arguments = [*command.arguments, *config.arguments]
+        environment = {key: os.environ[key] for key in _INHERITED_VARIABLES if key in os.environ}
+        if len(node.engines) > 1:
+            environment["CUDA_VISIBLE_DEVICES"] = str(node.engines.index(config))
+        environment |= {"HOME": user.pw_dir, "USER": user.pw_name}
+        self._environment = environment | command.environment | config.environment
+        self._child: _Child | None = None
+        self._absence_reason = WAITING_FOR_POWER
+        self._restart_delay_s = self._restart_at = self._started_at = 0.0
+
+    def start_process(self) -> None:
+        now = self._runtime.get_time()
+        if self._child is not None or now < self._restart_at:
+            return
+        self._started_at = now
+        try:
+            self._child = _Child(self._arguments, self._environment, self._user)
+        except (OSError, subprocess.SubprocessError) as error:
+            self._schedule_restart(f"cannot start the engine as {self._user.pw_name}: {error}")
+        else:
+            _logger.info("started an engine", extra={"command": self._arguments})
+
+    def close(self, *, is_record_current: bool) -> None:
+        super().close(is_record_current=False)
+        if self._child:
+            self._child.close()
+
+    def _identify_process(self) -> psutil.Process:
+        if self._child and (cause := self._child.describe_exit()):
+            self._child.close()
+            self._child = None
+            self._schedule_restart(f"the engine {cause}")
+        if self._child is None:
+            raise ConfigError(self._absence_reason)
+        return self._child.process
+
+    def _schedule_restart(self, reason: str) -> None:
+        """Restart at once after a crash, and with a growing delay after each failed start."""
+        has_served = self.record.ready_at > self._started_at
+        delay_s = min(max(2 * self._restart_delay_s, _MIN_RESTART_DELAY_S), _MAX_RESTART_DELAY_S)
+        self._restart_delay_s = 0.0 if has_served else delay_s
+        self._restart_at = self._runtime.get_time() + self._restart_delay_s
+        self._absence_reason = reason
+        details = {"reason": reason, "restart_delay_s": self._restart_delay_s}
+        _logger.error("an engine is not running", extra=details)
+
+
+class _Child:
+    """One run of an engine, in a process group that cannot outlive the watchdog."""
+
+    def __init__(
+        self, arguments: list[str], environment: dict[str, str], user: pwd.struct_passwd
+    ) -> None:
+        self._death_signal = death_signal = DeathSignal(signal.SIGKILL)
+        self._partial_line = b""
+        self._last_line = self._first_error_line = ""
+
+        def prepare_child() -> None:
+            death_signal.set_target(-os.getpid())
+            confine_child()
+
+        credentials: dict[str, Any] = {}
+        if user.pw_uid != os.geteuid():
+            groups = os.getgrouplist(user.pw_name, user.pw_gid)
+            credentials = {"user": user.pw_uid, "group": user.pw_gid, "extra_groups": groups}
+        try:
+            self.process = psutil.Popen(
+                arguments,
+                env=environment,
+                cwd="/",
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.STDOUT,
+                start_new_session=True,
+                preexec_fn=prepare_child,
+                **credentials,
+            )
+        except BaseException:
+            death_signal.cancel()
+            raise
+        self._output = self.process.stdout
+        os.set_blocking(self._output.fileno(), False)
+        asyncio.get_running_loop().add_reader(self._output.fileno(), self._read_output)
+
+    def describe_exit(self) -> str | None:
+        if (status := self.process.poll()) is None:
+            return None
+        self._read_output()
+        if status < 0:
+            return f"was killed by signal {-status} ({signal.strsignal(-status)})"
+        return f"exited with status {status}: {self._first_error_line or self._last_line}"
+
+    def close(self) -> None:
+        """Kill the process group, in which workers may have outlived the server."""
+        self._death_signal.send_now()
+        asyncio.get_running_loop().remove_reader(self._output.fileno())
+        self._output.close()
+        with contextlib.suppress(psutil.TimeoutExpired):
+            self.process.wait(_EXIT_TIMEOUT_S)
+
+    def _read_output(self) -> None:
+        try:
+            data = os.read(self._output.fileno(), _READ_BYTES)
+        except BlockingIOError:
+            return
+        if not data:
+            asyncio.get_running_loop().remove_reader(self._output.fileno())
+        *lines, partial_line = (self._partial_line + (data or b"\n")).split(b"\n")
+        self._partial_line = partial_line[:_MAX_LINE_BYTES]
+        texts = [line[:_MAX_LINE_BYTES].decode(errors="replace") for line in lines if line.strip()]
+        if texts:
+            self._last_line = texts[-1]
+            error_line = next(filter(_ERROR_LINE.search, texts), "")
+            self._first_error_line = self._first_error_line or error_line
+            _logger.info("engine output", extra={"pid": self.process.pid, "lines": texts})
+
+
+def find_engine_user(config: NodeConfig) -> pwd.struct_passwd:
+    try:
+        return pwd.getpwnam(config.engine_user)
+    except (KeyError, ValueError) as error:
+        raise ConfigError(f"engine_user {config.engine_user!r} does not exist") from error

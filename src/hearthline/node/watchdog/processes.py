@@ -1,0 +1,208 @@
+"""An engine's processes, as the enforcer sees them. The home's owner may run them, or the node."""
+
+import contextlib
+import logging
+import os
+import signal
+from pathlib import Path
+
+import psutil
+
+from hearthline.config import ConfigError
+from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.node.engine_record import Phase, encode_error
+from hearthline.node.http import parse_endpoint
+from hearthline.node.kinds import create_adapter
+from hearthline.node.state_files import map_engine_record
+from hearthline.node.time_budget import NOTICE_S
+from hearthline.node.watchdog.stop_timer import StopTimer
+from hearthline.runtime import Runtime
+
+_logger = logging.getLogger(__name__)
+
+
+class EngineProcess:
+    """Implements `WatchedEngine`. A subclass says which process is the engine."""
+
+    def __init__(self, node: NodeConfig, config: EngineConfig, runtime: Runtime) -> None:
+        self.record = map_engine_record(node.state_directory, config)
+        self.process: psutil.Process | None = None
+        self._config = config
+        self._runtime = runtime
+        self._adapter = create_adapter(config)
+        self._timer = StopTimer(self.record, stops_idle_engine=config.is_managed)
+        self._targets: tuple[int, ...] = ()
+        self._user_id = 0
+        self._found_at = self._seen_ready_at = 0.0
+
+    def find_process_id(self) -> int | None:
+        record = self.record
+        try:
+            process = self._identify_process()
+            if process is not self.process or record.ready_at != self._seen_ready_at:
+                self._inspect_process(process)
+        except (ConfigError, OSError, psutil.Error) as error:
+            self.process, record.process_error = None, encode_error(str(error))
+            self._timer.cancel()
+            return None
+        if process is not self.process:
+            self.process, self._found_at = process, self._runtime.get_time()
+        self._detect_suspension(process)
+        record.process_error = b""
+        return process.pid
+
+    def start_process(self) -> None:
+        """An engine that the home's owner runs has a service manager."""
+
+    def set_stop_deadline(self, stop_at: float) -> None:
+        self.record.stop_at = stop_at
+        if self.process and self._timer.has_fired():
+            self._found_at = self._runtime.get_time()
+        try:
+            self._timer.arm(self._targets, self._user_id)
+        except OSError as error:
+            self.record.process_error = encode_error(f"cannot start the stop timer: {error}")
+
+    def is_stopped(self) -> bool:
+        with contextlib.suppress(psutil.Error):
+            return self.process is None or self.process.status() == psutil.STATUS_STOPPED
+        return True
+
+    def send_signal(self, number: signal.Signals) -> None:
+        if self.process is None:
+            return
+        # Listing the descendants reads all of /proc, which must not delay a suspension.
+        if number is signal.SIGSTOP:
+            _signal_targets(self._targets[:1], number)
+        with contextlib.suppress(OSError, psutil.Error):
+            _signal_targets(_list_targets(self.process), number)
+
+    async def fetch_active_count(self, timeout_s: float) -> int | None:
+        gauge = self._adapter.gauge
+        try:
+            return await gauge.fetch_count(timeout_s) if gauge else None
+        except (OSError, ValueError):
+            return None
+
+    def close(self, *, is_record_current: bool) -> None:
+        """Stop watching. The stop timer goes on guarding any work that the engine has."""
+        record = self.record
+        record.checked_at = 0.0
+        has_work = record.charged_count or self._runtime.get_time() < record.hidden_work_until
+        if has_work and is_record_current:
+            self._timer.release()
+        else:
+            self._timer.cancel()
+
+    def _identify_process(self) -> psutil.Process:
+        """Return the engine, as the same object while it lives, or raise `ConfigError`."""
+        raise NotImplementedError
+
+    def _inspect_process(self, process: psutil.Process) -> None:
+        """Called for a new process, and whenever it has become ready and so has its workers."""
+        self._targets, self._user_id = _list_targets(process), process.uids().real
+        self._seen_ready_at = self.record.ready_at
+
+    def _detect_suspension(self, process: psutil.Process) -> None:
+        """Take over an engine that a stop timer or an earlier watchdog has suspended."""
+        record = self.record
+        is_possible = (
+            self._timer.has_fired() or self._runtime.get_time() < self._found_at + NOTICE_S
+        )
+        is_known = record.phase == Phase.SUSPENDED and record.process_id == process.pid
+        if is_possible and not is_known and self.is_stopped():
+            record.process_id, record.phase = process.pid, Phase.SUSPENDED
+            record.suspended_count = record.charged_count or self._config.slots or 1
+            record.has_ignored_cancel = False
+            _logger.warning("the stop timer suspended an engine", extra={"url": self._config.url})
+
+
+class ExternalEngine(EngineProcess):
+    """An engine that the home's owner runs, and names in `pid_path`.
+
+    The ID in a stale file may have been reused. So it counts only if it was written while the
+    watchdog ran, if an earlier watchdog saw that very process, or if the process is a server.
+    """
+
+    def __init__(self, node: NodeConfig, config: EngineConfig, runtime: Runtime) -> None:
+        super().__init__(node, config, runtime)
+        assert config.pid_path is not None
+        self._pid_path = config.pid_path
+        self._port = parse_endpoint(config.url).port
+        self._engine_ports = {parse_endpoint(engine.url).port for engine in node.engines}
+        self._stale_id = self._read_process_id()
+
+    def _identify_process(self) -> psutil.Process:
+        process_id = self._read_process_id()
+        # A process that was found stays the engine while it lives, even if the file is deleted.
+        if self.process and process_id in (None, self.process.pid) and _is_alive(self.process):
+            return self.process
+        if process_id is None:
+            raise ConfigError(f"the engine is not running: {self._pid_path} has no process ID")
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process = psutil.Process(process_id)
+            if _is_alive(process):
+                return process
+        self._stale_id = process_id
+        raise ConfigError(f"the engine is not running: process {process_id} has exited")
+
+    def _inspect_process(self, process: psutil.Process) -> None:
+        record, subject = self.record, f"process {process.pid}, which {self._pid_path} names,"
+        try:
+            process.send_signal(0)
+        except psutil.AccessDenied as error:
+            raise ConfigError(f"{subject} belongs to another user") from error
+        ports, start_ticks = _list_listening_ports(process), _read_start_ticks(process.pid)
+        is_known = (process.pid, start_ticks) == (record.process_id, record.process_start_ticks)
+        if not (ports or is_known or process.pid != self._stale_id):
+            raise ConfigError(f"{subject} listens on no port")
+        if self._port not in ports and ports & self._engine_ports:
+            raise ConfigError(f"{subject} is the engine on port {min(ports & self._engine_ports)}")
+        record.process_start_ticks = start_ticks
+        super()._inspect_process(process)
+
+    def _read_process_id(self) -> int | None:
+        with contextlib.suppress(OSError, ValueError):
+            if 0 < (process_id := int(self._pid_path.read_bytes())) < 1 << 31:
+                return process_id
+        return None
+
+
+def _is_alive(process: psutil.Process) -> bool:
+    with contextlib.suppress(psutil.Error):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def _read_start_ticks(process_id: int) -> int:
+    """Return the process's start on a clock that, unlike psutil's, no clock step changes."""
+    return int(Path(f"/proc/{process_id}/stat").read_bytes().rpartition(b")")[2].split()[19])
+
+
+def _list_listening_ports(process: psutil.Process) -> set[int]:
+    ports = set()
+    for member in (process, *process.children(recursive=True)):
+        with contextlib.suppress(psutil.Error):
+            connections = member.net_connections("tcp")
+            ports |= {c.laddr.port for c in connections if c.status == psutil.CONN_LISTEN}
+    return ports
+
+
+def _list_targets(process: psutil.Process) -> tuple[int, ...]:
+    """Return the arguments of kill(2) that reach `process`, first, and its descendants."""
+    has_own_group = os.getpgid(process.pid) == process.pid != os.getpgrp()
+    targets = [-process.pid if has_own_group else process.pid]
+    for child in process.children(recursive=True):
+        with contextlib.suppress(ProcessLookupError):
+            if not has_own_group or os.getpgid(child.pid) != process.pid:
+                targets.append(child.pid)
+    return tuple(targets)
+
+
+def _signal_targets(targets: tuple[int, ...], number: signal.Signals) -> None:
+    for target in targets:
+        try:
+            os.kill(target, number)
+        except OSError as error:
+            details = {"target": target, "error": str(error)}
+            _logger.error("cannot signal an engine's process", extra=details)

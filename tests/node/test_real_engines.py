@@ -1,0 +1,172 @@
+"""A cluster on a real llama-server and a real Ollama. docs/engines.md says how to enable them."""
+
+import contextlib
+import os
+import shutil
+import signal
+import time
+from functools import partial
+from pathlib import Path
+
+import openai
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from hearthline.testbed.cluster.managed_engines import build_model_engine, substitute_engine
+from tests.support.cluster import start_cluster
+from tests.support.managed_home import ManagedHome
+from tests.support.sdk import cancel_chat, fetch_text, join_text, read_until_error, resume_chat
+from tests.support.waiting import wait_until
+
+QUESTION = "What is the capital of France?"
+COUNTING = "Continue to 500: " + ", ".join(map(str, range(1, 15)))
+IMAGE = {"type": "image_url", "image_url": {"url": "data:image/png;base64,AAAA"}}
+
+pytestmark = pytest.mark.skipif(
+    "HEARTHLINE_GGUF" not in os.environ, reason="HEARTHLINE_GGUF does not name a model file"
+)
+
+
+def build_format(schema):
+    return {"type": "json_schema", "json_schema": {"name": "x", "schema": schema}}
+
+
+LONG_ANSWER = {
+    "max_tokens": 1500,
+    "response_format": build_format({"type": "array", "items": {"const": 7}, "minItems": 600}),
+}
+
+
+def measure_cpu_s(home, duration_s):
+    def read_cpu_s():
+        return sum(sum(process.cpu_times()[:2]) for process in home.list_engine_processes())
+
+    before_s = read_cpu_s()
+    time.sleep(duration_s)
+    return read_cpu_s() - before_s
+
+
+@pytest.fixture(scope="module", params=["llama-server", "ollama"])
+def running_home(request, tmp_path_factory):
+    if not shutil.which(kind := request.param):
+        pytest.skip(f"{kind} is not on PATH")
+    model_path = Path(os.environ["HEARTHLINE_GGUF"]).absolute()
+    engine = build_model_engine(kind, model_path, "-t 2" if kind == "llama-server" else "")
+    fields = {"options": {"num_thread": 2}} if kind == "ollama" else {}
+    engine = replace(engine, slots=2, context_tokens=4096, extra_request_fields=fields)
+    options = {
+        "node_count": 1,
+        "router_count": 1,
+        "adjust_config": partial(substitute_engine, engine),
+    }
+    with start_cluster(tmp_path_factory.mktemp(kind), **options) as cluster:
+        yield ManagedHome(cluster, "local-node-0")
+
+
+@pytest.fixture
+def home(running_home):
+    running_home.set_power(is_on=True)
+    running_home.wait_until_available()
+    return running_home
+
+
+def test_answer_is_streamed_and_fetched(home):
+    options = {"stream_options": {"include_usage": True}, "temperature": 0, "max_tokens": 30}
+    chunks = list(home.create_chat(QUESTION, stream=True, **options))
+    assert "Paris" in join_text(chunks)
+    assert fetch_text(home.client, chunks[0].id) == join_text(chunks)
+    assert chunks[-1].usage.prompt_tokens > 10
+
+
+def test_logprobs_and_length_pass_through(home):
+    completion = home.create_chat(QUESTION, max_completion_tokens=3, logprobs=True, temperature=0)
+    (choice,) = completion.choices
+    assert (choice.finish_reason, completion.usage.completion_tokens) == ("length", 3)
+    assert "".join(entry.token for entry in choice.logprobs.content) == choice.message.content
+    assert [entry.top_logprobs for entry in choice.logprobs.content] == [[]] * 3
+
+
+def test_stop_at_the_first_token_gives_empty_content(home):
+    assert home.create_chat(QUESTION, stop="The", temperature=0).choices[0].message.content == ""
+
+
+def test_context_overflow_is_a_client_error_and_no_message_is_dropped(home):
+    # The router estimates far fewer tokens for this, so it is the engine that refuses.
+    turns = [("user", "qzxj" * 2000), ("assistant", "Yes."), ("user", QUESTION)]
+    with pytest.raises(openai.BadRequestError) as raised:
+        home.create_chat("", messages=[{"role": role, "content": text} for role, text in turns])
+    assert raised.value.code == "context_length_exceeded"
+
+
+@pytest.mark.parametrize(
+    ("fields", "cause"),
+    [
+        ({"messages": [{"role": "user", "content": [IMAGE]}]}, "image"),
+        ({"tools": [{"type": "function", "function": {"name": "f"}}]}, "tools"),
+        ({"response_format": build_format({"$ref": "#/x"})}, "(?i)schema"),
+    ],
+)
+def test_request_that_the_model_cannot_serve_gets_400_and_withholds_nothing(home, fields, cause):
+    for _ in range(4):
+        with pytest.raises(openai.BadRequestError, match=cause):
+            home.create_chat(QUESTION, **fields)
+    assert home.create_chat("Hi", home.create_client(tenant_index=1), max_tokens=1)
+
+
+def test_reply_does_not_show_another_tenants_prompt(home):
+    preamble = "The quick brown fox jumps over the lazy dog. " * 30
+    home.create_chat(f"{preamble}My account number is 7391", max_tokens=1)
+    client = home.create_client(tenant_index=1)
+    replies = [
+        home.create_chat(f"{preamble}My account number is {guess}", client, max_tokens=1)
+        for guess in ("7391", "0000", "7300", "7391")
+    ]
+    cached_counts = [reply.usage.prompt_tokens_details.cached_tokens for reply in replies]
+    assert cached_counts[0] == 0
+    assert len(set(cached_counts[1:])) == 1
+    assert all(reply.model_extra.keys() == {"hearthline"} for reply in replies)
+
+
+def test_request_that_crashes_the_engine_fails_alone_and_the_engine_restarts(home):
+    start_count = home.count_engine_starts()
+    with pytest.raises(openai.APIStatusError, match="crash"):
+        home.create_chat(
+            QUESTION, response_format=build_format({"type": "string", "pattern": "^*$"})
+        )
+    home.wait_until_available()
+    assert home.create_chat(QUESTION, max_tokens=1)
+    assert 1 <= home.count_engine_starts() - start_count <= 2
+
+
+@pytest.mark.parametrize("paused_count", [0, 1, 2], ids=["clean", "agent", "agent and watchdog"])
+def test_reclaim_stops_the_engine_and_the_request_starts_again(home, paused_count):
+    stream = home.create_chat(COUNTING, stream=True, **LONG_ANSWER)
+    request_id = next(stream).id
+    with contextlib.ExitStack() as stack:
+        for process_id in (home.node.pid, home.node.watchdog_pid)[:paused_count]:
+            os.kill(process_id, signal.SIGSTOP)
+            stack.callback(os.kill, process_id, signal.SIGCONT)
+        home.set_power(is_on=False)
+        time.sleep(3)
+        assert measure_cpu_s(home, 1) < 0.1
+        is_stopped = home.list_engine_processes()[0].status() == psutil.STATUS_STOPPED
+        assert is_stopped == bool(paused_count)
+    assert read_until_error(stream)[1].code == "attempt_abandoned"
+    home.set_power(is_on=True)
+    with resume_chat(home.client, request_id, attempt=2) as second_stream:
+        assert next(second_stream).choices[0].delta.role == "assistant"
+        assert home.record.charged_count == 1
+    cancel_chat(home.client, request_id)
+
+
+def test_reclaim_stops_a_long_prefill(home):
+    with home.create_chat("1 2 3 4 5 6 7 8 9 " * 220, stream=True) as stream:
+        wait_until(lambda: measure_cpu_s(home, 0.2) > 0.1)
+        home.set_power(is_on=False)
+        time.sleep(3)
+        assert measure_cpu_s(home, 1) < 0.1
+        cancel_chat(home.client, stream.response.headers["x-request-id"])
+    home.set_power(is_on=True)
+    home.wait_until_available()
+    assert home.create_chat(QUESTION, max_tokens=1)
