@@ -52,4 +52,11 @@ class Transfer(Fields, frozen=True, tag=48):
     revision: int
 
 
-PeerMessage: TypeAlias = Call | Transfer | Relay | Reply | Abort
+class PullRegistry(Fields, frozen=True, tag=60):
+    """Protocol 2, between metros: return the registry entries that differ from these digests."""
+
+    handle: int
+    digests: bytes
+
+
+PeerMessage: TypeAlias = Call | Transfer | PullRegistry | Relay | Reply | Abort

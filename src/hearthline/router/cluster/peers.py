@@ -12,7 +12,7 @@ from hearthline.protocol.errors import Failure, ProtocolError, RequestError
 from hearthline.protocol.events import Event
 from hearthline.protocol.link import Link, Message, Network
 from hearthline.protocol.messages import PROTOCOL_VERSION, Ping, Report, TenantCounts, Welcome
-from hearthline.protocol.peer_messages import Abort, Call, Relay, Reply, Transfer
+from hearthline.protocol.peer_messages import Abort, Call, PullRegistry, Relay, Reply, Transfer
 from hearthline.router.cluster.queries import Answer, Query
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
 from hearthline.router.requests.interfaces import Cursor, Sink
@@ -27,6 +27,7 @@ _IDLE_TICK_COUNT = round(10.0 / TICK_INTERVAL_S)
 QueryHandler: TypeAlias = Callable[[Query, Sink, str], Awaitable[Answer]]
 """Answers a query from a router of the given metro."""
 TransferHandler: TypeAlias = Callable[[str, int], Awaitable[bool]]
+PullHandler: TypeAlias = Callable[[bytes], bytes | None]
 CountsHandler: TypeAlias = Callable[[Sequence[TenantCounts]], None]
 
 
@@ -55,7 +56,10 @@ class _CallerLink:
         link.send(Ping(0, max_version=PROTOCOL_VERSION))
 
     async def call(
-        self, message: Call | Transfer, cursor: Cursor | None = None, sink: Sink | None = None
+        self,
+        message: Call | Transfer | PullRegistry,
+        cursor: Cursor | None = None,
+        sink: Sink | None = None,
     ) -> Reply:
         self._last_handle = handle = self._last_handle + 1
         call = _PendingCall(cursor, sink, asyncio.get_running_loop().create_future())
@@ -121,7 +125,9 @@ class _CalleeLink:
         answer_query: QueryHandler,
         accept_transfer: TransferHandler,
         record_counts: CountsHandler,
+        answer_pull: PullHandler,
     ) -> None:
+        self._answer_pull = answer_pull
         self.link = link
         self.is_open = True
         self._runtime = runtime
@@ -142,6 +148,8 @@ class _CalleeLink:
             self._tasks[message.handle] = self._runtime.spawn_task(self._serve_call(message))
         elif isinstance(message, Transfer):
             self._runtime.spawn_task(self._serve_transfer(message))
+        elif isinstance(message, PullRegistry):
+            self.link.send(Reply(message.handle, self._answer_pull(message.digests), None))
         elif isinstance(message, Abort):
             if task := self._tasks.pop(message.handle, None):
                 task.cancel()
@@ -186,6 +194,7 @@ class Peers:
     """Links to other routers, opened on demand and closed when idle."""
 
     def __init__(self, network: Network, runtime: Runtime) -> None:
+        self.answer_pull: PullHandler = lambda digests: None
         self._network = network
         self._runtime = runtime
         self._callers: dict[str, _CallerLink] = {}
@@ -199,7 +208,9 @@ class Peers:
         accept_transfer: TransferHandler,
         record_counts: CountsHandler,
     ) -> _CalleeLink:
-        callee = _CalleeLink(link, self._runtime, answer_query, accept_transfer, record_counts)
+        callee = _CalleeLink(
+            link, self._runtime, answer_query, accept_transfer, record_counts, self.answer_pull
+        )
         self._links.append(callee)
         return callee
 
@@ -213,12 +224,16 @@ class Peers:
                 return msgspec.msgpack.decode(reply.answer, type=Answer)
         raise PeerUnavailableError
 
+    async def pull_registry(self, address: str, digests: bytes) -> bytes | None:
+        """Return the answer to a `PullRegistry`, or None if there is none."""
+        caller = await self._open_negotiated_caller(address)
+        if not caller or caller.link.version < 2:
+            return None
+        return (await caller.call(PullRegistry(0, digests))).answer
+
     async def offer_transfer(self, address: str, request_id: str, revision: int) -> bool | None:
         """Return the answer to a `Transfer`, or None if there is none."""
-        if not (caller := await self._open_caller(address)):
-            return None
-        await caller.has_negotiated.wait()
-        if not caller.is_open:
+        if not (caller := await self._open_negotiated_caller(address)):
             return None
         if caller.link.version < 2:
             return False
@@ -240,6 +255,11 @@ class Peers:
     def close_links(self, reason: str) -> None:
         for peer in self._links:
             peer.link.close(reason)
+
+    async def _open_negotiated_caller(self, address: str) -> _CallerLink | None:
+        if caller := await self._open_caller(address):
+            await caller.has_negotiated.wait()
+        return caller if caller and caller.is_open else None
 
     async def _open_caller(self, address: str) -> _CallerLink | None:
         if not self._get_open_caller(address):
