@@ -5,11 +5,13 @@ import gc
 import logging
 import resource
 import signal
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Sequence
 from typing import Any, TypeVar
 
 import uvloop
 from pythonjsonlogger.json import JsonFormatter
+
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
 _T = TypeVar("_T")
 _MAX_FILE_DESCRIPTORS = 1 << 20
@@ -27,14 +29,24 @@ def run_process(main: Coroutine[Any, Any, _T]) -> _T:
     return uvloop.run(main, loop_factory=create_loop)
 
 
-def run_until_signal(main: Coroutine[Any, Any, _T]) -> _T | None:
-    """Like `run_process`, but SIGINT or SIGTERM cancels `main`, and the result is then None."""
+def run_until_signal(
+    main: Coroutine[Any, Any, _T],
+    stop_signals: Sequence[signal.Signals] = STOP_SIGNALS,
+    max_cancel_count: int = 1,
+) -> _T | None:
+    """Like `run_process`, but each of the first signals cancels `main`. The result is then None."""
 
     async def cancel_on_signal() -> _T | None:
-        stop_signal = asyncio.create_task(watch_stop_signals().get())
-        task = asyncio.create_task(main)
-        stop_signal.add_done_callback(lambda _: task.cancel())
+        received, task = watch_stop_signals(stop_signals), asyncio.create_task(main)
+
+        async def forward_signals() -> None:
+            for _ in range(max_cancel_count):
+                await received.get()
+                task.cancel()
+
+        forwarding = asyncio.create_task(forward_signals())
         await asyncio.wait([task])
+        forwarding.cancel()
         return None if task.cancelled() else task.result()
 
     return run_process(cancel_on_signal())
@@ -46,10 +58,12 @@ def raise_descriptor_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
 
 
-def watch_stop_signals() -> asyncio.Queue[signal.Signals]:
-    """Return a queue that receives each SIGINT and SIGTERM from now on."""
+def watch_stop_signals(
+    stop_signals: Sequence[signal.Signals] = STOP_SIGNALS,
+) -> asyncio.Queue[signal.Signals]:
+    """Return a queue that receives each of `stop_signals` from now on."""
     received: asyncio.Queue[signal.Signals] = asyncio.Queue()
-    for stop_signal in (signal.SIGINT, signal.SIGTERM):
+    for stop_signal in stop_signals:
         asyncio.get_running_loop().add_signal_handler(stop_signal, received.put_nowait, stop_signal)
     return received
 

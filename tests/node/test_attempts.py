@@ -40,6 +40,21 @@ async def test_first_token_is_sent_at_once_and_later_ones_after_50_ms(home):
     assert get_events(home.router, handle)[1:] == ["bc"]
 
 
+@pytest.mark.parametrize(("tokens_per_s", "frames_per_s"), [(100, 5), (15, 15)])
+@with_home()
+async def test_only_a_stream_ahead_of_its_reader_gets_larger_frames(
+    home, tokens_per_s, frames_per_s
+):
+    handle = home.router.start_attempt()
+    for _ in range(10 * tokens_per_s):
+        home.engine.calls[0].emit_text()
+        await sleep(1 / tokens_per_s)
+    await sleep(0.2)
+    frames = home.router.get_messages(handle, Events)
+    assert len(frames) == pytest.approx(10 * frames_per_s, abs=3)
+    assert frames[-1].token_count == 10 * tokens_per_s
+
+
 @with_home(coalesce_ms=0)
 async def test_coalescing_can_be_turned_off(home):
     handle = home.router.start_attempt()

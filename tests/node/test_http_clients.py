@@ -327,7 +327,7 @@ async def test_only_a_valid_answer_of_the_panel_confirms():
     async with serve_script(respond) as url:
         panel = HttpPanel(url, runtime)
         runtime.spawn_task(panel.watch_budget(lambda *values: confirmations.put_nowait(values)))
-        budget_watts, asked_at = await confirmations.get()
+        budget_watts, asked_at, _ = await confirmations.get()
         await runtime.cancel_tasks()
     assert budget_watts == 420
     assert asked_at < answered_at[-1]

@@ -144,6 +144,18 @@ async def test_max_overrun_limits_the_start_of_the_engine_call(home, max_overrun
 
 
 @with_home()
+async def test_buffered_tool_call_neither_blocks_prefills_nor_changes_the_rates(home):
+    (expected_state,) = home.router.get_states()
+    home.router.start_attempt(prompt_tokens=200)
+    await sleep(5)
+    home.router.start_attempt()
+    home.engine.calls[0].listener.handle_progress()
+    assert len(home.engine.get_open_calls()) == 2
+    home.engine.calls[0].finish({"prompt_tokens": 200, "completion_tokens": 480})
+    assert home.router.get_states()[0].prefill_tokens_per_s == expected_state.prefill_tokens_per_s
+
+
+@with_home()
 async def test_crash_is_an_engine_failure_in_protocol_1(home):
     home.router.version = 1
     handle = home.router.start_attempt()

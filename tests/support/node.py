@@ -54,12 +54,13 @@ class ScriptedPanel:
     def __init__(self, runtime: Runtime) -> None:
         self.budget_watts: float | None = FULL_WATTS
         """None is silence."""
+        self.announcement = None
         self._runtime = runtime
 
     async def watch_budget(self, handle_confirmation) -> None:
         while True:
             if self.budget_watts is not None:
-                handle_confirmation(self.budget_watts, self._runtime.get_time())
+                handle_confirmation(self.budget_watts, self._runtime.get_time(), self.announcement)
             await asyncio.sleep(0.25)
 
 

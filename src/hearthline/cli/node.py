@@ -1,17 +1,20 @@
-"""`hearthline node`, and its subcommands `status` and `watchdog`."""
+"""`hearthline node`, and its subcommands."""
 
 import signal
+from collections.abc import Sequence
 from pathlib import Path
 
 import click
 import msgspec
 
 from hearthline.config import load_config
+from hearthline.node.agent import DRAIN_TIMEOUT_S
 from hearthline.node.config import NodeConfig
 from hearthline.node.main import serve_node
+from hearthline.node.pauses import set_paused
 from hearthline.node.status import format_status, read_status
 from hearthline.node.watchdog.main import serve_watchdog
-from hearthline.process import run_until_signal
+from hearthline.process import STOP_SIGNALS, run_until_signal
 
 _CONFIG_PATH = "hearthline.node.config_path"
 
@@ -35,12 +38,13 @@ _config_option = click.option(
 @_config_option
 @click.option("--router", "routers", multiple=True, metavar="HOST:PORT", help="Repeatable.")
 @click.option("--panel-url", help="URL that answers with the power budget.")
-@click.option("--coalesce-ms", type=float, help="Longest delay of a token after the first.")
+@click.option("--coalesce-ms", type=float, help="Delay of a token after the first.")
 def command(routers: tuple[str, ...], **overrides: object) -> None:
     """Run a home's node agent and its watchdog. Flags override the file's keys."""
     if click.get_current_context().invoked_subcommand is None:
         config = _load_node_config(overrides | {"routers": routers or None})
-        run_until_signal(serve_node(config))
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)
+        run_until_signal(serve_node(config), max_cancel_count=2)
 
 
 @command.command("status")
@@ -50,6 +54,24 @@ def print_status(as_json: bool) -> None:
     """Show the running agent's lease, load and links. Exit with 1 if a GPU has failed."""
     status = read_status(_load_node_config({}))
     click.echo(msgspec.json.encode(status).decode() if as_json else format_status(status))
+    if any(gpu.has_failed for gpu in status.gpus):
+        raise SystemExit(1)
+
+
+@command.command("pause")
+@_config_option
+def pause_node() -> None:
+    """Take no work until `resume`, even after a restart. Running requests may finish first."""
+    set_paused(_load_node_config({}), is_paused=True)
+    click.echo(f"Paused. Running requests finish or move within {DRAIN_TIMEOUT_S:g} s.")
+
+
+@command.command("resume")
+@_config_option
+def resume_node() -> None:
+    """End a `pause`. Quiet hours still apply."""
+    set_paused(_load_node_config({}), is_paused=False)
+    click.echo("Resumed.")
 
 
 @command.command("watchdog")
@@ -59,7 +81,12 @@ def run_watchdog() -> None:
     # A terminal that suspends or hangs up on the agent must not take the watchdog with it.
     for terminal_signal in (signal.SIGHUP, signal.SIGTSTP, signal.SIGTTOU):
         signal.signal(terminal_signal, signal.SIG_IGN)
-    run_until_signal(serve_watchdog(lambda: _load_node_config({})))
+    stop_signals: Sequence[signal.Signals] = STOP_SIGNALS
+    if _load_node_config({}).watchdog == "spawn":
+        # Ctrl-C reaches the agent too, which stops the watchdog once its streams have finished.
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        stop_signals = [signal.SIGTERM]
+    run_until_signal(serve_watchdog(lambda: _load_node_config({})), stop_signals)
 
 
 def _load_node_config(overrides: dict[str, object]) -> NodeConfig:

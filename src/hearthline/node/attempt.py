@@ -21,6 +21,7 @@ from hearthline.protocol.messages import Events, Finish, Grant, Stopped, StopRea
 from hearthline.runtime import Runtime
 
 _MAX_MESSAGE_LENGTH = 500
+_MAX_TOKENS_PER_EVENT = 4
 _PROTOCOL_1_REASONS = {
     StopReason.PREEMPTED: StopReason.RECLAIMED,
     StopReason.ENGINE_CRASHED: StopReason.ENGINE_FAILED,
@@ -103,7 +104,7 @@ class Attempt:
         gpu, job = self.gpu, self.job
         if not job.call_count:
             gpu.estimate_job(job)  # An earlier prefill may have added a shared prefix.
-        job.follows_cancel = any(other.has_call and not other.first_output for other in gpu.jobs)
+        job.is_distorted = any(other.has_call and not other.first_output for other in gpu.jobs)
         gpu.scheduler.start_prefill(job, now)
         self.state, job.has_call = State.RUNNING, True
         self._last_output_decode_time = gpu.get_decode_time(now)
@@ -177,7 +178,11 @@ class Attempt:
             self._record_output(1)
 
     def handle_progress(self) -> None:
-        self._last_output_decode_time = self.gpu.get_decode_time(self._get_time())
+        now = self._get_time()
+        has_ended = self.gpu.scheduler.end_overdue_prefill(self.job, now)
+        self._last_output_decode_time = self.gpu.get_decode_time(now)
+        if has_ended:
+            self._handle_change(self)
 
     def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
         if not self._try_add_chunk(chunk):
@@ -194,8 +199,11 @@ class Attempt:
         self._end_job(State.FINISHED)
         self.send_updates()
         gpu.record_success()
+        is_buffered = counts.completion_tokens > _MAX_TOKENS_PER_EVENT * (job.token_count + 1)
+        job.is_distorted |= is_buffered
         gpu.learn_prefill(job, counts.prompt_tokens, counts.cached_share)
-        gpu.learn_decode(job, counts.completion_tokens)
+        if not is_buffered:
+            gpu.learn_decode(job, counts.completion_tokens)
 
     def handle_failure(self, reason: StopReason, message: str) -> None:
         if self.state is State.RUNNING:

@@ -8,6 +8,7 @@ watchdog and for the next agent process.
 import asyncio
 import logging
 from collections import deque
+from collections.abc import Callable
 
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.interfaces import Engine, EngineCall, EngineListener, Gauge, JsonObject
@@ -83,6 +84,7 @@ class CallTable:
         """The part of `charged_count` that an earlier agent process left behind."""
         self.stop_time_s = INITIAL_STOP_TIME_S
         """The time that the engine needs to drop a cancelled stream, with a safety factor."""
+        self.can_cancel_prefill: Callable[[], bool] = lambda: True
         self._engine = engine
         self._record = record
         self._gauge = gauge

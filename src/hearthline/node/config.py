@@ -1,5 +1,6 @@
 """The configuration file of `hearthline node`."""
 
+import re
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeAlias
 
@@ -10,6 +11,8 @@ from hearthline.config import Address, Config, Name
 from hearthline.protocol.addresses import check_addresses
 from hearthline.protocol.messages import MAX_COUNT, MAX_GPU_COUNT
 
+DAY_S = 86_400
+
 _Rate = Annotated[float, msgspec.Meta(ge=1, le=1_000_000)]
 EngineKind: TypeAlias = Literal["llama-server", "vllm", "ollama"]
 
@@ -18,6 +21,17 @@ DEFAULT_CONTEXT_TOKENS = 16_384
 """With `DEFAULT_SLOTS`, an 8B model and an 8-bit KV cache, this fits a GPU of 12 GB."""
 
 _FIRST_ENGINE_PORT = 18_600
+
+
+def parse_time_range(text: str) -> tuple[int, int]:
+    """Return the start and the duration of "HH:MM-HH:MM" in seconds, or raise `ValueError`."""
+    if match := re.fullmatch(r"(\d\d?):([0-5]\d) *- *(\d\d?):([0-5]\d)", text.strip()):
+        start_s, end_s = (3600 * int(match[i]) + 60 * int(match[i + 1]) for i in (1, 3))
+        if start_s != end_s and start_s < DAY_S and end_s <= DAY_S:
+            return start_s, (end_s - start_s) % DAY_S or DAY_S
+    raise ValueError(
+        f"`quiet_hours` has {text!r}, expected two different times such as 22:00-07:00"
+    )
 
 
 class EngineConfig(Config, frozen=True, omit_defaults=True, kw_only=True):
@@ -99,7 +113,9 @@ class NodeConfig(Config, frozen=True, omit_defaults=True):
     source_host: str | None = None
     """Local address from which to dial routers."""
     coalesce_ms: Annotated[float, msgspec.Meta(ge=0, le=1000)] = 50.0
-    """Longest delay of a token after the first. 0 sends every token in a frame of its own."""
+    """Delay of a token after the first, unless its stream is ahead of a reader. 0 is no delay."""
+    quiet_hours: tuple[str, ...] = ()
+    """Ranges of local time, such as "22:00-07:00", in which the home runs nothing."""
     watchdog: Literal["spawn", "external", "off"] = "spawn"
     """Who runs the watchdog: the agent, or a service manager.
 
@@ -111,6 +127,8 @@ class NodeConfig(Config, frozen=True, omit_defaults=True):
 
     def __post_init__(self) -> None:
         check_addresses(*self.routers, *self.enrolment_addresses)
+        for time_range in self.quiet_hours:
+            parse_time_range(time_range)
         engines = tuple(
             replace(engine, url=engine.url or f"http://127.0.0.1:{_FIRST_ENGINE_PORT + index}")
             for index, engine in enumerate(self.engines)

@@ -26,7 +26,7 @@ class Gpu:
         self.index = index
         self.config = config
         self.calls = calls
-        self.scheduler = PrefillScheduler(config)
+        self.scheduler = PrefillScheduler(config, calls.can_cancel_prefill)
         self.cache = CacheModel(config.context_tokens)
         self.jobs: list[Job] = []
         """The granted jobs that wait for a call or have one."""
@@ -102,7 +102,7 @@ class Gpu:
         if cached_share is not None:
             self.cache.learn_reuse(job.match, cached_tokens)
         smaller_tokens, larger_tokens = sorted((prompt_tokens, job.prompt_tokens))
-        if not job.follows_cancel and larger_tokens <= _MAX_SIZE_ERROR_RATIO * smaller_tokens:
+        if not job.is_distorted and larger_tokens <= _MAX_SIZE_ERROR_RATIO * smaller_tokens:
             model = self.scheduler.prefill_model
             features = model.build_features(job.prompt_tokens, cached_tokens, job.has_streams)
             model.add_sample(features, job.measured_s)

@@ -23,7 +23,7 @@ class ConfirmationHandler(Protocol):
 
 
 class Panel(Protocol):
-    async def watch_budget(self, handle_confirmation: Callable[[float, float], None]) -> None:
+    async def watch_budget(self, handle_confirmation: ConfirmationHandler) -> None:
         """Call `handle_confirmation` for each answer, until cancelled.
 
         `asked_at` is the `Runtime.get_time` at which the panel was asked.
@@ -71,6 +71,7 @@ class ChargedCalls(Protocol):
 
     charged_count: int
     stop_time_s: float
+    can_cancel_prefill: Callable[[], bool]
 
     def start_call(self, body: bytes, listener: EngineListener) -> EngineCall: ...
 

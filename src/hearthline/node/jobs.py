@@ -37,8 +37,8 @@ class Job:
     """Whether the GPU was decoding when the call started."""
     measured_s: float = 0.0
     """The time from the call to the first token."""
-    follows_cancel: bool = False
-    """Whether a cancelled prefill still ran when the call started, which distorts `measured_s`."""
+    is_distorted: bool = False
+    """Whether `measured_s` includes another prefill, or output that the engine buffered."""
     cancelled_tokens: int = 0
     """The estimated prompt tokens that its longest cancelled call computed."""
 

@@ -14,6 +14,7 @@ from hearthline.node.engine_record import EngineRecord
 from hearthline.node.interfaces import Panel
 from hearthline.node.lease_relay import RelayedPanel
 from hearthline.node.panel import HttpPanel
+from hearthline.node.pauses import watch_pauses
 from hearthline.node.power import compute_spare_watts
 from hearthline.node.state_files import (
     AGENT_PID_FILE,
@@ -58,6 +59,7 @@ async def _run_agent(config: NodeConfig, records: list[EngineRecord], network: T
     runtime = Runtime(read_lease_clock)
     clients = [HttpEngine(*pair, runtime) for pair in zip(config.engines, records, strict=True)]
     agent, engines = _create_agent(config, records, clients, runtime, network)
+    runtime.spawn_task(watch_pauses(agent, runtime))
     agent.start()
     runtime.spawn_task(publish_status(agent, engines, runtime))
     if config.enrolment_addresses:
@@ -70,6 +72,9 @@ async def _run_agent(config: NodeConfig, records: list[EngineRecord], network: T
     try:
         changes = [runtime.spawn_task(client.health.has_other_limits.wait()) for client in clients]
         await asyncio.wait(changes, return_when=asyncio.FIRST_COMPLETED)
+    except asyncio.CancelledError:
+        await agent.drain()  # A second cancel ends this wait.
+        raise
     finally:
         await agent.stop()
         await runtime.cancel_tasks()
@@ -110,12 +115,17 @@ def _create_agent(
             needs_watchdog=config.watchdog != "off",
             config_digest=compute_config_digest(config),
         )
+        tracked_engine.calls.can_cancel_prefill = functools.partial(_can_cancel_prefill, client)
         engines.append(tracked_engine)
     panel: Panel = RelayedPanel(config.state_directory)
     if config.watchdog == "off":
         panel = HttpPanel(config.panel_url, runtime)
     agent = Agent(replace(config, engines=tuple(offered_engines)), runtime, network, panel, engines)
     return agent, engines
+
+
+def _can_cancel_prefill(client: HttpEngine) -> bool:
+    return not client.health.adapter.defers_cancel
 
 
 def _create_network(config: NodeConfig) -> TlsNetwork:

@@ -3,20 +3,32 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
 from typing import Annotated
 
 import msgspec
 
 from hearthline.node.http import HttpPoller
+from hearthline.node.interfaces import Announcement, ConfirmationHandler
 from hearthline.node.time_budget import ANSWER_TIMEOUT_S, POLL_INTERVAL_S
 from hearthline.runtime import Runtime
 
 _logger = logging.getLogger(__name__)
 
 
+_Number = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+
+
 class _Answer(msgspec.Struct):
-    budget_watts: Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+    budget_watts: _Number
+    next_budget_watts: object = None
+    next_budget_in_s: object = None
+
+    def get_announcement(self) -> Announcement | None:
+        """An invalid announcement is ignored, so that it cannot cost the home its lease."""
+        match self.next_budget_watts, self.next_budget_in_s:
+            case int() | float() as budget_watts, int() | float() as delay_s:
+                return Announcement(min(max(0, budget_watts), 1e12), min(max(0, delay_s), 1e12))
+        return None
 
 
 _decode_answer = msgspec.json.Decoder(_Answer).decode
@@ -29,7 +41,7 @@ class HttpPanel:
         self._poller = HttpPoller(url)
         self._runtime = runtime
 
-    async def watch_budget(self, handle_confirmation: Callable[[float, float], None]) -> None:
+    async def watch_budget(self, handle_confirmation: ConfirmationHandler) -> None:
         runtime = self._runtime
         last_watts: float | None = None
         is_failing = False
@@ -38,13 +50,14 @@ class HttpPanel:
                 asked_at = runtime.get_time()
                 try:
                     body = await self._poller.fetch_body(ANSWER_TIMEOUT_S)
-                    budget_watts = _decode_answer(body).budget_watts
+                    answer = _decode_answer(body)
                 except (OSError, ValueError, RecursionError) as error:
                     if not is_failing:
                         _logger.warning("no answer from the panel", extra={"error": repr(error)})
                     is_failing = True
                 else:
-                    handle_confirmation(budget_watts, asked_at)
+                    budget_watts = answer.budget_watts
+                    handle_confirmation(budget_watts, asked_at, answer.get_announcement())
                     if is_failing or budget_watts != last_watts:
                         _logger.info("power budget confirmed", extra={"watts": budget_watts})
                     is_failing, last_watts = False, budget_watts

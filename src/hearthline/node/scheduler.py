@@ -10,6 +10,7 @@ Invariants:
 """
 
 import math
+from collections.abc import Callable
 
 from hearthline.node.config import EngineConfig
 from hearthline.node.jobs import Job, Timestamp
@@ -27,7 +28,7 @@ _MAX_PACING_DEBT_S = 0.5
 
 
 class PrefillScheduler:
-    def __init__(self, config: EngineConfig) -> None:
+    def __init__(self, config: EngineConfig, can_cancel_prefill: Callable[[], bool]) -> None:
         self.prefill_model = PrefillModel(config)
         self.decode_model = DecodeModel(config)
         self.queue: list[Job] = []
@@ -38,6 +39,7 @@ class PrefillScheduler:
         """Whether the engine caches the finished part of a cancelled prefill, once observed."""
         self.finished_prefill_s = 0.0
         """The total duration of the prefill calls that have ended."""
+        self._can_cancel_prefill = can_cancel_prefill
         self._started_at = 0.0
         self._clock = Timestamp(0.0)
         self._cancel_s = _INITIAL_CANCEL_TOKENS / config.prefill_tokens_per_s
@@ -113,6 +115,19 @@ class PrefillScheduler:
         job.prefill_s = self.predict_prefill_s(job, job.done_tokens)
         self._end_prefill(now)
 
+    def end_overdue_prefill(self, job: Job, now: float) -> bool:
+        """Let the next job start if `job`, which the engine is computing, is long overdue.
+
+        Its prefill has then probably ended, and the engine buffers its output, such as a tool call.
+        """
+        overdue_at = self._started_at + _CALL_LATENCY_S + parameters.SAFETY_FACTOR * job.prefill_s
+        is_blocking = job is self.running and sum(other.is_granted for other in self.queue) > 1
+        if not is_blocking or now < overdue_at:
+            return False
+        job.is_distorted = True
+        self.remove_job(job, now)
+        return True
+
     def learn_cancel_time(self, duration_s: float) -> None:
         self._cancel_s += parameters.LEARNING_RATE * (duration_s - self._cancel_s)
 
@@ -175,7 +190,8 @@ class PrefillScheduler:
         if running is None or jobs[0] is running:
             return jobs
         is_preemptible = running.is_long() or (running.is_flex and not jobs[0].is_flex)
-        if is_preemptible and self._predict_remaining_s(running, now) > 2 * self._cancel_s:
+        is_nearly_done = self._predict_remaining_s(running, now) <= 2 * self._cancel_s
+        if is_preemptible and not is_nearly_done and self._can_cancel_prefill():
             return jobs
         return [running, *(job for job in jobs if job is not running)]
 

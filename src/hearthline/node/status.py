@@ -1,6 +1,8 @@
 """The status file that the agent updates each second, and its rendering for the homeowner."""
 
 import asyncio
+import contextlib
+import math
 import os
 import time
 from collections.abc import Sequence
@@ -11,7 +13,7 @@ from hearthline.config import ConfigError
 from hearthline.node.agent import Agent
 from hearthline.node.config import NodeConfig
 from hearthline.node.power import compute_draw_watts
-from hearthline.node.state_files import AGENT_PID_FILE, find_process, open_state_file
+from hearthline.node.state_files import AGENT_PID_FILE, is_locked, open_state_file
 from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.runtime import Runtime
 
@@ -29,6 +31,9 @@ class GpuStatus(msgspec.Struct):
     prefill_tokens_per_s: int
     decode_tokens_per_s: int
     unavailable_reason: str | None
+    has_failed: bool = False
+    cache_tokens: int = 0
+    """The learned size of the engine's prefix cache, or 0 before the first eviction."""
 
 
 class NodeStatus(msgspec.Struct):
@@ -41,25 +46,27 @@ class NodeStatus(msgspec.Struct):
     gpus: list[GpuStatus]
     linked_routers: list[str]
     link_errors: dict[str, str]
+    pause_reason: str | None = None
+    announced_watts: float | None = None
 
 
 async def publish_status(agent: Agent, engines: Sequence[TrackedEngine], runtime: Runtime) -> None:
     """Update the status file until cancelled."""
     # One write in place, padded with spaces: replacing the file would flush it to disk each time.
     with open_state_file(agent.config.state_directory / _STATUS_FILE) as file:
-        file.truncate()
-        size_bytes = 0
+        size_bytes = os.fstat(file.fileno()).st_size
         while True:
             content = msgspec.json.encode(_build_status(agent, engines, runtime))
             size_bytes = max(size_bytes, len(content))
-            os.pwrite(file.fileno(), content.ljust(size_bytes), 0)
+            with contextlib.suppress(OSError):  # The disk may be full.
+                os.pwrite(file.fileno(), content.ljust(size_bytes), 0)
             await asyncio.sleep(_UPDATE_INTERVAL_S)
 
 
 def read_status(config: NodeConfig) -> NodeStatus:
     """Return the running agent's status, or raise `ConfigError`."""
     directory = config.state_directory
-    if find_process(directory / AGENT_PID_FILE) is None:
+    if not is_locked(directory / AGENT_PID_FILE):
         raise ConfigError(f"no agent of this user is running with the state_directory {directory}")
     try:
         status = msgspec.json.decode((directory / _STATUS_FILE).read_bytes(), type=NodeStatus)
@@ -74,12 +81,16 @@ def format_status(status: NodeStatus) -> str:
     lease = "lapsed: the panel does not answer"
     if status.budget_watts is not None:
         lease = f"{status.budget_watts:g} W"
+    if status.announced_watts is not None:
+        lease += f"; the panel announces {status.announced_watts:g} W"
     rows = [
         ("Home", status.node_id),
         ("Lease", lease),
         ("Draw", f"{status.draw_watts:g} W (estimated)"),
         ("Watchdog", status.watchdog),
     ]
+    if status.pause_reason:
+        rows.append(("Paused", status.pause_reason))
     for index, gpu in enumerate(status.gpus):
         load = f"{gpu.used_slots} of {gpu.slots} slots in use, {gpu.allowed_slots} allowed"
         rates = f"prefill {gpu.prefill_tokens_per_s}, decode {gpu.decode_tokens_per_s} tokens/s"
@@ -105,6 +116,8 @@ def _build_status(agent: Agent, engines: Sequence[TrackedEngine], runtime: Runti
             state.decode_tokens_per_s,
             engine.get_unavailable_reason()
             or (None if gpu.is_available(now) else "its calls fail or hang"),
+            has_failed=engine.get_failure() is not None,
+            cache_tokens=state.cache_tokens,
         )
         for gpu, state, engine in zip(agent.ledger.gpus, states, engines, strict=True)
     ]
@@ -118,4 +131,6 @@ def _build_status(agent: Agent, engines: Sequence[TrackedEngine], runtime: Runti
         gpus,
         sorted(f"{peer.metro}/{peer.name}" for peer in peers),
         agent.links.errors,
+        agent.pause_reason,
+        agent.ledger.announced_watts if agent.ledger.announced_watts < math.inf else None,
     )

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
+from hearthline.node.interfaces import Announcement, ConfirmationHandler
 from hearthline.node.time_budget import POLL_INTERVAL_S
 from hearthline.testbed.history import BudgetChange
 from hearthline.testbed.simulator.scheduler import (
@@ -23,9 +24,21 @@ class SimulatedPanel:
         """Called just before `budget_watts` or `is_silent` changes."""
         self._scheduler = scheduler
         self._node_id = node_id
+        self._next_budget: tuple[float, float] | None = None
         self.set_budget(budget_watts)
 
+    def announce_budget(self, budget_watts: float, delay_s: float) -> None:
+        """Announce a change until the next `set_budget`, which the caller makes in `delay_s`."""
+        self._next_budget = budget_watts, self._scheduler.now + delay_s
+
+    def get_announcement(self) -> Announcement | None:
+        if self._next_budget is None:
+            return None
+        budget_watts, changes_at = self._next_budget
+        return Announcement(budget_watts, max(0.0, changes_at - self._scheduler.now))
+
     def set_budget(self, budget_watts: float) -> None:
+        self._next_budget = None
         self._change_state(budget_watts, self.is_silent)
 
     def set_silent(self, is_silent: bool) -> None:
@@ -53,12 +66,13 @@ class PanelClient:
         self._process = process
         self._interval_s = interval_s
 
-    async def watch_budget(self, handle_confirmation: Callable[[float, float], None]) -> None:
+    async def watch_budget(self, handle_confirmation: ConfirmationHandler) -> None:
         panel, process = self._panel, self._process
 
         def poll_panel(age_s: float = 0.0) -> None:
             if not panel.is_silent and process.state is ProcessState.RUNNING:
-                process.deliver(handle_confirmation, panel.budget_watts, process.time() - age_s)
+                asked_at, announcement = process.time() - age_s, panel.get_announcement()
+                process.deliver(handle_confirmation, panel.budget_watts, asked_at, announcement)
 
         def poll_repeatedly() -> None:
             poll_panel()
