@@ -1,83 +1,78 @@
-"""The request counts that routers share."""
+"""The counters that routers send to each other."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from types import SimpleNamespace
 
 import pytest
 
 from hearthline.journal.sessions import Member
-from hearthline.protocol.messages import TenantCounts
-from hearthline.router.admission.overload import Admission, Load
-from hearthline.router.admission.tenants import Tenants
-from hearthline.router.cluster.load_exchange import (
-    MAX_RECIPIENT_COUNT,
-    MAX_SHARED_TENANT_COUNT,
-    MIN_REQUEST_COUNT,
-    LoadExchange,
-)
+from hearthline.router.admission.counters import MAX_RECIPIENT_COUNT, MetroCounters
+from hearthline.router.admission.rate_limits import RateLimits
+from hearthline.router.cluster.load_exchange import send_counters
+from hearthline.router.placement.shares import SlotShares
+
+POOL = SimpleNamespace(local=SimpleNamespace(slot_count=1000))
 
 
-def create_exchange(router_count=2, index=0):
-    """Return one router's exchange, and the list of (address, counts) that it has sent."""
-    names = [f"r{number:03}" for number in range(router_count)]
-    members = {name: Member(name, name) for name in names}
-    membership = SimpleNamespace(members=members, session_id=names[index])
-    sent = []
-    peers = SimpleNamespace(send_counts=lambda *arguments: sent.append(arguments))
-    return LoadExchange(membership, peers, Tenants()), sent
+class Metro:
+    def __init__(self, router_count):
+        fleet = SimpleNamespace(get_pool=lambda model: POOL)
+        self.routers = {
+            f"{index:03}": MetroCounters(fleet, defaultdict(SlotShares), RateLimits(lambda _: 0))
+            for index in range(router_count)
+        }
+        self.received_counts = Counter()
+
+    def run_tick(self, now, silent_ids=()):
+        members = {name: Member(name, name) for name in self.routers}
+        for name, router in self.routers.items():
+
+            def deliver_counters(address, counters, sender=name):
+                if sender not in silent_ids:
+                    self.received_counts[address] += 1
+                    self.routers[address].record_remote_counters(sender, counters, now)
+
+            membership = SimpleNamespace(members=members, session_id=name)
+            send_counters(router, membership, SimpleNamespace(send_counters=deliver_counters), now)
+
+    def list_slot_counts(self):
+        return [each.shares_by_model["model"].get_count("tenant") for each in self.routers.values()]
 
 
-@pytest.mark.parametrize("router_count", [2, 5, 8, 9, 150])
-def test_each_router_hears_from_the_same_bounded_number_of_others(router_count):
-    links = set()
-    for index in range(router_count):
-        exchange, sent = create_exchange(router_count, index)
-        exchange.overload_by_model["model"].admit_request("a", 1.0, 0, 0.0)
-        exchange.send_counts(MIN_REQUEST_COUNT)
-        links |= {(f"r{index:03}", address) for address, _ in sent}
-    assert all(sender != recipient for sender, recipient in links)
-    expected = min(router_count - 1, MAX_RECIPIENT_COUNT)
-    assert list(Counter(recipient for _, recipient in links).values()) == [expected] * router_count
+@pytest.mark.parametrize("router_count", [2, 5, 60])
+def test_each_router_estimates_the_metros_count_from_a_bounded_number_of_others(router_count):
+    metro = Metro(router_count)
+    for router in metro.routers.values():
+        router.shares_by_model["model"].add_local_slots("tenant", 10)
+    metro.run_tick(0.0)
+    assert set(metro.received_counts.values()) == {min(router_count - 1, MAX_RECIPIENT_COUNT)}
+    metro.run_tick(0.2)
+    assert metro.list_slot_counts() == pytest.approx([10 * router_count] * router_count)
 
 
-def test_each_request_and_refusal_is_sent_once_and_received_counts_are_not_sent_on():
-    exchange, sent = create_exchange()
-    overload = exchange.overload_by_model["model"]
-    overload.admit_request("a", 1.0, 0, 0.0)
-    exchange.send_counts(MIN_REQUEST_COUNT)
-    overload.record_placement("a", is_placed=False)
-    exchange.send_counts(MIN_REQUEST_COUNT)
-    exchange.record_counts([TenantCounts("model", "a", 5, 1), TenantCounts("other", "a", 5, 1)])
-    exchange.send_counts(MIN_REQUEST_COUNT)
-    expected = [[TenantCounts("model", "a", 1, 0)], [TenantCounts("model", "a", 0, 1)]]
-    assert [counts for _, counts in sent] == expected
-    assert list(exchange.overload_by_model) == ["model"]
+@pytest.mark.parametrize(("silent_ids", "duration_s"), [((), 0.2), (("000",), 1.2)])
+def test_slots_are_withdrawn_at_once_or_expire_when_their_router_is_silent(silent_ids, duration_s):
+    metro = Metro(2)
+    shares = metro.routers["000"].shares_by_model["model"]
+    shares.add_local_slots("tenant", 10)
+    metro.run_tick(0.0)
+    shares.add_local_slots("tenant", -10)
+    metro.run_tick(duration_s, silent_ids)
+    assert metro.list_slot_counts() == [0, 0]
 
 
-def test_shed_requests_are_sent_as_refusals():
-    exchange, sent = create_exchange()
-    overload, refusal_count = exchange.overload_by_model["model"], 0
-    for index in range(20):
-        now = 0.05 * index
-        overload.update_load(Load(0.5, 400, 200, lag_shed_share=0.5), now)
-        refusal_count += overload.admit_request("a", 1.0, 200, now) is Admission.REFUSED
-    exchange.send_counts(MIN_REQUEST_COUNT)
-    assert refusal_count > 0
-    assert sent == [("r001", [TenantCounts("model", "a", 20, refusal_count)])]
+def test_nearly_idle_router_sends_nothing():
+    metro = Metro(3)
+    metro.routers["000"].shares_by_model["model"].add_local_slots("tenant", 3)
+    metro.run_tick(0.0)
+    assert not metro.received_counts
 
 
-def test_nearly_idle_router_discards_its_counts():
-    exchange, sent = create_exchange()
-    exchange.overload_by_model["model"].admit_request("a", 1.0, 0, 0.0)
-    exchange.send_counts(MIN_REQUEST_COUNT - 1)
-    exchange.send_counts(MIN_REQUEST_COUNT)
-    assert sent == []
-
-
-def test_only_the_largest_tenants_are_sent():
-    exchange, sent = create_exchange()
-    for tenant in [*map(str, range(MAX_SHARED_TENANT_COUNT + 10)), "hot", "hot"]:
-        exchange.overload_by_model["model"].admit_request(tenant, 1.0, 0, 0.0)
-    exchange.send_counts(MIN_REQUEST_COUNT)
-    ((_, counts),) = sent
-    assert (counts[0].tenant, len(counts)) == ("hot", MAX_SHARED_TENANT_COUNT)
+def test_crashes_reach_every_router_once_and_decay():
+    metro = Metro(40)
+    for name in ("000", "020"):
+        metro.routers[name].record_crash("tenant", 0.0)
+    for now, expected_count in ((0.0, 2), (300.0, 1)):
+        metro.run_tick(now)
+        counts = [router.get_crash_count("tenant", now) for router in metro.routers.values()]
+        assert counts == pytest.approx([expected_count] * 40)

@@ -11,8 +11,9 @@ import uvloop
 from hearthline.protocol.listener import Listener
 from hearthline.protocol.sliced_reader import ONSET_LAG_S
 from hearthline.router.admission.readiness import Readiness
-from hearthline.router.admission.saturation import CommitLag, LoopLag
-from hearthline.router.placement.reservations import ReservationSet
+from hearthline.router.admission.saturation import CommitLag
+from hearthline.router.fleet.loop_lag import LoopLag
+from hearthline.router.placement.placer import Placer
 from hearthline.runtime import Runtime
 
 CONNECTION_COUNT = 200
@@ -41,45 +42,29 @@ def test_listener_accepts_its_whole_backlog_within_a_few_iterations():
     assert len(transports) == CONNECTION_COUNT
 
 
-def measure_shed_share(lags_s: list[float], request_count: int = 1000) -> float:
+@pytest.mark.parametrize(
+    ("lags_s", "expected_s"), [([0, 0, 6], 0), ([0, 0.2, 0.1], 0.1), ([1, 1, 1, 0, 0], 0)]
+)
+def test_standing_lag_ignores_a_single_pause_and_ends_with_the_lag(lags_s, expected_s):
     loop_lag = LoopLag()
     for lag_s in lags_s:
         loop_lag.record_lag(lag_s)
-    return loop_lag.compute_shed_share(request_count)
+    assert loop_lag.standing_lag_s == expected_s
 
 
-def test_shed_share_rises_with_lasting_lag():
-    shares = [measure_shed_share([lag_s] * 40) for lag_s in (0.01, 0.03, 0.06, 1)]
-    assert 0 == shares[0] < shares[1] < shares[2] < shares[3] == pytest.approx(1, abs=0.01)
-
-
-def test_single_pause_sheds_nothing():
-    assert measure_shed_share([0.001] * 10 + [6]) == 0
-
-
-def test_shedding_ends_with_the_lag():
-    assert measure_shed_share([1] * 40 + [0.001] * 6) == 0
-
-
-def test_router_with_few_requests_sheds_nothing():
-    assert measure_shed_share([1] * 40, request_count=10) == 0
-
-
-@pytest.mark.parametrize("waiter", ["lag sample", "search"])
-async def test_expired_timer_waits_for_partly_read_input(waiter):
-    deferred_calls, loop_lag = asyncio.Queue(), LoopLag()
+async def test_expired_timers_wait_for_partly_read_input():
+    deferred_calls, loop_lag, has_expired = asyncio.Queue(), LoopLag(), asyncio.Event()
     runtime = Runtime(call_after_input=deferred_calls.put_nowait)
-    task = asyncio.create_task(
-        loop_lag.run(runtime)
-        if waiter == "lag sample"
-        else ReservationSet(None, runtime, None).wait_until(bool, runtime.get_time())
-    )
-    finish_input = await asyncio.wait_for(deferred_calls.get(), 5)
+    task = asyncio.create_task(loop_lag.run(runtime))
+    Placer(None, runtime, None).start_timer(0, has_expired.set)
+    callbacks = [await asyncio.wait_for(deferred_calls.get(), 5) for _ in range(2)]
     await asyncio.sleep(0.02)
-    assert not (task.done() or loop_lag.mean_lag_s)
-    finish_input()
+    assert not (has_expired.is_set() or loop_lag.get_stall_s(0))
+    for callback in callbacks:
+        callback()
     await asyncio.sleep(0)
-    assert task.done() if waiter == "search" else loop_lag.get_stall_s(0) >= 0.02
+    assert has_expired.is_set()
+    assert loop_lag.get_stall_s(0) >= 0.02
     task.cancel()
 
 
@@ -98,14 +83,11 @@ def test_election_is_no_commit_lag():
     assert commit_lag.get_lag_s(0.52) == pytest.approx(0.02)
 
 
-@pytest.mark.parametrize(
-    ("write_count", "duration_s", "expected_share"), [(30, 0.2, 0), (30, 1.1, 1), (2, 5, 0)]
-)
-def test_commit_lag_sheds_only_while_many_writes_are_slow(write_count, duration_s, expected_share):
+@pytest.mark.parametrize(("write_count", "expected_s"), [(30, 1.1), (2, 0)])
+def test_commit_lag_counts_only_while_many_writes_are_slow(write_count, expected_s):
     start_writes(commit_lag := CommitLag(), write_count, now=0)
-    commit_lag.record_try("r0", duration_s)
-    shares = [commit_lag.update_shed_share(duration_s) for _ in range(40)]
-    assert shares[-1] == pytest.approx(expected_share, abs=0.01)
+    commit_lag.record_try("r0", 1.1)
+    assert commit_lag.get_lag_s(1.1) == expected_s
 
 
 @pytest.mark.parametrize(("last_link_at", "expected_ready_at"), [(1, 2), (3, 3.3), (60, 5)])
@@ -131,9 +113,7 @@ def test_stall_is_remembered_while_the_backlog_is_read_and_then_forgotten(monkey
             raise TimeoutError
         clock_s[0] += interval_s + delay_s
 
-    monkeypatch.setattr(
-        "hearthline.router.admission.saturation.asyncio", SimpleNamespace(sleep=sleep)
-    )
+    monkeypatch.setattr("hearthline.router.fleet.loop_lag.asyncio", SimpleNamespace(sleep=sleep))
     with pytest.raises(TimeoutError):
         uvloop.run(loop_lag.run(Runtime(get_time=lambda: clock_s[0])))
     assert stalls_s == [0, 6, 6, 6, 6, 6, 6, 0, 0]
@@ -142,14 +122,14 @@ def test_stall_is_remembered_while_the_backlog_is_read_and_then_forgotten(monkey
 def test_slow_journal_is_forgotten_while_no_request_arrives():
     start_writes(commit_lag := CommitLag(), 10, now=0)
     commit_lag.record_try("r0", 0.9)
-    shed_shares = [commit_lag.update_shed_share(0.9 + 0.05 * index) for index in range(10)]
-    assert shed_shares[-1] > 0.5
+    assert commit_lag.get_lag_s(0.9) == 0.9
     for index in range(10):
         commit_lag.finish_write(f"r{index}")
-    assert commit_lag.update_shed_share(20.0) == 0
+    assert commit_lag.get_lag_s(20.0) == 0
 
 
 def test_lag_of_a_nearly_idle_router_does_not_start_slicing():
     loop_lag = LoopLag()
+    loop_lag.record_lag(0.04)
     loop_lag.record_lag(0.04)
     assert loop_lag.get_relay_lag_s(3) < ONSET_LAG_S < loop_lag.get_relay_lag_s(100)

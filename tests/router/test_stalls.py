@@ -4,14 +4,14 @@ from types import SimpleNamespace
 
 import pytest
 
-from hearthline.router.fleet.link_health import Reputation
+from hearthline.router.fleet.reputation import Reputation
 from hearthline.router.requests.stalls import ProgressStatus, StallDetector
 
 
 @pytest.fixture
 def node():
     health = SimpleNamespace(is_unresponsive=False)
-    return SimpleNamespace(reputation=Reputation({}), health=health, send_ping=lambda now: None)
+    return SimpleNamespace(reputation=Reputation(), health=health, send_ping=lambda now: None)
 
 
 @pytest.mark.parametrize(("interval_s", "is_penalized"), [(1, False), (5, True), (100, True)])

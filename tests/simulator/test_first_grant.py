@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from hearthline.journal import keys
 from hearthline.journal.requests import RequestJournal
-from hearthline.router.admission.saturation import LoopLag
+from hearthline.router.fleet.loop_lag import LoopLag
 from hearthline.router.fleet.node_link import NodeLink
 from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.events import Offered

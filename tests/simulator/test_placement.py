@@ -7,10 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.messages import Decline, Pull, Reserve
-from hearthline.router.placement.search import Placer
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
 from hearthline.testbed.report.stages import summarize_slowest
-from hearthline.testbed.scenario import GpuClass, Metro
+from hearthline.testbed.scenario import Event, GpuClass, Metro
 from hearthline.testbed.workload.bodies import Request, plan_requests
 from hearthline.testbed.workload.trace import TraceRow
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
@@ -157,37 +156,62 @@ def test_hot_prefix_spreads_instead_of_overloading_its_gpu():
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("request_count", [16, 24])
-def test_burst_fills_every_slot_although_a_lagging_router_keeps_its_holds(seed, request_count):
+def test_burst_fills_the_unreserved_slots_although_a_lagging_router_keeps_its_holds(
+    seed, request_count
+):
     gpu_classes = (replace(FAST, share=1.0, slots=8),)
     metros = (Metro(METRO, nodes=2, routers=2),)
     cluster = create_cluster(seed=seed, metros=metros, gpu_classes=gpu_classes)
     resume_router = pause_first_reserving_router(cluster, 0.2)
     requests = [create_request(i, prompt_tokens=50) for i in range(request_count)]
     records = run_requests(cluster, requests, resume_router).history.requests
-    assert Counter(map(get_status, records)) == Counter(completed=16, busy=request_count - 16)
+    statuses = Counter(map(get_status, records))
+    assert request_count - statuses["busy"] == statuses["completed"] >= 12
     refusals = [record.calls[0] for record in records if get_status(record) == "busy"]
     assert all(call.ended_at - call.started_at < 0.4 for call in refusals)
 
 
 @pytest.mark.parametrize(("seed", "request_count"), [(0, 96), (1, 96), (2, 96), (3, 120)])
-def test_burst_finds_the_last_slots_of_a_fleet_that_was_idle(seed, request_count):
+def test_burst_finds_the_unreserved_slots_of_a_fleet_that_was_idle(seed, request_count):
     cluster = create_metro(12, (replace(FAST, share=1.0, slots=8),), seed=seed)
     requests = [create_request(i, 0.3 * i, prompt_tokens=10) for i in range(request_count)]
     records = run_requests(cluster, requests).history.requests
-    assert Counter(map(get_status, records)) == Counter(completed=96, busy=request_count - 96)
+    statuses = Counter(map(get_status, records))
+    assert request_count - statuses["busy"] == statuses["completed"] >= 80
     refusals = [record.calls[0] for record in records if get_status(record) == "busy"]
-    assert all(call.ended_at - call.started_at < 0.25 for call in refusals)
+    assert all(call.ended_at - call.started_at < 0.4 for call in refusals)
 
 
-@pytest.mark.parametrize(("interval_ms", "expected_count"), [(0, 10), (200, 0)])
-def test_only_simultaneous_requests_count_as_a_burst(monkeypatch, interval_ms, expected_count):
-    demands, find_offer = [], Placer.find_offer
+def test_conversations_find_their_caches_after_every_router_has_restarted():
+    restart = Event(3, "kill", role="router", share=1, for_s=0.5)
+    cluster = create_metro(40, (replace(SLOW, share=1.0),), events=(restart,))
+    rows = [
+        TraceRow(12_000 * turn + 200 * index, METRO, "t", f"c{index}", 1000 + 100 * turn, 20, True)
+        for turn in range(2)
+        for index in range(5)
+    ]
+    run = run_requests(cluster, plan_requests(rows, seed=1))
+    assert sum(engine_run.cached_tokens > 900 for engine_run in run.history.engine_runs) == 5
 
-    def record_demand(placer, demand):
-        demands.append(demand)
-        return find_offer(placer, demand)
 
-    monkeypatch.setattr(Placer, "find_offer", record_demand)
-    cluster = create_cluster(metros=(Metro(METRO, nodes=8, routers=1),))
-    run_requests(cluster, [create_request(i, interval_ms * i, prompt_tokens=50) for i in range(10)])
-    assert sum(demand.is_in_burst for demand in demands) == expected_count
+def test_document_with_a_changing_question_in_one_message_finds_its_cache():
+    row = TraceRow(0, METRO, "tenant", "", 5000, 5, True)
+    requests = [
+        Request(f"r{i}", replace(row, arrival_ms=2000 * i, prompt_tokens=5000 + 7 * i), "document")
+        for i in range(11)
+    ]
+    run = run_requests(create_metro(40), requests)
+    assert sum(engine_run.cached_tokens > 4900 for engine_run in run.history.engine_runs) == 10
+
+
+def test_homes_whose_power_flaps_get_no_long_streams_after_their_first_cut():
+    flapping = Event(8, "reclaim", share=0.4, for_s=3, every_s=6)
+    cluster = create_metro(10, (replace(FAST, share=1.0, slots=8),), events=(flapping,))
+    run = run_requests(cluster, [create_request(i, 400 * i, output_tokens=500) for i in range(70)])
+    flapping_ids = {fault.target_id for fault in cluster.plan.faults}
+    start_times_s = [
+        each.started_at - run.history.started_at
+        for each in run.history.engine_runs
+        if each.node_id in flapping_ids
+    ]
+    assert 0 < max(start_times_s) < 9

@@ -11,7 +11,7 @@ from hearthline.node.attempts import AttemptTable
 from hearthline.node.ledger import SlotLedger
 from hearthline.node.watchdog.enforcer import Enforcer
 from hearthline.router.cluster.recovery import Recovery
-from hearthline.router.placement.search import Placer
+from hearthline.router.placement.placer import Placer
 from hearthline.router.requests import driver, events, state
 from hearthline.testbed.scenario import Event
 from hearthline.testbed.simulator.audit import Audit
@@ -84,12 +84,18 @@ def pull_without_free_slot(monkeypatch):
 
 
 def queue_before_refusing(monkeypatch):
-    find_offer = Placer.find_offer
+    start_search = Placer.start_search
 
-    async def find_offer_slowly(self, demand):
-        return await find_offer(self, demand) or await asyncio.sleep(2)
+    def start_slow_search(self, demand, handle_result):
+        def delay_refusal(offer):
+            if offer:
+                handle_result(offer)
+            else:
+                asyncio.get_running_loop().call_later(2, handle_result, None)
 
-    monkeypatch.setattr(Placer, "find_offer", find_offer_slowly)
+        return start_search(self, demand, delay_refusal)
+
+    monkeypatch.setattr(Placer, "start_search", start_slow_search)
 
 
 def keep_expired_reservations(monkeypatch):

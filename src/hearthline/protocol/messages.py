@@ -168,23 +168,36 @@ class Directory(Fields, frozen=True, tag=4):
     """Protocol 2, to a node of the sender's metro: addresses of each metro that it also serves."""
 
 
-class TenantCounts(Fields, frozen=True):
-    """A tenant's new requests for a model, and its busy replies, since the last `Ping`."""
+class SlotCounts(Fields, frozen=True):
+    """The slots of one model that a router's requests hold or wait for."""
 
     model: str
-    tenant: str
-    request_count: _Count
-    refusal_count: _Count
+    total: _Count
+    by_tenant: dict[str, _Count]
+    """Only the largest tenants."""
+    is_flex: bool = False
+
+
+class Counters(Fields, frozen=True):
+    """What a router tells the others of its metro about its tenants."""
+
+    slots: list[SlotCounts]
+    request_counts: dict[str, _Count]
+    """Requests of each tenant with a rate limit, since the previous `Counters`."""
+    crash_counts: dict[str, float]
+    """Recent engine crashes that each tenant has caused."""
 
 
 class Ping(Fields, frozen=True, tag=5):
     """From a router, on any link that it has not measured for a second. Answered by `Report`."""
 
     ping_id: int
-    tenant_counts: tuple[TenantCounts, ...] = ()
-    """Only to another router of the same metro."""
+    unused: tuple[object, ...] = ()
+    """A router of release 0.6.0 sends its request counts here."""
     max_version: int = 1
     """In the first `Ping` on a link to another router: the caller's `PROTOCOL_VERSION`."""
+    counters: Counters | None = None
+    """Only to another router of the same metro."""
 
 
 class Report(Fields, frozen=True, tag=6):

@@ -13,14 +13,23 @@ TARGET_FIRST_TOKEN_S = 0.8
 
 PREDICTION_ERROR = 0.08
 """Scale of the logistic error of a predicted engine time, as a fraction of that time."""
+LINK_ERROR = 0.25
+"""The same for a link, as a fraction of its round-trip time."""
 INFLOW_WEIGHT = 0.5
 """Weight of new tokens x the GPU's cache inflow / the square of the mean prefill rate."""
+MIN_INFLOW_FRACTION = 0.15
+"""A GPU's inflow is priced as at least this fraction of its prefill rate."""
 OCCUPANCY_WEIGHT = 0.15
 """Weight of the square of the GPU's occupancy, including the request."""
 LATENCY_WEIGHT = 0.1
 """Cost of each second until the first token."""
 DURATION_WEIGHT = 0.1
-"""Cost of each second of streaming on an idle fleet, during a reclaim."""
+"""Cost of each second of streaming during a reclaim, and for each recent cut of the home."""
+METRO_CUT_TIME_CONSTANT_S = 5.0
+HOME_CUT_TIME_CONSTANT_S = 20.0
+"""How long a power cut raises the risk of every home of the metro, and that of its own home."""
+PREEMPTION_WEIGHT = 1.0
+"""Cost of interrupting flex work."""
 LOAD_TIME_CONSTANT_S = 60.0
 """Time constant of a GPU's mean used slots and cache inflow."""
 
@@ -30,10 +39,29 @@ SAMPLE_SIZE = 32
 """GPUs that one round ranks."""
 PROBE_COUNT = 8
 """The most reservations that one round sends."""
+ROUND_FAILURE_PROBABILITY = 0.02
+"""A first round reserves until the probability of no good offer is below this."""
+ROUND_COUNT = 3
+ROUND_RTT_COUNT = 1.5
+ROUND_SLACK_S = 0.01
+"""A round waits for this many median round trips, plus this slack."""
+MIN_ROUND_SAVING = 0.15
+"""With an offer in hand, another round must promise to lower the cost by this much."""
+REPORT_TIME_CONSTANT_S = 0.5
+"""A GPU's reported load fades into its mean load with this time constant."""
 RANK_NOISE = 0.5
 """A ranked cost is multiplied by 1 to 1 + this, so that routers with one view probe differently."""
+DELIVERY_MARGIN_S = 0.03
+"""Allowance for the delays that no prediction covers: the client's connection and a commit."""
 DEADLINE_TOKENS_PER_S = 2000
 """Prefill rate that the default deadline of a long prompt assumes."""
+
+# Links.
+
+HEALTHY_RTT_S = 0.06
+"""A slower median link stretches default deadlines. A sample this much too high is repeated."""
+PROBE_TIMEOUT_S = 0.5
+"""A link gets no work while a probe is this much later than its round-trip time."""
 
 # Fairness.
 
@@ -41,8 +69,28 @@ TARGET_OCCUPANCY = 0.83
 """Fraction of the slots that admission divides among tenants by weighted max-min fairness."""
 MAX_RESERVE_FRACTION = 0.15
 """A tenant leaves free the fraction of the slots that it holds, up to this."""
+NEIGHBOUR_RESERVE_FRACTION = 0.3
+"""The same for work that spills to another metro, so that the tenants there come first."""
 RESERVED_BACKLOG_S = 0.2
 """The most prefill backlog that a tenant may cause on a GPU in its reserve."""
+FAILURES_PER_SUCCESS = 0.25
+"""Failed searches that a tenant may cause for each successful one, beyond five a second."""
+
+# The router's core and its journal. Work is counted in small requests.
+
+TARGET_LOOP_LAG_S = 0.03
+TARGET_COMMIT_LAG_S = 0.25
+"""Admission limits the rate of work so that neither lag stays above its target."""
+LAG_GAIN_PER_S = 0.5
+"""Relative change of that limit per second, for each unit of 1 - lag / target."""
+MAX_LAG_ERROR = 3.0
+"""Limit on lag / target - 1, so that a stall does not empty the router."""
+MIN_WORK_RATE = 100
+"""Work per second that no lag limits."""
+PARSING_WORK = 0.2
+"""The part of a small request's work that precedes admission."""
+BYTES_PER_WORK_UNIT = 32 << 10
+"""Parsing this many bytes is as much work as a small request, and so is committing them."""
 
 # The agent's prefill scheduler.
 

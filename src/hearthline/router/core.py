@@ -14,12 +14,14 @@ from hearthline.journal.store import Store
 from hearthline.protocol.link import Link, LinkHandler, Network, Role
 from hearthline.protocol.messages import LINK_TIMEOUT_S, Ping
 from hearthline.router.admission.control import AdmissionControl
-from hearthline.router.admission.rate_limits import HedgeBudget
+from hearthline.router.admission.counters import MetroCounters
+from hearthline.router.admission.rate_limits import HedgeBudget, RateLimits
 from hearthline.router.admission.readiness import Readiness
 from hearthline.router.admission.saturation import CommitLag
 from hearthline.router.admission.tenants import Tenants
+from hearthline.router.admission.tickets import Holdings
 from hearthline.router.cluster.journal_maintenance import JournalMaintenance
-from hearthline.router.cluster.load_exchange import LoadExchange
+from hearthline.router.cluster.load_exchange import send_counters
 from hearthline.router.cluster.peers import Peers
 from hearthline.router.cluster.recovery import Recovery, transfer_request
 from hearthline.router.cluster.registry_follower import RegistryFollower
@@ -29,7 +31,7 @@ from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.homes import Homes
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
 from hearthline.router.metrics import Metrics
-from hearthline.router.placement.search import Placer
+from hearthline.router.placement.placer import Placer
 from hearthline.router.requests.blame import Blame
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.table import RequestTable
@@ -65,17 +67,19 @@ class Router:
         self.registry = RegistryFollower(store, membership, runtime)
         self.registry.add_listener(self._apply_registry)
         self._journal = RequestJournal(store, membership.journal_state, config.journal.retention_s)
-        self.placer = create_placer(fleet, runtime)
+        self.placer = create_placer(fleet, runtime, self.tenants.get_weight)
         self._peers = Peers(network, runtime)
-        self._load_exchange = LoadExchange(membership, self._peers, self.tenants)
+        rate_limits = RateLimits(self.tenants.get_rate_limit)
+        self._counters = MetroCounters(fleet, self.placer.shares_by_model, rate_limits)
         commit_lag = CommitLag()
         self.readiness = Readiness(runtime, membership, commit_lag)
         admission = AdmissionControl(
             fleet,
-            membership,
-            self.tenants,
+            self._counters,
+            Holdings(runtime.get_time),
             commit_lag,
-            self._load_exchange.overload_by_model,
+            self.tenants.get_weight,
+            runtime.rng,
             sheds_load=self.placer.sheds_load,
         )
         dependencies = Dependencies(
@@ -143,7 +147,7 @@ class Router:
                 link,
                 self._resolver.answer_peer,
                 self._recovery.accept_transfer,
-                self._load_exchange.record_counts,
+                self._counters.record_remote_counters,
             )
         node = self.fleet.accept_link(link)
         if link.peer.role is Role.NODE:
@@ -199,7 +203,8 @@ class Router:
                 continue
             pinged_at = now
             self.fleet.handle_tick(now)
-            self._load_exchange.send_counts(len(self.requests))
+            self.placer.handle_tick()
+            send_counters(self._counters, self.membership, self._peers, now)
             self._peers.handle_tick()
             self.requests.handle_tick(now)
             self._recovery.handle_tick(now)

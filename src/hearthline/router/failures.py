@@ -45,6 +45,14 @@ KEY_RELEASED = Failure(
     "A router stalled. Send the request again, with the same Idempotency-Key.",
 )
 FLEET_BUSY = Failure(429, "fleet_busy", "No GPU can start this request within its deadline.")
+ROUTER_BUSY = Failure(429, "fleet_busy", "The tenant uses its whole share of an overloaded router.")
+RETRY_REFUSED = Failure(429, "fleet_busy", "The tenant's first attempts are still being refused.")
+FLEX_QUEUE_FULL = Failure(
+    429, "fleet_busy", "The tenant has its limit of unfinished flex work at this router."
+)
+FLEX_UNSUPPORTED = Failure(
+    429, "fleet_busy", "No home of this model supports flex work, which needs release 0.7.0."
+)
 RATE_LIMITED = Failure(429, "rate_limit_exceeded", "The tenant is above its request rate limit.")
 CRASH_LIMIT_EXCEEDED = Failure(
     429,
@@ -87,6 +95,14 @@ def describe_abandonment(request_id: str, attempt: int | None, next_attempt: int
 def describe_unknown_attempt(attempt: int, current_attempt: int) -> Failure:
     message = f"attempt is {attempt}, but the request is at attempt {current_attempt}."
     return Failure(400, "unknown_attempt", message, "attempt")
+
+
+def describe_flex_wait(wait_s: float, deadline_s: float) -> Failure:
+    message = (
+        f"The tenant's queued flex work needs about {wait_s:.0f} s, and this request's deadline "
+        f"is {deadline_s:g} s."
+    )
+    return Failure(429, "fleet_busy", message)
 
 
 def describe_unknown_model(model: str, known_models: list[str]) -> Failure:

@@ -27,7 +27,7 @@ from hearthline.router.api.errors import is_safe_to_log
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.memory import manage_garbage
-from hearthline.router.placement.search import Placer
+from hearthline.router.placement.placer import Placer
 from hearthline.runtime import Runtime
 
 _HTTP_SHUTDOWN_TIMEOUT_S = 1.5

@@ -35,6 +35,7 @@ class RouterService:
         self._runtime = dependencies.runtime
         self._readiness = dependencies.readiness
         self._membership = dependencies.membership
+        self._admission = dependencies.admission
         self._fleet = dependencies.fleet
         self._metrics = dependencies.metrics
         self._key_lookups = KeyLookups(dependencies.runtime, dependencies.journal)
@@ -60,6 +61,22 @@ class RouterService:
 
     def list_models(self) -> list[str]:
         return self._fleet.list_models()
+
+    def check_headers(
+        self, tenant: str, byte_count: int, *, is_retry: bool = False, is_keyed: bool = False
+    ) -> Failure | None:
+        now = self._runtime.get_time()
+        if not (
+            failure := self._admission.check_headers(tenant, byte_count, now, is_retry=is_retry)
+        ):
+            return None
+        if is_keyed and self._key_lookups.take_reading_budget(byte_count):
+            return None  # It may repeat an accepted request, which only its body can show.
+        self._metrics.refusals.labels(failure.code).inc()
+        return failure
+
+    def get_rate_limit_headers(self, tenant: str) -> dict[str, str]:
+        return self._admission.get_rate_limit_headers(tenant, self._runtime.get_time())
 
     async def submit(self, submission: Submission) -> RequestHandle:
         self.submitted_at, key = submission.received_at, submission.idempotency_key

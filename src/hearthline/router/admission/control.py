@@ -1,69 +1,71 @@
-"""Admission of new requests, by tenant and model."""
+"""Admission of new requests. A refusal asks no node and reads no journal."""
 
 import math
-from collections.abc import Mapping
+import random
+from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from hearthline.journal.records import Mode, Prompt
-from hearthline.journal.sessions import Membership
+from hearthline.protocol import parameters
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.messages import Priority
+from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
-from hearthline.router.admission.overload import Admission, Load, OverloadControl, measure_occupancy
-from hearthline.router.admission.saturation import CommitLag
-from hearthline.router.admission.tenants import Tenants
+from hearthline.router.admission.counters import MetroCounters
+from hearthline.router.admission.refusals import MIN_RETRY_AFTER_S
+from hearthline.router.admission.saturation import CommitLag, WorkLimiter
+from hearthline.router.admission.tickets import MIN_REQUEST_MEMORY_BYTES, Holdings, Ticket
 from hearthline.router.fleet.fleet import Fleet
-from hearthline.router.fleet.link_health import GRAY_RTT_S
 from hearthline.router.fleet.pools import Pool
-from hearthline.router.placement.demand import TARGET_FIRST_TOKEN_S, Demand, compute_deadline_s
-
-MAX_REQUEST_COUNT = 20_000
-"""Limit on the requests that one router owns or is placing."""
+from hearthline.router.placement.demand import Demand, compute_deadline_s, get_flex_deadline_s
 
 _CERTAIN_OVERFLOW_RATIO = 2
 """A prompt estimated at this many contexts is refused at once. Below it, an engine decides."""
-_BURST_SEARCH_SHARE = 0.25
-"""Searches for each running request above which a burst is arriving. A steady load has 0.02."""
-_MAX_LOAD_REFUSAL_S = 0.5
-"""A search that fails later than this has waited for slow links, which shedding cannot help."""
-_CRASH_HALF_LIFE_S = 300.0
-
-
-class Ticket:
-    """One request's part of its tenant's share, from its admission until `release`."""
-
-    def __init__(self, control: "AdmissionControl", demand: Demand) -> None:
-        self.demand = demand
-        """For the request's first search."""
-        self._control = control
-        control.request_count += 1
-
-    def record_commit(self) -> None:
-        """Note that the request's creation is committed."""
-
-    def release(self, output_tokens: int = 0, stored_bytes: int = 0) -> None:
-        """Call once, when the request is refused, disowned or final."""
-        self._control.request_count -= 1
 
 
 class AdmissionControl:
     def __init__(
         self,
         fleet: Fleet,
-        membership: Membership,
-        tenants: Tenants,
+        counters: MetroCounters,
+        holdings: Holdings,
         commit_lag: CommitLag,
-        overload_by_model: Mapping[str, OverloadControl],
+        get_weight: Callable[[str], float],
+        rng: random.Random,
         *,
         sheds_load: bool,
     ) -> None:
+        self.record_crash = counters.record_crash
+        self.get_crash_count = counters.get_crash_count
+        self.get_rate_limit_headers = counters.rate_limits.build_headers
         self._fleet = fleet
-        self._membership = membership
-        self._tenants = tenants
+        self._counters = counters
+        self._holdings = holdings
         self._commit_lag = commit_lag
-        self._overload_by_model = overload_by_model
+        self._get_weight = get_weight
+        self._rng = rng
         self._sheds_load = sheds_load
-        self._placing_count = self.request_count = 0
-        self._crash_counts: dict[str, tuple[float, float]] = {}
+        self._limiter = WorkLimiter(self._get_lag_ratio)
+
+    def check_headers(
+        self, tenant: str, byte_count: int, now: float, *, is_retry: bool = False
+    ) -> Failure | None:
+        """Return a refusal that needs no body. Otherwise, charge the tenant for parsing it."""
+        if wait_s := self._counters.rate_limits.get_wait_s(tenant, now):
+            return self._describe_rate_limit(wait_s)
+        holdings = self._holdings
+        if tenant in holdings.flex_memory.amounts:
+            return None  # Only the body shows whether this is more flex work, which waits instead.
+        # A retry has missed the target already, and would take the slot of a request that has not.
+        if is_retry and holdings.refusals.is_overloaded(tenant, now):
+            return self._add_retry_delay(failures.RETRY_REFUSED, tenant, now)
+        byte_work, weight = byte_count / parameters.BYTES_PER_WORK_UNIT, self._get_weight(tenant)
+        is_limited = self._limiter.is_limited(tenant, weight, now)
+        if is_limited or not holdings.starting_work.has_room(tenant, 1 + int(byte_work)):
+            return self._refuse_request(failures.ROUTER_BUSY, tenant, now)
+        self._limiter.record_work(tenant, parameters.PARSING_WORK + byte_work, weight, now)
+        return None
 
     def admit_request(
         self,
@@ -78,13 +80,12 @@ class AdmissionControl:
         waited_s: float,
         is_flex: bool,
     ) -> Ticket | Failure:
-        """Each `Ticket` that this returns gets exactly one `record_placement`."""
         pool, loop_lag = self._find_pool(model, prompt.token_count), self._fleet.loop_lag
         if isinstance(pool, Failure):
             return pool
-        deadline_s = (
-            deadline_ms / 1000
-            if deadline_ms
+        deadline_s = (deadline_ms or 0) / 1000 or (
+            get_flex_deadline_s(mode)
+            if is_flex
             else compute_deadline_s(pool, prompt.token_count, mode)
         )
         # A pipelined request also waits in its socket, for the previous response.
@@ -93,45 +94,26 @@ class AdmissionControl:
         stall_s = loop_lag.get_stall_s(received_at)
         if max(backlog_wait_s, stall_s) > max(deadline_s, TARGET_FIRST_TOKEN_S):
             return failures.ROUTER_STALLED
-        if not self._tenants.take_rate_token(tenant, len(self._membership.members), received_at):
-            return failures.RATE_LIMITED
-        admission = self._check_load(tenant, model, pool, received_at)
-        if admission is Admission.REFUSED:
-            return failures.FLEET_BUSY
-        # On gray links, searches overlap without any burst.
-        has_many_searches = self._placing_count > _BURST_SEARCH_SHARE * (
-            self.request_count - self._placing_count
-        )
-        self._placing_count += 1
+        now, rate_limits = self._holdings.get_time(), self._counters.rate_limits
+        if wait_s := rate_limits.get_wait_s(tenant, now):
+            return self._describe_rate_limit(wait_s)
         demand = Demand(
             tenant,
             model,
             prompt,
             received_at,
             received_at + deadline_s,
-            Priority.NEW,
+            Priority.FLEX if is_flex else Priority.NEW,
             is_interactive=mode is Mode.STREAMING,
-            is_above_share=admission is Admission.SHORT_SEARCH,
-            expects_room=admission is Admission.LONG_SEARCH,
-            is_deadline_default=not deadline_ms,
             waited_s=waited_s,
             backlog_wait_s=backlog_wait_s,
-            is_in_burst=has_many_searches and pool.typical_rtt_s <= GRAY_RTT_S,
         )
-        return Ticket(self, demand)
-
-    def record_placement(self, demand: Demand, now: float, *, is_placed: bool | None) -> None:
-        """`is_placed` is None if the search says nothing about load, as when it was cancelled."""
-        self._placing_count -= 1
-        # Tight deadlines and slow links are not the fleet's load.
-        is_load = now - demand.started_at < _MAX_LOAD_REFUSAL_S and (
-            demand.is_deadline_default
-            or demand.deadline_at - demand.started_at
-            >= compute_deadline_s(None, demand.prompt.token_count, Mode.STREAMING)
-        )
-        if is_placed or (is_placed is False and is_load):
-            overload = self._overload_by_model[demand.model]
-            overload.record_placement(demand.tenant, is_placed=is_placed)
+        check_load = self._check_flex_load if is_flex else self._check_interactive_load
+        if failure := check_load(pool, demand, byte_count, now):
+            return self._refuse_request(failure, tenant, now)
+        rate_limits.record_request(tenant, now)
+        shares = self._counters.get_shares(model, is_flex)
+        return Ticket(self._holdings, shares, pool, demand, byte_count)
 
     def adopt_request(
         self,
@@ -144,18 +126,13 @@ class AdmissionControl:
         byte_count: int,
         is_flex: bool,
     ) -> Ticket:
-        demand = Demand(
-            tenant, model, prompt, now, math.inf, Priority.ACCEPTED, mode is Mode.STREAMING
+        priority = Priority.FLEX if is_flex else Priority.ACCEPTED
+        demand = Demand(tenant, model, prompt, now, math.inf, priority, mode is Mode.STREAMING)
+        pool, shares = (
+            self._fleet.get_pool(model) or Pool(),
+            self._counters.get_shares(model, is_flex),
         )
-        return Ticket(self, demand)
-
-    def record_crash(self, tenant: str, now: float) -> None:
-        self._crash_counts[tenant] = self.get_crash_count(tenant, now) + 1, now
-
-    def get_crash_count(self, tenant: str, now: float) -> float:
-        """Return how many of the tenant's recent requests have crashed engines."""
-        count, counted_at = self._crash_counts.get(tenant, (0.0, now))
-        return count * math.exp2((counted_at - now) / _CRASH_HALF_LIFE_S)
+        return Ticket(self._holdings, shares, pool, demand, byte_count)
 
     def _find_pool(self, model: str, token_count: int) -> Pool | Failure:
         if not (pool := self._fleet.get_pool(model)):
@@ -170,27 +147,59 @@ class AdmissionControl:
             )
         return pool
 
-    def _check_load(self, tenant: str, model: str, pool: Pool, now: float) -> Admission:
-        request_count = self.request_count
-        if request_count >= MAX_REQUEST_COUNT:
-            return Admission.REFUSED
+    def _check_interactive_load(
+        self, pool: Pool, demand: Demand, byte_count: int, now: float
+    ) -> Failure | None:
+        tenant, holdings, limiter = demand.tenant, self._holdings, self._limiter
+        if not holdings.memory.has_room(tenant, max(byte_count, MIN_REQUEST_MEMORY_BYTES)):
+            return failures.ROUTER_BUSY
         if not self._sheds_load:
-            return Admission.FULL_SEARCH
-        overload = self._overload_by_model[model]
-        if now >= overload.update_at:
-            overload.update_load(self._measure_load(pool, request_count, now), now)
-        return overload.admit_request(tenant, self._tenants.get_weight(tenant), request_count, now)
+            return None
+        byte_work, weight = byte_count / parameters.BYTES_PER_WORK_UNIT, self._get_weight(tenant)
+        is_limited = limiter.is_limited(tenant, weight, now, prepaid_work=2 * (1 + byte_work))
+        if is_limited or not holdings.starting_work.has_room(tenant, 1 + int(byte_work)):
+            return failures.ROUTER_BUSY
+        if holdings.search_throttle.is_throttled(demand, now):
+            return failures.FLEET_BUSY
+        slot_limit = parameters.TARGET_OCCUPANCY * pool.local.slot_count
+        shares = self._counters.shares_by_model[demand.model]
+        demand.is_above_share = shares.is_above_share(tenant, slot_limit, self._get_weight, now)
+        max_occupancy = 1 - parameters.NEIGHBOUR_RESERVE_FRACTION
+        if demand.is_above_share and pool.neighbours.get_occupancy(now) >= max_occupancy:
+            return failures.FLEET_BUSY
+        limiter.record_work(tenant, 1 - parameters.PARSING_WORK + byte_work, weight, now)
+        return None
 
-    def _measure_load(self, pool: Pool, request_count: int, now: float) -> Load:
-        loop_lag = self._fleet.loop_lag
-        shed_share = max(
-            loop_lag.compute_shed_share(request_count), self._commit_lag.update_shed_share(now)
+    def _check_flex_load(
+        self, pool: Pool, demand: Demand, byte_count: int, now: float
+    ) -> Failure | None:
+        holdings, deadline_s = self._holdings, demand.deadline_at - demand.started_at
+        memory_bytes = max(byte_count, MIN_REQUEST_MEMORY_BYTES)
+        if not holdings.flex_memory.has_room(demand.tenant, memory_bytes):
+            return failures.FLEX_QUEUE_FULL
+        if pool.reference.slot_count and not pool.reference.flex_gpu_count:
+            return failures.FLEX_UNSUPPORTED
+        if not (backlog := holdings.flex_backlogs.get((demand.tenant, demand.model))):
+            return None
+        metro_count = self._counters.flex_shares_by_model[demand.model].get_count(demand.tenant)
+        wait_s = backlog.estimate_wait_s(pool, metro_count, deadline_s, now)
+        return failures.describe_flex_wait(wait_s, deadline_s) if wait_s > deadline_s else None
+
+    def _get_lag_ratio(self, now: float) -> float:
+        return self._sheds_load * max(
+            self._fleet.loop_lag.standing_lag_s / parameters.TARGET_LOOP_LAG_S,
+            self._commit_lag.get_lag_s(now) / parameters.TARGET_COMMIT_LAG_S,
         )
-        return Load(
-            *measure_occupancy(pool),
-            request_count,
-            shed_share,
-            loop_lag.mean_lag_s,
-            len(pool.neighbours.gpus) / max(1, len(pool.primary.gpus)),
-            pool.typical_rtt_s,
-        )
+
+    def _refuse_request(self, failure: Failure, tenant: str, now: float) -> Failure:
+        self._holdings.refusals.record_refusal(tenant, now)
+        return self._add_retry_delay(failure, tenant, now)
+
+    def _add_retry_delay(self, failure: Failure, tenant: str, now: float) -> Failure:
+        """SDKs obey the delay exactly, so it carries the jitter."""
+        delay_s = self._holdings.refusals.get_retry_after_s(tenant, now)
+        return replace(failure, retry_after_ms=round(1000 * delay_s * (0.5 + self._rng.random())))
+
+    def _describe_rate_limit(self, wait_s: float) -> Failure:
+        delay_s = max(wait_s, MIN_RETRY_AFTER_S / 2) + MIN_RETRY_AFTER_S * self._rng.random()
+        return replace(failures.RATE_LIMITED, retry_after_ms=round(1000 * delay_s))

@@ -1,5 +1,12 @@
 """Budgets that limit tenants' request rates and a router's hedges."""
 
+import math
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+
+_MAX_DEBT_S = 60.0
+"""Limit on how long a tenant repays requests that routers admitted before hearing of each other."""
+
 
 class TokenBucket:
     """Starts full. The rate and capacity may differ from one call to the next."""
@@ -10,13 +17,63 @@ class TokenBucket:
         self._debt = 0.0
         self._updated_at = 0.0
 
-    def take_token(self, rate_per_s: float, capacity: float, now: float) -> bool:
-        self._debt = max(0.0, min(self._debt, capacity) - (now - self._updated_at) * rate_per_s)
-        self._updated_at = now
-        if self._debt + 1 > capacity:
+    def add_debt(self, amount: float, rate_per_s: float, max_debt: float, now: float) -> float:
+        """Take `amount` tokens, and return how many the bucket then lacks of its capacity."""
+        repaid = max(0.0, now - self._updated_at) * rate_per_s
+        self._debt, self._updated_at = max(0.0, min(self._debt, max_debt) - repaid) + amount, now
+        return self._debt
+
+    def take_token(self, rate_per_s: float, capacity: float, now: float, count: float = 1) -> bool:
+        if self.add_debt(0, rate_per_s, capacity, now) + count > capacity:
             return False
-        self._debt += 1
+        self._debt += count
         return True
+
+
+class RateLimits:
+    """Each router keeps a tenant's whole bucket, and takes every router's requests from it.
+
+    A bucket holds one second of requests, plus one.
+    """
+
+    def __init__(self, get_limit: Callable[[str], float]) -> None:
+        """`get_limit` returns a tenant's requests per second, or 0 for no limit."""
+        self._get_limit = get_limit
+        self._buckets = defaultdict[str, TokenBucket](TokenBucket)
+        self._unsent_counts: dict[str, int] = {}
+
+    def get_wait_s(self, tenant: str, now: float) -> float:
+        """Return the time until the tenant may send a request."""
+        limit = self._get_limit(tenant)
+        return limit and max(0.0, self._add_debt(tenant, 0, limit, now) / limit - 1)
+
+    def record_request(self, tenant: str, now: float) -> None:
+        if limit := self._get_limit(tenant):
+            self._add_debt(tenant, 1, limit, now)
+            self._unsent_counts[tenant] = self._unsent_counts.get(tenant, 0) + 1
+
+    def record_remote_requests(self, counts: Mapping[str, int], scale: float, now: float) -> None:
+        for tenant, count in counts.items():
+            if limit := self._get_limit(tenant):
+                self._add_debt(tenant, scale * count, limit, now)
+
+    def take_unsent_counts(self) -> dict[str, int]:
+        counts, self._unsent_counts = self._unsent_counts, {}
+        return counts
+
+    def build_headers(self, tenant: str, now: float) -> dict[str, str]:
+        """Return OpenAI's rate limit headers, whose limit is in requests per minute."""
+        if not (limit := self._get_limit(tenant)):
+            return {}
+        debt = self._add_debt(tenant, 0, limit, now)
+        return {
+            "x-ratelimit-limit-requests": str(math.ceil(60 * limit)),
+            "x-ratelimit-remaining-requests": str(max(0, math.floor(1 + limit - debt))),
+            "x-ratelimit-reset-requests": f"{math.ceil(1000 * debt / limit)}ms",
+        }
+
+    def _add_debt(self, tenant: str, amount: float, limit: float, now: float) -> float:
+        return self._buckets[tenant].add_debt(amount, limit, 2 + _MAX_DEBT_S * limit, now)
 
 
 class HedgeBudget:

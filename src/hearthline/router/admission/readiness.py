@@ -57,7 +57,7 @@ class Readiness:
             return failures.DRAINING
         if not membership.session_id or not membership.is_journal_available:
             return failures.JOURNAL_UNAVAILABLE
-        if self._commit_lag.get_lag_s(now) > TRANSACTION_TIMEOUT_S:
+        if self._commit_lag.is_stalled(TRANSACTION_TIMEOUT_S, now):
             return failures.JOURNAL_UNAVAILABLE
         if not membership.is_registry_current:
             has_failed = math.isinf(membership.journal_state.registry_read_at)

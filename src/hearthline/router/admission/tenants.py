@@ -1,12 +1,9 @@
 """The tenants that a router serves."""
 
-from collections import defaultdict
-
 from hearthline.journal.registry import ApiKey, Registry, Tenant
 from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
-from hearthline.router.admission.rate_limits import TokenBucket
 
 
 class Tenants:
@@ -15,7 +12,6 @@ class Tenants:
         """Until the registry has been read, any key might be a revoked one."""
         self._by_name: dict[str, Tenant] = {}
         self._api_keys: dict[str, ApiKey] = {}
-        self._buckets: defaultdict[str, TokenBucket] = defaultdict(TokenBucket)
 
     def apply_registry(self, registry: Registry) -> None:
         self.is_loaded = True
@@ -37,11 +33,3 @@ class Tenants:
         """Return requests per second in this metro, or 0 for no limit."""
         tenant = self._by_name.get(name)
         return tenant.requests_per_s if tenant else 0.0
-
-    def take_rate_token(self, name: str, router_count: int, now: float) -> bool:
-        """Apply this router's equal part of the tenant's limit, with one second of burst."""
-        tenant = self._by_name.get(name)
-        if not tenant or not tenant.requests_per_s:
-            return True
-        rate_per_s = tenant.requests_per_s / router_count
-        return self._buckets[name].take_token(rate_per_s, 1 + rate_per_s, now)

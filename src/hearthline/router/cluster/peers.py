@@ -11,7 +11,7 @@ from hearthline.journal.requests import OwnershipLostError
 from hearthline.protocol.errors import Failure, ProtocolError, RequestError
 from hearthline.protocol.events import Event
 from hearthline.protocol.link import Link, Message, Network
-from hearthline.protocol.messages import PROTOCOL_VERSION, Ping, Report, TenantCounts, Welcome
+from hearthline.protocol.messages import PROTOCOL_VERSION, Counters, Ping, Report, Welcome
 from hearthline.protocol.peer_messages import Abort, Call, PullRegistry, Relay, Reply, Transfer
 from hearthline.router.cluster.queries import Answer, Query
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
@@ -28,7 +28,8 @@ QueryHandler: TypeAlias = Callable[[Query, Sink, str], Awaitable[Answer]]
 """Answers a query from a router of the given metro."""
 TransferHandler: TypeAlias = Callable[[str, int], Awaitable[bool]]
 PullHandler: TypeAlias = Callable[[bytes], bytes | None]
-CountsHandler: TypeAlias = Callable[[Sequence[TenantCounts]], None]
+CountsHandler: TypeAlias = Callable[[str, Counters, float], None]
+"""Takes a router's ID, its counters and the time."""
 
 
 class PeerUnavailableError(Exception):
@@ -46,7 +47,7 @@ class _CallerLink:
     def __init__(self, link: Link) -> None:
         self.link = link
         self.is_open = True
-        self.unsent_counts: tuple[TenantCounts, ...] = ()
+        self.unsent_counters: Counters | None = None
         self._calls: dict[int, _PendingCall] = {}
         self._last_handle = 0
         self._silent_tick_count = 0
@@ -73,14 +74,14 @@ class _CallerLink:
 
     def handle_tick(self) -> None:
         self._silent_tick_count += 1
-        counts, self.unsent_counts = self.unsent_counts, ()
-        self._idle_tick_count = 0 if self._calls or counts else self._idle_tick_count + 1
+        counters, self.unsent_counters = self.unsent_counters, None
+        self._idle_tick_count = 0 if self._calls or counters else self._idle_tick_count + 1
         if self._silent_tick_count > _CALLER_TIMEOUT_TICK_COUNT:
             self.link.close("the peer is silent")
         elif self._idle_tick_count > _IDLE_TICK_COUNT:
             self.link.close("the link is idle")
         else:
-            self.link.send(Ping(0, counts))
+            self.link.send(Ping(0, counters=counters))
 
     def handle_message(self, message: Message) -> None:
         self._silent_tick_count = 0
@@ -157,7 +158,8 @@ class _CalleeLink:
             if message.max_version > 1:
                 self.link.version = min(message.max_version, PROTOCOL_VERSION)
                 self.link.send(Welcome(self.link.version))
-            self._record_counts(message.tenant_counts)
+            if message.counters:
+                self._record_counts(self.link.peer.name, message.counters, self._runtime.get_time())
             self.link.send(Report(message.ping_id, []))
         else:
             raise ProtocolError(f"unexpected {type(message).__name__} from a calling router")
@@ -240,10 +242,10 @@ class Peers:
         answer = (await caller.call(Transfer(0, request_id, revision))).answer
         return msgspec.msgpack.decode(answer, type=bool) if answer else None
 
-    def send_counts(self, address: str, counts: Sequence[TenantCounts]) -> None:
-        """Add `counts` to this tick's ping. Without a link, drop them and open one."""
+    def send_counters(self, address: str, counters: Counters) -> None:
+        """Add `counters` to this tick's ping. Without a link, drop them and open one."""
         if caller := self._get_open_caller(address):
-            caller.unsent_counts = tuple(counts)
+            caller.unsent_counters = counters
         else:
             self._start_dial(address)
 

@@ -1,30 +1,26 @@
 """The homes that are linked to this router."""
 
-import functools
 import logging
-import math
 import zlib
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 
+from hearthline.protocol import parameters
 from hearthline.protocol.link import Link
 from hearthline.protocol.messages import Directory, Prefix
-from hearthline.router.admission.saturation import LoopLag
-from hearthline.router.fleet.link_health import Reputation
-from hearthline.router.fleet.node_link import TICK_INTERVAL_S, Gpu, NodeLink
+from hearthline.router.decay import DecayingSum
+from hearthline.router.fleet.loop_lag import LoopLag
+from hearthline.router.fleet.node_link import Gpu, NodeLink
 from hearthline.router.fleet.pools import Pool
-from hearthline.router.fleet.prefixes import MAX_PREFIX_COUNT, PrefixIndex
+from hearthline.router.fleet.prefixes import PrefixIndex
+from hearthline.router.fleet.reputation import Reputation
 from hearthline.runtime import Runtime
 
 MAX_MODEL_COUNT = 1000
 GRAY_LOG_MESSAGE = "link turned gray"
 HEALED_LOG_MESSAGE = "link healed"
 
-_POOL_MAX_AGE_S = 1.0
-_REBUILD_INTERVAL_S_PER_NODE = 0.0005
-"""Rebuilding takes time in proportion to the fleet, so a larger one waits longer between two."""
-_SUSPECT_TICK_COUNT = round(2.5 / TICK_INTERVAL_S)
-_MIN_SUSPECT_LINK_COUNT = 3
+_CHECKED_LINK_COUNT = 8
 
 _logger = logging.getLogger(__name__)
 
@@ -33,93 +29,114 @@ class Fleet:
     def __init__(self, metro: str, runtime: Runtime, *, prefix_affinity: bool) -> None:
         self.nodes: dict[str, NodeLink] = {}
         """The newest link of each node that has sent `Hello`."""
-        self.drained_ids: set[str] = set()
-        """Nodes that keep their attempts and get no new ones."""
-        self.is_mostly_silent = False
-        """Most links are silent, so the fault is probably on this router's side."""
+        self.node_listeners: list[Callable[[NodeLink], None]] = []
+        """Called after each `Hello`, before the node can get work."""
+        self.withholding_reasons: dict[str, set[str]] = {}
+        """By the ID of each node that keeps its attempts and gets no new ones."""
         self.loop_lag = LoopLag()
         """The router's own delay, which no link must be blamed for."""
+        self.recent_cuts = DecayingSum(parameters.METRO_CUT_TIME_CONSTANT_S)
+        """Power cuts of this metro's homes."""
         self._metro = metro
         self._runtime = runtime
+        self._has_prefix_affinity = prefix_affinity
         self._links: dict[NodeLink, None] = {}
-        self._reputations = defaultdict[str, Reputation](functools.partial(Reputation, {}))
-        self._prefixes = PrefixIndex(MAX_PREFIX_COUNT if prefix_affinity else 0)
+        self._reputations = defaultdict[str, Reputation](Reputation)
+        self._prefixes = PrefixIndex()
         self._known_models: set[str] = set()
         self._pools: dict[str, Pool] = {}
-        self._built_at = -math.inf
-        self._is_stale = True
         self._router_addresses: list[str] = []
         self._neighbour_addresses: list[Sequence[str]] = []
 
     def accept_link(self, link: Link) -> NodeLink:
-        reputation, get_time = self._reputations[link.peer.name], self._runtime.get_time
-        node = NodeLink(link, self, reputation, get_time, self.loop_lag.get_input_wait_s)
+        node = NodeLink(
+            link,
+            self,
+            self._reputations[link.peer.name],
+            self._runtime.get_time,
+            self.loop_lag.get_input_wait_s,
+            is_local=link.peer.metro == self._metro,
+        )
         self._links[node] = None
         return node
 
     def add_node(self, node: NodeLink) -> None:
-        if previous := self.nodes.get(node.node_id):
+        previous, self.nodes[node.node_id] = self.nodes.get(node.node_id), node
+        if previous:
             previous.link.close("the node opened a newer link")
-        self.nodes[node.node_id] = node
+            self.update_node(previous)
         if len(self._known_models) < MAX_MODEL_COUNT:
             self._known_models.update(gpu.info.model for gpu in node.gpus)
         self._send_directory(node)
-        self.invalidate_pools()
+        for listener in self.node_listeners:
+            listener(node)
+        self.update_node(node)
 
     def remove_node(self, node: NodeLink) -> None:
         del self._links[node]
         if self.nodes.get(node.node_id) is node:
             del self.nodes[node.node_id]
-            self.invalidate_pools()
+            self.update_node(node)
 
-    def invalidate_pools(self) -> None:
-        self._is_stale = True
+    def set_withheld(self, node_id: str, reason: str, is_withheld: bool) -> None:
+        """Keep a node out of the pools, for as long as any `reason` applies."""
+        reasons = self.withholding_reasons.pop(node_id, set()) - {reason}
+        if reasons := reasons | {reason} if is_withheld else reasons:
+            self.withholding_reasons[node_id] = reasons
+        if node := self.nodes.get(node_id):
+            self.update_node(node)
 
-    def handle_gray_change(self, node: NodeLink) -> None:
+    def update_node(self, node: NodeLink) -> None:
+        node_id = node.node_id
+        is_member = self.nodes.get(node_id) is node and node_id not in self.withholding_reasons
+        for gpu in node.gpus:
+            pool = self._pools.pop(gpu.info.model, None) or Pool()
+            pool.update_gpu(gpu, is_member=is_member and not gpu.is_withheld)
+            if not pool.is_empty:
+                self._pools[gpu.info.model] = pool
+
+    def record_cut(self, node: NodeLink, now: float) -> None:
+        node.reputation.record_cut(now)
+        if node.is_local:
+            self.recent_cuts.add_amount(1, now)
+
+    def handle_link_change(self, node: NodeLink, now: float) -> None:
         message = GRAY_LOG_MESSAGE if node.health.is_gray else HEALED_LOG_MESSAGE
         _logger.info(message, extra={"node": node.node_id})
-        node.reputation.needs_trial = True
-        self.invalidate_pools()
+        # Idle links are seldom pinged. If the cause is shared, these checks spread to all of them.
+        for other in self._runtime.rng.choices(list(self._links), k=_CHECKED_LINK_COUNT):
+            other.send_ping(now)
 
     def record_prefixes(self, gpu: Gpu, fingerprints: list[int]) -> None:
-        self._prefixes.record_prefixes((gpu.node.node_id, gpu.index), fingerprints)
+        if self._has_prefix_affinity:
+            self._prefixes.record_prefixes((gpu.node.node_id, gpu.index), fingerprints)
 
     def find_prefix_holder(self, model: str, prefixes: Sequence[Prefix]) -> dict[Gpu, int]:
         """Return the GPU that probably caches most of a prompt, if any, with the token count."""
-        if not (holder := self._prefixes.find_holder(prefixes)):
-            return {}
-        (node_id, gpu_index), token_count = holder
-        node = self.nodes.get(node_id)
-        if not node or node_id in self.drained_ids or gpu_index >= len(node.gpus):
-            return {}
-        gpu = node.gpus[gpu_index]
-        return {gpu: token_count} if gpu.info.model == model else {}
+        for prefix in reversed(prefixes):
+            node_id, gpu_index = self._prefixes.holders.get(prefix.fingerprint, ("", 0))
+            node = self.nodes.get(node_id)
+            if node and gpu_index < len(node.gpus) and node.gpus[gpu_index].info.model == model:
+                return {node.gpus[gpu_index]: prefix.token_count}
+        return {}
+
+    def add_known_models(self, names: Iterable[str]) -> None:
+        self._known_models.update(names)
 
     def list_models(self) -> list[str]:
         """Return each model that a node has offered. One whose nodes are gone is merely busy."""
         return sorted(self._known_models)
 
     def get_pool(self, model: str) -> Pool | None:
-        now = self._runtime.get_time()
-        age_s = now - self._built_at
-        min_age_s = _REBUILD_INTERVAL_S_PER_NODE * len(self.nodes) if model in self._pools else 0
-        if age_s > _POOL_MAX_AGE_S or (self._is_stale and age_s >= min_age_s):
-            gpus_by_model: defaultdict[str, list[Gpu]] = defaultdict(list)
-            for node in self.nodes.values():
-                for gpu in () if node.node_id in self.drained_ids else node.gpus:
-                    gpus_by_model[gpu.info.model].append(gpu)
-            self._pools = {name: Pool(gpus, self._metro) for name, gpus in gpus_by_model.items()}
-            self._built_at, self._is_stale = now, False
-        return self._pools.get(model)
+        pool = self._pools.get(model)
+        if pool and (now := self._runtime.get_time()) >= pool.reference.refresh_at:
+            pool.reference.refresh_statistics(now)
+        return pool
 
     def handle_tick(self, now: float) -> None:
         for node in self._links:
-            node.handle_tick(now)
-        # Each home counts once, however many links it opens.
-        silent_count = sum(n.silent_tick_count > _SUSPECT_TICK_COUNT for n in self.nodes.values())
-        self.is_mostly_silent = (
-            silent_count >= _MIN_SUSPECT_LINK_COUNT and silent_count > 0.8 * len(self.nodes)
-        )
+            if now >= node.tick_at or node.receivers:
+                node.handle_tick(now)
 
     def publish_directory(
         self, router_addresses: list[str], neighbour_addresses: list[Sequence[str]]

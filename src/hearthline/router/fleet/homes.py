@@ -26,13 +26,15 @@ class Homes:
         self.metros: dict[str, str] = {}
         """The metro of each unrevoked home that has linked since this router started, by ID."""
         self._fleet = fleet
+        self._drained_ids: set[str] = set()
         self.revoked_ids: set[str] = set()
 
     def apply_registry(self, registry: Registry) -> None:
         self.revoked_ids = registry.revoked_homes
         self.metros = {k: metro for k, metro in self.metros.items() if k not in self.revoked_ids}
-        self._fleet.drained_ids = registry.drained_homes
-        self._fleet.invalidate_pools()
+        for node_id in sorted(self._drained_ids.symmetric_difference(registry.drained_homes)):
+            self._fleet.set_withheld(node_id, HomeState.DRAINED, node_id not in self._drained_ids)
+        self._drained_ids = set(registry.drained_homes)
         self.close_revoked_links()
 
     def admit_link(self, link: Link) -> None:
@@ -51,7 +53,7 @@ class Homes:
         node = self._fleet.nodes.get(node_id)
         if not node or node.health.is_unresponsive:
             return HomeState.GONE
-        if node_id in self._fleet.drained_ids:
+        if node_id in self._drained_ids:
             return HomeState.DRAINED
         if any(gpu.state.allowed_slots < gpu.info.slots for gpu in node.gpus):
             return HomeState.CAPPED

@@ -1,5 +1,6 @@
 """The router's end of a link to one node."""
 
+import hashlib
 from collections.abc import Callable
 from typing import Protocol, TypeAlias
 
@@ -7,6 +8,7 @@ from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.grants import compress_grant
 from hearthline.protocol.link import Link, Message
 from hearthline.protocol.messages import (
+    IDLE_PING_INTERVAL_S,
     LINK_TIMEOUT_S,
     MIN_PROTOCOL_VERSION,
     PROTOCOL_VERSION,
@@ -24,7 +26,8 @@ from hearthline.protocol.messages import (
     Stopped,
     Welcome,
 )
-from hearthline.router.fleet.link_health import LinkHealth, Reputation
+from hearthline.router.fleet.link_health import LinkHealth
+from hearthline.router.fleet.reputation import Reputation
 
 TICK_INTERVAL_S = 0.2
 """Silence is counted in ticks, so that it grows only while the router's own loop runs."""
@@ -33,6 +36,8 @@ MAX_MESSAGES_PER_S = 10_000
 """Twice what two of the fastest GPUs send without coalescing. A dropped event counts too."""
 
 _MAX_MESSAGE_BURST = MAX_MESSAGES_PER_S * LINK_TIMEOUT_S
+_PING_INTERVAL_S = 1.0
+_PING_TICK_COUNT = round(_PING_INTERVAL_S / TICK_INTERVAL_S)
 _TIMEOUT_TICK_COUNT = round(LINK_TIMEOUT_S / TICK_INTERVAL_S)
 
 NodeReply: TypeAlias = Pull | Decline | Events | Finish | Stopped
@@ -51,10 +56,13 @@ class FleetListener(Protocol):
 
     def remove_node(self, node: "NodeLink") -> None: ...
 
-    def invalidate_pools(self) -> None:
-        """Note that a GPU became usable or unusable."""
+    def update_node(self, node: "NodeLink") -> None:
+        """Note a change of the node's slots or of its link's speed."""
 
-    def handle_gray_change(self, node: "NodeLink") -> None: ...
+    def record_cut(self, node: "NodeLink", now: float) -> None: ...
+
+    def handle_link_change(self, node: "NodeLink", now: float) -> None:
+        """Note that the link has become slow or silent, or has recovered."""
 
     def record_prefixes(self, gpu: "Gpu", fingerprints: list[int]) -> None: ...
 
@@ -63,12 +71,12 @@ class Gpu:
     """The latest, and always stale, view of one GPU."""
 
     __slots__ = (
-        "class_full_share",
-        "class_used_slots",
-        "earlier_class_used_slots",
+        "id_hash",
         "index",
         "info",
+        "is_withheld",
         "node",
+        "reserve_rank",
         "state",
         "state_at",
     )
@@ -79,23 +87,19 @@ class Gpu:
         self.info = info
         self.state = state
         self.state_at = 0.0
-        self.class_used_slots = 0.0
-        """The mean of `used_slots` over GPUs of similar speed."""
-        self.earlier_class_used_slots = 0.0
-        """The same in the previous pool."""
-        self.class_full_share = 0.0
-        """The share of those GPUs that have no free slot."""
-
-    @property
-    def is_full(self) -> bool:
-        return self.state.used_slots >= self.state.allowed_slots
+        self.id_hash = int.from_bytes(
+            hashlib.sha256(f"{node.node_id}/{index}".encode()).digest()[:7]
+        )
+        self.is_withheld = False
+        """Then it gets no new work. Call `Fleet.update_node` after a change."""
+        self.reserve_rank = 1.0
+        """Between 0 and 1. A tenant's reserve is the GPUs below its reserve fraction."""
 
 
 class NodeLink:
     """Passes each reply to the receiver of its handle. Replies for other handles are dropped."""
 
     __slots__ = (
-        "_accepts_compression",
         "_counted_since",
         "_fleet",
         "_get_input_wait_s",
@@ -104,12 +108,15 @@ class NodeLink:
         "_message_count",
         "gpus",
         "health",
+        "hello",
+        "is_local",
         "is_open",
         "link",
         "node_id",
         "receivers",
         "reputation",
         "silent_tick_count",
+        "tick_at",
     )
 
     def __init__(
@@ -119,6 +126,8 @@ class NodeLink:
         reputation: Reputation,
         get_time: Callable[[], float],
         get_input_wait_s: Callable[[float], float],
+        *,
+        is_local: bool = True,
     ) -> None:
         self.link = link
         self.node_id = link.peer.name
@@ -127,8 +136,12 @@ class NodeLink:
         self.gpus: list[Gpu] = []
         self.receivers: dict[int, Receiver] = {}
         self.is_open = True
+        self.is_local = is_local
+        """Whether the home is in this router's metro."""
+        self.hello: Hello | None = None
         self.silent_tick_count = 0
-        self._accepts_compression = False
+        self.tick_at = 0.0
+        """Until then, `handle_tick` has nothing to do unless the link has receivers."""
         self._fleet = fleet
         self._get_time = get_time
         self._get_input_wait_s = get_input_wait_s
@@ -141,26 +154,37 @@ class NodeLink:
         return self._last_handle
 
     def send_grant(self, grant: Grant) -> None:
-        self.link.send(compress_grant(grant) if self._accepts_compression else grant)
+        should_compress = self.hello and self.hello.accepts_compression
+        self.link.send(compress_grant(grant) if should_compress else grant)
 
     def handle_tick(self, now: float) -> None:
+        health = self.health
         self.silent_tick_count += 1
         if self.silent_tick_count > _TIMEOUT_TICK_COUNT:
             self.link.close(f"no message for {LINK_TIMEOUT_S:g} s")
-        elif self.health.probe_handle is not None:
-            was_gray = self.health.is_gray
-            self.health.check_probe(now)
-            if was_gray != self.health.is_gray:
-                self._fleet.handle_gray_change(self)
-        elif now >= self.health.next_probe_at:
+        elif health.probe_handle is not None:
+            was_gray = health.is_gray
+            if health.check_probe(now):
+                self._fleet.update_node(self)
+                if not was_gray:
+                    self._fleet.handle_link_change(self, now)
+        elif now >= health.sampled_at + _PING_INTERVAL_S:
+            if not self.receivers:
+                # An idle link skips its ticks, and times out as long after the ping as any other.
+                self.silent_tick_count = _PING_TICK_COUNT
             self.send_ping(now)
 
     def send_ping(self, now: float) -> None:
         """Measure the link, unless a probe is already on its way."""
         if self.gpus and self.health.probe_handle is None:
-            ping_id = self.allocate_handle()
-            self.health.start_probe(ping_id, now)
-            self.link.send(Ping(ping_id))
+            self.link.send(Ping(self.start_probe(now)))
+
+    def start_probe(self, now: float) -> int:
+        """Return a handle for a message that the node answers at once."""
+        self._last_handle = handle = self._last_handle + 1
+        if (health := self.health).probe_handle is None:
+            health.probe_handle, health.probe_sent_at, self.tick_at = handle, now, now
+        return handle
 
     def handle_message(self, message: Message) -> None:
         self.silent_tick_count = 0
@@ -229,7 +253,7 @@ class NodeLink:
         if not hello.gpus or len(hello.gpus) != len(hello.states):
             raise ProtocolError("Hello needs at least one GPU, and one state for each")
         self.gpus = [Gpu(self, i, info, hello.states[i]) for i, info in enumerate(hello.gpus)]
-        self._accepts_compression = hello.accepts_compression
+        self.hello = hello
         self.link.version = version
         self.link.send(Welcome(version))
         self._fleet.add_node(self)
@@ -238,18 +262,29 @@ class NodeLink:
     def _record_states(self, handle: int, states: list[GpuState]) -> None:
         if len(states) != len(self.gpus):
             raise ProtocolError(f"got {len(states)} GPU states, expected {len(self.gpus)}")
-        now, health = self._get_time(), self.health
-        if handle == health.probe_handle:
-            was_gray, was_unresponsive = health.is_gray, health.is_unresponsive
-            health.finish_probe(now, self._get_input_wait_s(now))
-            if was_gray != health.is_gray:
-                self._fleet.handle_gray_change(self)
-            if was_unresponsive:
-                self._fleet.invalidate_pools()
-            if now >= health.next_probe_at:
-                self.send_ping(now)  # The sample needs a confirmation.
+        now = self._get_time()
+        has_changed = is_cut = False
         for gpu in self.gpus:
-            state = states[gpu.index]
-            if state.allowed_slots and not gpu.state.allowed_slots:
-                self._fleet.invalidate_pools()
+            state, previous_slots = states[gpu.index], gpu.state.allowed_slots
+            if state.allowed_slots != previous_slots:
+                has_changed = True
+                is_cut |= state.allowed_slots < min(previous_slots, state.used_slots)
             gpu.state, gpu.state_at = state, now
+        if handle == self.health.probe_handle:
+            self._finish_probe(now)
+        if has_changed:
+            self._fleet.update_node(self)
+            if is_cut or not any(state.allowed_slots for state in states):
+                self._fleet.record_cut(self, now)
+
+    def _finish_probe(self, now: float) -> None:
+        health = self.health
+        was_gray, was_unresponsive = health.is_gray, health.is_unresponsive
+        needs_confirmation = health.finish_probe(now, self._get_input_wait_s(now))
+        self.tick_at = now + (IDLE_PING_INTERVAL_S if self.link.version > 1 else _PING_INTERVAL_S)
+        if was_unresponsive or was_gray != health.is_gray:
+            self._fleet.update_node(self)
+        if was_gray != health.is_gray:
+            self._fleet.handle_link_change(self, now)
+        if needs_confirmation:
+            self.send_ping(now)

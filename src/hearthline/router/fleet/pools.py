@@ -1,104 +1,134 @@
-"""The GPUs that serve one model, arranged so that sampling does not grow with the fleet."""
+"""The GPUs that serve one model, arranged so that a search's work does not grow with the fleet."""
 
-import bisect
 import itertools
 import math
 import operator
 import random
 import statistics
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Sequence
 
+from hearthline.protocol.messages import GpuState
 from hearthline.router.fleet.node_link import Gpu
 
-_CLASS_RATIO = 1.3
-"""GPUs with equal slots whose prefill rates are within about this ratio form a class."""
-
+_REFRESH_INTERVAL_S = 1.0
+_REFRESH_CHANGE_FRACTION = 0.1
 _BEST_RATE_QUANTILE = 0.98
 """Rates above this quantile count as that quantile, so a few false reports change nothing."""
-
-_FASTEST_SHARE = 0.08
-"""A sample never narrows to less than this share of the GPUs, or routers would herd on them."""
-
-_TRIAL_START_S = 5.0
-"""After a healing. By then most homes have had work by their rank, and the link has been stable."""
-_TRIAL_END_S = 60.0
-"""Bounds the reservations that go to a healed home which makes no timely offer."""
-
-_get_rate: Callable[[Gpu], int] = operator.attrgetter("state.prefill_tokens_per_s")
+_OUTPUT_SAMPLE_COUNT = 100
 
 
-class Stratum:
-    """GPUs that are sampled together, in proportion to their slots."""
+class GpuSet:
+    """Usable GPUs. Each change takes constant time, and the statistics follow within a second."""
 
-    def __init__(self, gpus: Iterable[Gpu]) -> None:
-        self.gpus = sorted(gpus, key=_get_rate)
-        self._rates = list(map(_get_rate, self.gpus))
-        weights = [gpu.state.allowed_slots for gpu in self.gpus]
-        self._cumulative_weights = [0, *itertools.accumulate(weights)]
+    def __init__(self) -> None:
+        self.slots_by_gpu: dict[Gpu, int] = {}
+        self.slot_count = 0
+        self.occupancy = 0.0
+        self.mean_prefill_rate = 1.0
+        self.typical_output_rate = 1.0
+        """Output tokens per second of a GPU whose slots are all in use."""
+        self.flex_gpu_count = 0
+        """GPUs whose agents support flex work."""
+        self.fastest_state: GpuState | None = None
+        self.typical_rtt_s = 0.0
+        self.refresh_at = -math.inf
+        self._change_count = 0
+        self._sampled_gpus: list[Gpu] = []
+        self._cumulative_weights: list[float] = []
 
-    def sample_gpus(self, count: int, min_rate: float, rng: random.Random) -> Sequence[Gpu]:
-        """Draw `count` GPUs that prefill at `min_rate` or more, or else from the fastest ones."""
-        gpus, weights = self.gpus, self._cumulative_weights
-        narrowest_start = len(gpus) - max(count, int(_FASTEST_SHARE * len(gpus)))
-        if narrowest_start <= 0:
-            return gpus
-        low = weights[min(bisect.bisect_left(self._rates, min_rate), narrowest_start)]
-        span = weights[-1] - low
-        return [
-            gpus[bisect.bisect(weights, low + int(span * rng.random())) - 1] for _ in range(count)
-        ]
+    def set_slots(self, gpu: Gpu, slot_count: int) -> None:
+        """Add or update `gpu`, or remove it if `slot_count` is 0."""
+        previous_count = self.slots_by_gpu.pop(gpu, 0)
+        self.slot_count += slot_count - previous_count
+        if slot_count:
+            self.slots_by_gpu[gpu] = slot_count
+        self._change_count += 1
+        if self._change_count > _REFRESH_CHANGE_FRACTION * len(self._sampled_gpus):
+            self.refresh_at = -math.inf
+
+    def refresh_statistics(self, now: float) -> None:
+        self.refresh_at, self._change_count = now + _REFRESH_INTERVAL_S, 0
+        self._sampled_gpus = gpus = sorted(self.slots_by_gpu, key=operator.attrgetter("id_hash"))
+        if not gpus:
+            return
+        # Evenly spaced ranks give a small fleet the same reserve as a large one.
+        for position, gpu in enumerate(gpus, start=1):
+            gpu.reserve_rank = position / (len(gpus) + 1)
+        states = sorted(
+            [gpu.state for gpu in gpus], key=operator.attrgetter("prefill_tokens_per_s")
+        )
+        self.fastest_state = states[int(_BEST_RATE_QUANTILE * len(states))]
+        best_rate = self.fastest_state.prefill_tokens_per_s
+        rates = [min(gpu.state.prefill_tokens_per_s, best_rate) for gpu in gpus]
+        self._cumulative_weights = list(itertools.accumulate(rates))
+        self.mean_prefill_rate = self._cumulative_weights[-1] / len(gpus)
+        self.typical_output_rate = statistics.median(map(_compute_output_rate, states))
+        self.flex_gpu_count = sum([gpu.node.link.version > 1 for gpu in gpus])
+        self.typical_rtt_s = statistics.median([gpu.node.health.rtt_s for gpu in gpus])
+        self.occupancy = sum([state.used_slots for state in states]) / self.slot_count
+
+    def sample_gpus(self, count: int, now: float, rng: random.Random) -> Sequence[Gpu]:
+        """Draw GPUs in proportion to their prefill rates. Some may have become unusable."""
+        if now >= self.refresh_at:
+            self.refresh_statistics(now)
+        if len(self._sampled_gpus) <= count:
+            return self._sampled_gpus
+        return rng.choices(self._sampled_gpus, cum_weights=self._cumulative_weights, k=count)
+
+    def get_occupancy(self, now: float) -> float:
+        """Return the fraction of the slots that the last reports show in use, or 1 without any."""
+        if now >= self.refresh_at:
+            self.refresh_statistics(now)
+        return self.occupancy if self.slot_count else 1.0
 
 
 class Pool:
-    """A snapshot. A sampled GPU may have become unusable since."""
+    """The linked GPUs of one model that are not withheld, whether or not they are usable now."""
 
-    def __init__(self, gpus: Sequence[Gpu], metro: str) -> None:
-        self.max_context_tokens = max([gpu.info.context_tokens for gpu in gpus])
-        healthy: list[Gpu] = []
-        gray: list[Gpu] = []
-        remote: list[Gpu] = []
-        classes: defaultdict[tuple[str, int, int], list[Gpu]] = defaultdict(list)
-        for gpu in gpus:
-            state, health, gpu_metro = gpu.state, gpu.node.health, gpu.node.link.peer.metro
-            if state.allowed_slots and not health.is_unresponsive:
-                (remote if gpu_metro != metro else gray if health.is_gray else healthy).append(gpu)
-                speed = round(math.log(state.prefill_tokens_per_s, _CLASS_RATIO))
-                classes[gpu_metro, gpu.info.slots, speed].append(gpu)
-        self.primary = Stratum(healthy + gray if len(healthy) < len(gray) else healthy)
-        """Where interactive work goes first."""
-        self.neighbours = Stratum(remote)
-        self.gray = Stratum(gray)
-        self.healed = Stratum(gpu for gpu in healthy if is_trial_due(gpu, gpu.state_at))
-        """The GPUs whose trial was due at their last report."""
-        reference = self.primary.gpus or remote or gpus
-        rates = sorted(map(_get_rate, reference))
-        best_index = int(_BEST_RATE_QUANTILE * len(rates))
-        self.best_prefill_rate = rates[best_index]
-        capped_sum = sum(rates[:best_index]) + rates[best_index] * (len(rates) - best_index)
-        self.mean_prefill_rate = capped_sum / len(rates)
-        self.typical_rtt_s = statistics.median([gpu.node.health.rtt_s for gpu in reference])
-        self.typical_response_s = statistics.median([g.node.health.response_s for g in reference])
-        for members in classes.values():
-            _update_class_load(members)
-        self.full_share = sum([gpu.class_full_share for gpu in reference]) / len(reference)
-        """The share of the GPUs that have no free slot."""
+    def __init__(self) -> None:
+        self.local = GpuSet()
+        self.neighbours = GpuSet()
+        self.reference = self.local
+        """The set whose speeds set deadlines and prices: `local`, unless that is empty."""
+        self.max_context_tokens = 0
+        self._gpus_by_context: dict[int, dict[Gpu, None]] = {}
+        self._outputs_by_size: dict[int, tuple[float, int]] = {}
+        """Mean output tokens and sample count, by the bit length of the prompt's token count."""
 
+    @property
+    def is_empty(self) -> bool:
+        return not self._gpus_by_context
 
-def is_trial_due(gpu: Gpu, now: float) -> bool:
-    """Return whether `gpu` is idle after its link healed, and should get a suitable request."""
-    node = gpu.node
-    return (
-        node.reputation.needs_trial
-        and not (node.health.is_gray or gpu.state.used_slots)
-        and _TRIAL_START_S < now - node.health.changed_at < _TRIAL_END_S
-    )
+    def update_gpu(self, gpu: Gpu, *, is_member: bool) -> None:
+        node, context_tokens = gpu.node, gpu.info.context_tokens
+        members = self._gpus_by_context.setdefault(context_tokens, {})
+        members[gpu] = None
+        if not is_member:
+            del members[gpu]
+        if not members:
+            del self._gpus_by_context[context_tokens]
+        self.max_context_tokens = max(self._gpus_by_context, default=0)
+        is_usable = is_member and not node.health.is_unresponsive
+        gpus = self.local if node.is_local else self.neighbours
+        gpus.set_slots(gpu, min(gpu.state.allowed_slots, gpu.info.slots) if is_usable else 0)
+        is_remote = self.neighbours.slot_count and not self.local.slot_count
+        self.reference = self.neighbours if is_remote else self.local
+
+    def record_output(self, prompt_tokens: int, output_tokens: int) -> None:
+        mean, count = self._outputs_by_size.get(size := prompt_tokens.bit_length(), (0.0, 0))
+        count = min(count + 1, _OUTPUT_SAMPLE_COUNT)
+        self._outputs_by_size[size] = mean + (output_tokens - mean) / count, count
+
+    def estimate_output_tokens(self, prompt_tokens: int) -> float:
+        """Return the mean length of recent answers to prompts of about this size, or 0."""
+        return self._outputs_by_size.get(prompt_tokens.bit_length(), (0.0, 0))[0]
 
 
-def _update_class_load(members: Sequence[Gpu]) -> None:
-    states = [gpu.state for gpu in members]
-    used_slots = sum([state.used_slots for state in states]) / len(states)
-    full_share = sum([state.used_slots >= state.allowed_slots for state in states]) / len(states)
-    for gpu in members:
-        gpu.earlier_class_used_slots = gpu.class_used_slots
-        gpu.class_used_slots, gpu.class_full_share = used_slots, full_share
+def predict_prefill_s(state: GpuState, prompt_tokens: int, cached_tokens: int = 0) -> float:
+    slowdown = 1 + state.prefill_slowdown * (prompt_tokens + cached_tokens) / 1000
+    return (prompt_tokens - cached_tokens) * slowdown / state.prefill_tokens_per_s
+
+
+def _compute_output_rate(state: GpuState) -> float:
+    slots = max(1, state.allowed_slots)
+    return slots * state.decode_tokens_per_s / (1 + state.decode_slowdown * (slots - 1))

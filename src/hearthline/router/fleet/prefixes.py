@@ -1,33 +1,29 @@
 """Which GPU last computed each prompt prefix. It is a hint: a wrong entry costs one probe."""
 
 from collections import OrderedDict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from typing import TypeAlias
 
-from hearthline.protocol.messages import Prefix
-
-MAX_PREFIX_COUNT = 60_000
-"""More than a minute of a metro's requests at twice its peak, and longer than engines cache."""
+MAX_PREFIXES_PER_GPU = 1024
+"""A cache of a million tokens holds about 140 conversations, with several prefixes each."""
 
 GpuKey: TypeAlias = tuple[str, int]
 """A node ID and a GPU index. Unlike a `Gpu`, it does not keep a closed link's buffers alive."""
 
 
 class PrefixIndex:
-    def __init__(self, capacity: int) -> None:
-        self._capacity = capacity
-        self._holders: OrderedDict[int, GpuKey] = OrderedDict()
+    """Each GPU's entries are evicted only by its own later ones, as in its engine's cache."""
+
+    def __init__(self) -> None:
+        self.holders: dict[int, GpuKey] = {}
+        self._fingerprints_by_gpu: dict[GpuKey, OrderedDict[int, None]] = {}
 
     def record_prefixes(self, gpu_key: GpuKey, fingerprints: Iterable[int]) -> None:
+        if (entries := self._fingerprints_by_gpu.get(gpu_key)) is None:
+            entries = self._fingerprints_by_gpu[gpu_key] = OrderedDict()
         for fingerprint in fingerprints:
-            self._holders[fingerprint] = gpu_key
-            self._holders.move_to_end(fingerprint)
-        while len(self._holders) > self._capacity:
-            self._holders.popitem(last=False)
-
-    def find_holder(self, prefixes: Sequence[Prefix]) -> tuple[GpuKey, int] | None:
-        """Return the GPU with the longest known prefix, if any, and that prefix's token count."""
-        for prefix in reversed(prefixes):
-            if gpu_key := self._holders.get(prefix.fingerprint):
-                return gpu_key, prefix.token_count
-        return None
+            if previous_key := self.holders.get(fingerprint):
+                del self._fingerprints_by_gpu[previous_key][fingerprint]
+            self.holders[fingerprint], entries[fingerprint] = gpu_key, None
+        while len(entries) > MAX_PREFIXES_PER_GPU:
+            del self.holders[entries.popitem(last=False)[0]]

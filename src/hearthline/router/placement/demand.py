@@ -3,60 +3,69 @@
 from dataclasses import dataclass
 
 from hearthline.journal.records import Mode, Prompt
+from hearthline.protocol import parameters
 from hearthline.protocol.messages import Priority
-from hearthline.router.fleet.link_health import HEALTHY_RTT_S
-from hearthline.router.fleet.pools import Pool
+from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
+from hearthline.router.fleet.node_link import Gpu
+from hearthline.router.fleet.pools import Pool, predict_prefill_s
 
-TARGET_FIRST_TOKEN_S = 0.8
-
+# The default deadlines are part of the API.
 _DEADLINE_OVERHEAD_S = 0.2
 _DEADLINE_TOKENS_PER_S = 3500
+_MIN_DEADLINE_PREFILL_RATIO = 1.5
 _BACKGROUND_DEADLINE_S = 10.0
-_PREFILL_SLACK = 1.25
+_FLEX_DEADLINE_S = 600.0
+_BACKGROUND_FLEX_DEADLINE_S = 3600.0
 
 
 @dataclass(slots=True)
 class Demand:
-    """Its times are monotonic."""
+    """No search changes it. `started_at` and `deadline_at` are from `Runtime.get_time`."""
 
     tenant: str
     model: str
     prompt: Prompt
     started_at: float
     deadline_at: float
+    """For the first token of new work. Moved and flex work wait until their search is cancelled."""
     priority: Priority
     is_interactive: bool
+    """Whether a client waits for the first token, so that missing the target has a cost."""
     is_above_share: bool = False
-    """Its tenant is above its share of an overloaded fleet, so the search is kept short."""
-    expects_room: bool = False
-    """Shedding is keeping slots free for it, so its search outlasts other requests' holds."""
-    is_deadline_default: bool = False
-    """The client set no deadline, so the search may stretch it for links that turn gray."""
+    """The tenant holds its fair share of this metro's slots, so only neighbours are asked."""
     min_context_tokens: int = 0
     """The least context that is worth trying, if an engine has already found its own too small."""
     waited_s: float = 0.0
-    """Its time in the socket before `started_at`, which the client counts too."""
+    """The request's time in its socket before `started_at`, which the client counts too."""
     backlog_wait_s: float = 0.0
     """The part of `waited_s` that a stall of the router caused."""
     excluded_node_ids: tuple[str, ...] = ()
     """Nodes that must not be offered, because they have refused the request."""
     is_suspect: bool = False
     """It may have crashed an engine. See `Reserve.is_suspect`."""
-    is_in_burst: bool = False
-    """It arrived together with others, which probably compete for the same GPUs."""
+    required_gpu: Gpu | None = None
+    """The only GPU to ask, even if its home is withheld."""
+
+    def get_context_tokens(self, pool: Pool) -> int:
+        """Return the least context to try. The estimate may be too high, so the largest will do."""
+        return min(max(self.prompt.token_count, self.min_context_tokens), pool.max_context_tokens)
 
 
 def compute_deadline_s(pool: Pool | None, prompt_tokens: int, mode: Mode) -> float:
     """Return the default first-token deadline. It follows hardware and links, never load."""
-    floor_s = _BACKGROUND_DEADLINE_S if mode is Mode.BACKGROUND else TARGET_FIRST_TOKEN_S
-    rate: float = _DEADLINE_TOKENS_PER_S
-    link_delay_s = 0.0
-    if pool:
-        rate = min(rate, pool.best_prefill_rate / _PREFILL_SLACK)
-        link_delay_s = compute_link_delay_s(pool.typical_rtt_s)
-    return max(floor_s, _DEADLINE_OVERHEAD_S + prompt_tokens / rate) + link_delay_s
+    fastest_s = link_delay_s = 0.0
+    if pool and (fastest_state := pool.reference.fastest_state):
+        fastest_s = predict_prefill_s(fastest_state, prompt_tokens)
+        link_delay_s = 3 * max(0.0, pool.reference.typical_rtt_s - parameters.HEALTHY_RTT_S)
+    prefill_s = max(prompt_tokens / _DEADLINE_TOKENS_PER_S, _MIN_DEADLINE_PREFILL_RATIO * fastest_s)
+    # A prompt that misses the target anyway may use slower GPUs, and so their caches.
+    is_long = _DEADLINE_OVERHEAD_S / 2 + fastest_s > TARGET_FIRST_TOKEN_S
+    return link_delay_s + max(
+        _BACKGROUND_DEADLINE_S if mode is Mode.BACKGROUND else TARGET_FIRST_TOKEN_S,
+        _DEADLINE_OVERHEAD_S + prefill_s,
+        prompt_tokens / parameters.DEADLINE_TOKENS_PER_S if is_long else 0.0,
+    )
 
 
-def compute_link_delay_s(rtt_s: float) -> float:
-    """Return how much slow links add to a default deadline."""
-    return 3 * max(0.0, rtt_s - HEALTHY_RTT_S)
+def get_flex_deadline_s(mode: Mode) -> float:
+    return _BACKGROUND_FLEX_DEADLINE_S if mode is Mode.BACKGROUND else _FLEX_DEADLINE_S

@@ -1,385 +1,233 @@
-"""Late binding: reserve on a few sampled GPUs, and pick the cheapest of those that pull."""
+"""Late binding: reserve on a few sampled GPUs, and keep the cheapest of those that pull.
 
-import asyncio
-import dataclasses
+Invariants:
+- The result is delivered at most once, and never after `cancel`.
+- Only the cheapest pull is kept. The others are released at once, because each holds a slot.
+- When the search has ended, only the delivered offer is still reserved.
+"""
+
 import math
-from collections.abc import Callable, Iterable
-from typing import Protocol
+import random
+from collections.abc import Callable
+from typing import Protocol, TypeAlias
 
-from hearthline.journal.records import Mode
-from hearthline.protocol.messages import Priority
-from hearthline.router.fleet.fleet import Fleet
-from hearthline.router.fleet.link_health import GRAY_RTT_S
+from msgspec.structs import replace
+
+from hearthline.protocol import parameters
+from hearthline.protocol.messages import MAX_COUNT, Pull, Reserve
+from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router.fleet.node_link import Gpu
-from hearthline.router.fleet.pools import Pool
-from hearthline.router.placement.demand import (
-    TARGET_FIRST_TOKEN_S,
-    Demand,
-    compute_deadline_s,
-    compute_link_delay_s,
-)
-from hearthline.router.placement.ranking import (
-    ROUND_COUNT,
-    Round,
-    choose_gpus,
-    compute_cost,
-    is_worth_another_round,
-)
-from hearthline.router.placement.reservations import Reservation, ReservationSet
-from hearthline.runtime import Runtime
+from hearthline.router.placement.cost import CostModel
+from hearthline.router.placement.reservations import HOLD_S, Reservation
 
-_MAX_ROUND_COUNT = 6
-"""Rounds beyond `ROUND_COUNT` improve an offer, outlast holds, or make up for unanswered ones."""
-_LONG_SEARCH_ROUND_COUNT = 10
-"""For a search that has no offer, although shedding keeps slots free."""
-_ROUND_RTT_COUNT = 1.6
-_ROUND_SLACK_S = 0.01
-_MIN_ROUND_RTT_COUNT = 1.25
-"""The shortest round that most nodes can answer."""
-_COLLECT_S = 0.03
-"""How long after the first pull a cheaper one may arrive."""
-_MIN_SAVING = 0.02
-"""A reservation is waited for only if its estimated cost is lower than the offer's by this."""
-_HOLDER_WAIT_S = 0.45
-"""How long a reservation may wait for a slot on the GPU that has its prefix."""
-_GRANT_MARGIN_S = 0.05
-_BURST_GRANT_MARGIN_S = 0.09
-_BURST_TARGET_MARGIN_S = 0.02
-"""Both allow for a burst's delays in the client and the engine, which no reply shows."""
-_BUSY_AFTER_S = 0.13
-_ABOVE_SHARE_BUSY_AFTER_S = 0.04
-_ACCEPTED_QUEUE_S = 0.5
-_FREE_BACKLOG_MS = 300
-_PRE_BURST_OCCUPANCY = 0.25
-"""Only a burst fills a class of GPUs from this within a second or two. An overload is slower."""
+ResultHandler: TypeAlias = Callable[[Reservation | None], None]
+"""Gets an offer that it must grant or release, or None if no GPU meets the deadline."""
 
 
-class Search(Protocol):
-    def cancel(self) -> object:
-        """Release every reservation. The search's callback is not called afterwards."""
+class Cancellable(Protocol):
+    def cancel(self) -> object: ...
 
 
-class Placer:
-    """Finds a GPU that holds a slot for a request. No prompt leaves the router here."""
+class Environment(Protocol):
+    """The clock, timers and randomness of a search."""
 
-    sheds_load = True
-    """Whether admission may refuse requests without asking any node, or despite an offer."""
+    get_time: Callable[[], float]
+    rng: random.Random
 
-    def __init__(self, fleet: Fleet, runtime: Runtime) -> None:
-        self._fleet = fleet
-        self._runtime = runtime
-        self._non_burst_demands: dict[int, Demand] = {}
-        """Of the searches in progress, by `id`."""
+    def call_soon(self, callback: Callable[[], None]) -> None: ...
 
-    def start_search(
-        self, demand: Demand, handle_result: Callable[[Reservation | None], None]
-    ) -> Search:
-        """Call `handle_result` once, with an offer that it must grant or release, or with None.
+    def start_timer(self, delay_s: float, callback: Callable[[], None]) -> Cancellable:
+        """`callback` may still run after `cancel`, if the timer had already expired."""
 
-        With an infinite `demand.deadline_at`, the search ends only with an offer.
-        """
-        return self._runtime.spawn_task(self._run_search(demand, handle_result))
 
-    async def _run_search(
-        self, demand: Demand, handle_result: Callable[[Reservation | None], None]
+class Search:
+    def __init__(
+        self,
+        environment: Environment,
+        costs: CostModel,
+        handle_result: ResultHandler,
+        lag_s: float,
+        queue_s: float = 0.0,
     ) -> None:
-        is_accepted = demand.deadline_at == math.inf
-        handle_result(await (self._wait_for_offer if is_accepted else self.find_offer)(demand))
+        """`lag_s` is the router's own delay of a reply. `queue_s` is the wait for a slot."""
+        self._environment = environment
+        self._costs = costs
+        self._demand = demand = costs.demand
+        self._handle_result: ResultHandler | None = handle_result
+        self._queue_s = queue_s
+        self._started_at = environment.get_time()
+        # Slow links or GPUs stretch a deadline, but never delay a refusal.
+        refuse_at = min(demand.deadline_at, demand.started_at + TARGET_FIRST_TOKEN_S)
+        self._refuse_at = refuse_at + queue_s
+        response_s = costs.pool.reference.typical_rtt_s + lag_s
+        self._round_s = parameters.ROUND_RTT_COUNT * response_s + parameters.ROUND_SLACK_S
+        self._round_count = self._sent_count = self._answered_count = 0
+        self._is_advance_scheduled = False
+        self._is_contended = False
+        """Whether other requests' holds, which soon end, have caused a decline in this round."""
+        self._pending: dict[Gpu, Reservation] = {}
+        """Reservations that are unanswered, or queued at their node."""
+        self._offer: Reservation | None = None
+        self._timer: Cancellable | None = None
+        self._timeout_at = -math.inf
 
-    async def _wait_for_offer(self, demand: Demand) -> Reservation:
-        """Accepted work prefers a late start to none, so each round accepts slower GPUs."""
-        deadline_factor = 1
-        while True:
-            now, pool = self._runtime.get_time(), self._fleet.get_pool(demand.model)
-            deadline_s = compute_deadline_s(pool, demand.prompt.token_count, Mode.STREAMING)
-            round_demand = dataclasses.replace(
-                demand,
-                started_at=now,
-                deadline_at=now + deadline_factor * deadline_s,
-                priority=Priority.ACCEPTED,
-                is_interactive=demand.is_interactive and deadline_factor < 4,
-            )
-            if offer := await self.find_offer(round_demand):
-                return offer
-            deadline_factor = min(2 * deadline_factor, 16)
-            await asyncio.sleep(self._runtime.add_jitter(0.1))
-
-    async def find_offer(self, demand: Demand) -> Reservation | None:
-        """Return a pull that meets the deadline. The caller must grant or release it.
-
-        Links that turn gray during the search may move a default `demand.deadline_at` later.
-        `demand.is_in_burst` spreads to the searches in progress, which were the burst's first.
-        """
-        if not (pool := self._fleet.get_pool(demand.model)):
-            return None
-        self._non_burst_demands[id(demand)] = demand
-        while demand.is_in_burst and self._non_burst_demands:
-            self._non_burst_demands.popitem()[1].is_in_burst = True
-        try:
-            return await _Search(self._fleet, pool, demand, self._runtime).run()
-        finally:
-            self._non_burst_demands.pop(id(demand), None)
-
-
-class _Search:
-    """The rounds of one placement."""
-
-    def __init__(self, fleet: Fleet, pool: Pool, demand: Demand, runtime: Runtime) -> None:
-        self._fleet = fleet
-        self._pool = pool
-        self._demand = demand
-        self._cached_tokens = fleet.find_prefix_holder(demand.model, demand.prompt.prefixes)
-        self._reservations = ReservationSet(demand, runtime, self._price_pull)
-        self._get_time = runtime.get_time
-        self._rng = runtime.rng
-        self._link_delay_s = compute_link_delay_s(pool.typical_rtt_s)
-        self._queue_s = _ACCEPTED_QUEUE_S if demand.priority is Priority.ACCEPTED else 0.0
-        self._started_at = self._get_time()
-        self._refuse_at = demand.deadline_at
-        if demand.priority is not Priority.ACCEPTED:
-            # Slow links or GPUs stretch a deadline, but never delay a refusal.
-            self._refuse_at = min(self._refuse_at, demand.started_at + TARGET_FIRST_TOKEN_S)
-        self._rtt_s = self._round_s = self._input_wait_s = 0.0
-        self._search_timeout_at = -math.inf
-        self._is_burst = False
-        self._is_round_strict = False
-        """The last round asked for less than the deadline, so it cannot justify a refusal."""
-        self._update_timeouts()
-
-    async def run(self) -> Reservation | None:
-        with self._reservations as reservations:
-            await self._run_rounds()
-            await self._wait_for_replies()
-            return reservations.take_offer()
-
-    async def _run_rounds(self) -> None:
-        for round_number in range(1, _LONG_SEARCH_ROUND_COUNT + 1):
-            is_long = self._demand.expects_room and not self._reservations.offer
-            if round_number > _MAX_ROUND_COUNT and not is_long:
-                break
-            await self._run_round(round_number)
-            self._update_timeouts()
-            self._stretch_deadline()
-            if self._is_satisfied():
-                break
-            if self._reservations.offer:
-                continue
-            self._is_burst = self._is_burst or self._detect_burst()
-            now, is_contended = self._get_time(), self._is_burst or self._is_contended()
-            if is_contended:
-                self._extend_search(now + self._round_s)
-            has_time = now + self._rtt_s < self._search_timeout_at
-            may_repeat = is_contended or self._rtt_s > GRAY_RTT_S
-            if not has_time or (round_number >= ROUND_COUNT and not may_repeat):
-                break
-
-    async def _wait_for_replies(self) -> None:
-        reservations = self._reservations
-        await reservations.wait_until(
-            lambda: self._is_satisfied() or not (reservations.unanswered or reservations.queued),
-            min(self._search_timeout_at, self._get_last_grant_time()),
-        )
-        if not self._demand.is_above_share:
-            await reservations.wait_until(
-                lambda: reservations.offer or not self._is_undecided(), self._refuse_at
-            )
-        await self._wait_for_saving(self._list_pending_holders, self._started_at + _HOLDER_WAIT_S)
-
-    def _update_timeouts(self) -> None:
-        """Fit the rounds and the search to the links' round-trip time.
-
-        The pool's median follows a change within about a second. Until then, a search sees the
-        change as its wait for the first reply.
-        """
-        self._pool = self._fleet.get_pool(self._demand.model) or self._pool
-        typical_rtt_s = self._pool.typical_response_s
-        observed_rtt_s = max(typical_rtt_s, self._reservations.get_first_reply_s())
-        # Rounds that nobody answers back off, since each may hold slots and is only a guess.
-        self._round_s = _compute_round_s(observed_rtt_s)
-        # A shorter delay is usually the lag of a loaded router, and must not delay its refusals.
-        self._rtt_s = observed_rtt_s if observed_rtt_s > GRAY_RTT_S else typical_rtt_s
-        if self._demand.is_above_share:
-            limit_s = max(_ABOVE_SHARE_BUSY_AFTER_S, _MIN_ROUND_RTT_COUNT * self._rtt_s)
-        else:
-            limit_s = max(_BUSY_AFTER_S, 2 * _compute_round_s(self._rtt_s)) + self._queue_s
-        self._extend_search(self._started_at + limit_s)
-
-    def _extend_search(self, timeout_at: float) -> None:
-        self._search_timeout_at = min(max(self._search_timeout_at, timeout_at), self._refuse_at)
-
-    def _price_pull(self, pull: Reservation) -> float:
-        now, demand, gpu = self._get_time(), self._demand, pull.gpu
-        first_token_at = pull.predict_first_token(now)
-        if first_token_at > demand.deadline_at:
-            self._stretch_deadline()
-        if first_token_at > demand.deadline_at:
-            return math.inf
-        return compute_cost(
-            self._pool, demand, gpu, first_token_at, gpu.state.used_slots, pull.prefill_s, now
-        )
-
-    def _stretch_deadline(self) -> None:
-        """Allow for links that turned gray too recently for the deadline to include them.
-
-        A stall of this router or a lost segment delays the first reply too. So the stall is
-        subtracted, and a link must have confirmed the delay.
-        """
-        input_wait_s = self._fleet.loop_lag.get_input_wait_s(self._get_time())
-        self._input_wait_s = max(self._input_wait_s, input_wait_s)
-        first_reply_s = self._reservations.get_first_reply_s() - self._input_wait_s
-        if first_reply_s <= GRAY_RTT_S or not self._demand.is_deadline_default:
+    def advance(self) -> None:
+        """Wait for replies, start a round, or deliver the result. The first call starts."""
+        if not (handle_result := self._handle_result):
             return
-        rtts_s = [gpu.node.health.rtt_s for gpu in self._reservations.by_gpu]
-        rtt_s = min(first_reply_s, max([self._pool.typical_rtt_s, *rtts_s]))
-        added_delay_s = compute_link_delay_s(rtt_s) - self._link_delay_s
-        if rtt_s > GRAY_RTT_S and added_delay_s > 0:
-            self._demand.deadline_at += added_delay_s
-            self._link_delay_s += added_delay_s
+        self._is_advance_scheduled = False
+        now, offer = self._environment.get_time(), self._offer
+        if offer:
+            should_wait = self._wait_for_cheaper_offer(offer, now)
+        else:
+            should_wait = bool(self._timer and self._pending) or self._wait_for_any_offer(now)
+        if should_wait:
+            return
+        self._offer = None
+        self.cancel()
+        if offer:
+            # The next request must not take the GPU to be as idle as its pull reported.
+            gpu, state = offer.gpu, offer.gpu.state
+            backlog_ms = max(state.backlog_ms, int(1000 * (offer.predict_first_token(now) - now)))
+            gpu.state = replace(state, used_slots=state.used_slots + 1, backlog_ms=backlog_ms)
+        handle_result(offer)
 
-    def _detect_burst(self) -> bool:
-        """Return whether the asked GPUs have only just filled, so that others may be free still."""
-        reservations, demand = self._reservations, self._demand
-        if demand.priority is not Priority.NEW or demand.is_above_share:
+    def cancel(self) -> None:
+        for reservation in self._pending.values():
+            reservation.release()
+        if self._offer:
+            self._offer.release()
+        if self._timer:
+            self._timer.cancel()
+        self._pending, self._offer, self._timer, self._handle_result = {}, None, None, None
+
+    def handle_pull(self, reservation: Reservation, pull: Pull) -> None:
+        if not self._record_answer(reservation, is_pending=False):
+            return
+        now, offer = self._environment.get_time(), self._offer
+        reservation.cost = self._price_offer(reservation, now)
+        loser: Reservation | None = reservation
+        if reservation.cost < (self._price_offer(offer, now) if offer else math.inf):
+            loser, self._offer = offer, reservation
+        if loser:
+            loser.release()
+
+    def handle_decline(self, reservation: Reservation, *, is_queued: bool) -> None:
+        if self._record_answer(reservation, is_pending=is_queued):
+            if reservation is self._offer and not is_queued:
+                self._offer = None
+            now = self._environment.get_time()
+            self._is_contended |= self._costs.has_ample_room(reservation.gpu, now)
+
+    def _record_answer(self, reservation: Reservation, *, is_pending: bool) -> bool:
+        """Return whether the search is still running."""
+        self._answered_count += not reservation.is_answered
+        reservation.is_answered = True
+        if not is_pending:
+            self._pending.pop(reservation.gpu, None)
+        if not self._is_advance_scheduled:
+            # One decision follows all the replies that this iteration of the event loop reads.
+            self._is_advance_scheduled = True
+            self._environment.call_soon(self.advance)
+        return self._handle_result is not None
+
+    def _wait_for_cheaper_offer(self, offer: Reservation, now: float) -> bool:
+        """Return whether a reply that can still arrive is worth delaying the grant of `offer`."""
+        if self._timer and self._pending:
+            delay_cost = self._price_offer(offer, self._timeout_at) - offer.cost
+            for reservation in self._pending.values():
+                if reservation.cost + delay_cost < offer.cost:
+                    return True
+        if offer.cost < parameters.MIN_ROUND_SAVING:
             return False
-        pending_count = len(reservations.unanswered) + len(reservations.queued)
-        filled_count = sum(map(_has_just_filled, reservations.by_gpu))
-        return 2 * filled_count > len(reservations.by_gpu) - pending_count
+        delay_cost = self._price_offer(offer, now + self._round_s) - offer.cost
+        return self._start_round(offer.cost - delay_cost - parameters.MIN_ROUND_SAVING, now)
 
-    def _is_contended(self) -> bool:
-        """Return whether the fleet has room, and only other requests' holds are in the way."""
-        reservations, demand = self._reservations, self._demand
-        if demand.priority is not Priority.NEW or demand.is_above_share:
+    def _wait_for_any_offer(self, now: float) -> bool:
+        if self._start_round(math.inf, now):
+            return True
+        # Busy means load, so a refusal needs the answers of most nodes.
+        is_undecided = self._queue_s or 2 * self._answered_count < self._sent_count
+        if not (is_undecided and self._pending and max(now, self._timeout_at) < self._refuse_at):
             return False
-        free_count = _count_free_gpus((*reservations.queued, *reservations.unanswered))
-        is_mostly_free = 2 * free_count > len(reservations.by_gpu)
-        return demand.expects_room or self._is_round_strict or is_mostly_free
+        self._start_timer(min(now + self._round_s + self._queue_s, self._refuse_at), now)
+        return True
 
-    def _is_undecided(self) -> bool:
-        """Return whether a refusal would be due to slow links or to holds, and not to load."""
-        reservations = self._reservations
-        if self._is_burst:
-            return not reservations.is_settled()
-        asked_count = len(reservations.by_gpu)
-        is_new = self._demand.priority is Priority.NEW
-        return 2 * len(reservations.unanswered) > asked_count or (
-            is_new and 2 * _count_free_gpus(reservations.queued) >= asked_count > 0
-        )
-
-    def _list_pending_holders(self) -> list[Reservation]:
-        pending = (*self._reservations.unanswered, *self._reservations.queued)
-        return [reservation for reservation in pending if reservation.gpu in self._cached_tokens]
-
-    async def _run_round(self, round_number: int) -> None:
-        reservations, now = self._reservations, self._get_time()
-        # The last round that fits before the refusal is always the widest.
-        min_round_s = _MIN_ROUND_RTT_COUNT * self._rtt_s + _ROUND_SLACK_S
-        later_round_count = int((self._refuse_at - now) / min_round_s) - 1
-        self._reserve_gpus(max(round_number, ROUND_COUNT - later_round_count), now)
-        timeout_at = self._get_last_grant_time() if reservations.offer else self._search_timeout_at
-        if later_round_count > 0:
-            timeout_at = min(timeout_at, self._refuse_at - min_round_s)
-        await reservations.wait_until(
-            lambda: self._is_satisfied() or not reservations.unanswered,
-            min(now + self._round_s, timeout_at),
-        )
-        await self._wait_for_saving(reservations.unanswered.keys, self._get_time() + _COLLECT_S)
-
-    def _reserve_gpus(self, round_number: int, now: float) -> None:
-        reservations, cached_tokens = self._reservations, self._cached_tokens
-        is_silent = len(reservations.unanswered) == len(reservations.by_gpu) > 0
-        is_retry = is_silent or (reservations.offer is not None and round_number >= ROUND_COUNT)
-        is_sweep = self._is_burst and not reservations.offer and round_number >= ROUND_COUNT
-        search_round = Round(min(round_number, ROUND_COUNT), self._rtt_s, is_retry, is_sweep)
-        excluded = reservations.list_excluded_gpus()
-        costs = choose_gpus(
-            self._pool, self._demand, cached_tokens, excluded, search_round, now, self._rng
-        )
-        self._is_round_strict = False
+    def _start_round(self, max_cost: float, now: float) -> bool:
+        """Reserve on GPUs that may cost less than `max_cost`, and return whether there are any."""
+        has_time = now + self._costs.pool.reference.typical_rtt_s < self._refuse_at
+        has_round = self._round_count < parameters.ROUND_COUNT or self._is_contended
+        if not has_round or max_cost <= 0 or not has_time:
+            return False
+        excluded = {*self._pending, self._offer.gpu} if self._offer else self._pending
+        sent_count, rng = self._sent_count, self._environment.rng
+        self._round_count = min(self._round_count + 1, parameters.ROUND_COUNT)
+        self._is_contended = False
+        costs = self._costs.choose_gpus(excluded, self._round_count, now, rng)
         for gpu, cost in costs.items():
-            holder_wait_s = _HOLDER_WAIT_S if gpu in cached_tokens else 0.0
-            due_at = self._get_due_time(gpu, round_number, now)
-            self._is_round_strict |= due_at < self._demand.deadline_at
-            reservations.reserve(gpu, cost, max(self._queue_s, holder_wait_s), due_at)
+            if cost < max_cost:
+                self._reserve_gpu(gpu, cost, now)
+        if self._sent_count == sent_count:
+            return not self._offer and self._start_round(max_cost, now)
+        round_s = self._round_s
+        if not self._answered_count:
+            # The links are slower than their estimates, and more rounds would only hold more slots.
+            round_s = max(round_s, 2 * parameters.ROUND_RTT_COUNT * (now - self._started_at))
+        self._start_timer(min(now + round_s, self._refuse_at), now)
+        return True
 
-    def _get_due_time(self, gpu: Gpu, round_number: int, now: float) -> float:
-        """Return by when a pull must promise the first token.
-
-        Other grants may overtake a hold until it would miss this time. So in a burst, the rounds
-        before the widest ask for the target and not for the deadline.
-        """
-        demand = self._demand
-        if not demand.is_in_burst or not demand.is_interactive or demand.is_above_share:
-            return demand.deadline_at
-        target_at = (
-            demand.started_at - demand.waited_s + TARGET_FIRST_TOKEN_S - _BURST_TARGET_MARGIN_S
-        )
-        prefill_s = demand.prompt.token_count / gpu.state.prefill_tokens_per_s
-        is_feasible = now + 2 * gpu.node.health.rtt_s + prefill_s + _GRANT_MARGIN_S < target_at
-        is_strict = is_feasible and round_number < ROUND_COUNT and self._rtt_s <= GRAY_RTT_S
-        return min(target_at, demand.deadline_at) if is_strict else demand.deadline_at
-
-    async def _wait_for_saving(
-        self, list_candidates: Callable[[], Iterable[Reservation]], timeout_at: float
-    ) -> None:
-        """With an offer in hand, wait while a pending reservation may still turn out cheaper."""
-
-        def is_done() -> bool:
-            offer = self._reservations.offer
-            return not offer or all(
-                r.cost + (0.0 if r.gpu in self._cached_tokens else _MIN_SAVING) >= offer.cost
-                for r in list_candidates()
-            )
-
-        await self._reservations.wait_until(is_done, min(timeout_at, self._get_last_grant_time()))
-
-    def _is_satisfied(self) -> bool:
-        offer, now = self._reservations.offer, self._get_time()
-        return offer is not None and (
-            now + self._round_s > self._get_last_grant_time()
-            or not is_worth_another_round(
-                self._pool, self._demand, offer.predict_first_token(now), self._get_lag_s(), now
+    def _reserve_gpu(self, gpu: Gpu, cost: float, now: float) -> None:
+        demand, costs = self._demand, self._costs
+        reservation = self._pending[gpu] = Reservation(self, gpu, demand.deadline_at, now)
+        reservation.cost = cost
+        self._sent_count += 1
+        link_delay_s = 2 * gpu.node.health.rtt_s
+        time_left_s = demand.deadline_at - now - link_delay_s - parameters.DELIVERY_MARGIN_S
+        # Most holds are released within a round, so a slot that only they take is worth a wait.
+        should_queue = self._round_count > 1 or gpu in costs.cached_tokens
+        kept_slots, is_reserved = costs.compute_reserve(gpu)
+        gpu.node.link.send(
+            Reserve(
+                reservation.handle,
+                gpu.index,
+                demand.prompt.token_count,
+                demand.prompt.prefixes,
+                min(int(1000 * time_left_s), MAX_COUNT),
+                int(1000 * (HOLD_S + link_delay_s)),
+                int(1000 * (self._queue_s + should_queue * self._round_s)),
+                demand.priority,
+                demand.is_suspect,
+                int(1000 * (costs.target_at - now - link_delay_s)),
+                kept_slots,
+                int(1000 * parameters.RESERVED_BACKLOG_S) if is_reserved else None,
             )
         )
 
-    def _get_lag_s(self) -> float:
-        """Return by how much the client's wait will exceed a prediction.
-
-        Whatever delayed the first reply probably delays the grant and the first token too.
-        """
-        reply_lag_s = self._reservations.get_first_reply_s() - self._pool.typical_rtt_s
-        return self._demand.waited_s + max(0.0, reply_lag_s)
-
-    def _get_last_grant_time(self) -> float:
-        """Return until when the offer can wait without losing the target, or else the deadline."""
-        offer, demand = self._reservations.offer, self._demand
-        if not offer:
+    def _price_offer(self, offer: Reservation, granted_at: float) -> float:
+        """Return infinity for an offer that must not be granted."""
+        gpu, pull, demand = offer.gpu, offer.pull, self._demand
+        if not pull or offer.predict_first_token(granted_at) > demand.deadline_at:
             return math.inf
-        now = self._get_time()
-        first_token_at = offer.predict_first_token(now)
-        target_at = demand.started_at + TARGET_FIRST_TOKEN_S
-        limit_at = demand.deadline_at
-        if demand.is_interactive and first_token_at < target_at:
-            limit_at = min(limit_at, target_at)
-        margin_s = _BURST_GRANT_MARGIN_S if demand.is_in_burst else _GRANT_MARGIN_S
-        margin_s += self._get_lag_s()
-        grant_at = max(now, offer.needed_at) + limit_at - first_token_at - margin_s
-        # If the offer's link closes during the wait, the refusal must still be on time.
-        return min(grant_at, self._refuse_at)
+        state = pull.states[gpu.index]
+        if gpu.node.link.version < 2:  # Such a node keeps no reserve.
+            kept_slots, is_reserved = self._costs.compute_reserve(gpu)
+            is_backlogged = is_reserved and offer.first_token_s > parameters.RESERVED_BACKLOG_S
+            if is_backlogged or (
+                kept_slots and state.used_slots + kept_slots >= state.allowed_slots
+            ):
+                return math.inf
+        new_tokens = max(0, demand.prompt.token_count - pull.cached_tokens)
+        return pull.preempts_flex * parameters.PREEMPTION_WEIGHT + self._costs.compute_cost(
+            gpu, granted_at, offer.first_token_s, new_tokens, state.used_slots
+        )
 
+    def _start_timer(self, timeout_at: float, now: float) -> None:
+        def handle_timeout() -> None:
+            if self._timer and self._timeout_at == timeout_at:
+                self._timer = None
+                self.advance()
 
-def _compute_round_s(rtt_s: float) -> float:
-    return _ROUND_RTT_COUNT * rtt_s + _ROUND_SLACK_S
-
-
-def _has_just_filled(gpu: Gpu) -> bool:
-    # The latest pool may have been built during the burst.
-    used_slots = min(gpu.class_used_slots, gpu.earlier_class_used_slots)
-    return not _is_free(gpu) and used_slots < _PRE_BURST_OCCUPANCY * gpu.state.allowed_slots
-
-
-def _is_free(gpu: Gpu) -> bool:
-    return not gpu.is_full and gpu.state.backlog_ms < _FREE_BACKLOG_MS
-
-
-def _count_free_gpus(reservations: Iterable[Reservation]) -> int:
-    return sum(_is_free(reservation.gpu) for reservation in reservations)
+        if self._timer:
+            self._timer.cancel()
+        self._timeout_at = timeout_at
+        self._timer = self._environment.start_timer(timeout_at - now, handle_timeout)

@@ -34,7 +34,6 @@ class Blame:
         node, now = attempt.node, attempt.ended_at
         for observe_completion in self.completion_observers:
             observe_completion(attempt, work, completion)
-        node.reputation.record_completion(now)
         self._distrusted_node_ids.discard(node.node_id)
         for node_id in refusing_ids:
             self._distrusted_node_ids.add(node_id)

@@ -11,7 +11,7 @@ from hearthline.router.admission.readiness import Readiness
 from hearthline.router.admission.saturation import CommitLag
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.metrics import Metrics
-from hearthline.router.placement.search import Placer
+from hearthline.router.placement.placer import Placer
 from hearthline.router.requests.blame import Blame
 from hearthline.runtime import Runtime
 

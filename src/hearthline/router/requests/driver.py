@@ -19,9 +19,9 @@ from hearthline.journal.store import BATCH_DELAY_S
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Adopt, Confirm, Grant, Priority
 from hearthline.router import failures
-from hearthline.router.admission.control import Ticket
+from hearthline.router.admission.tickets import Ticket
 from hearthline.router.placement.reservations import Reservation
-from hearthline.router.placement.search import Search
+from hearthline.router.placement.search import Cancellable
 from hearthline.router.requests import events
 from hearthline.router.requests.attempt import Attempt, Cancellation
 from hearthline.router.requests.dependencies import Dependencies
@@ -66,7 +66,7 @@ class OwnedRequest:
         self._ticket = ticket
         self._body_hash = body_hash
         self._pending_events: list[events.RequestEvent] = []
-        self._search: Search | None = None
+        self._search: Cancellable | None = None
         self._offer: Reservation | None = None
         self._max_overrun_ms: int | None = None
         self._attempt: Attempt | None = None
@@ -165,20 +165,11 @@ class OwnedRequest:
             demand = dataclasses.replace(
                 demand,
                 started_at=demand.started_at if self.info.is_flex else now,
-                deadline_at=math.inf,
                 priority=Priority.FLEX if self.info.is_flex else Priority.ACCEPTED,
                 min_context_tokens=retries.min_context_tokens,
                 excluded_node_ids=retries.refusing_node_ids,
                 is_suspect=bool(retries.crash_count),
-                is_above_share=False,
-                is_in_burst=False,
-                is_deadline_default=False,
-                expects_room=False,
-                waited_s=0.0,
             )
-        elif self.info.is_flex:
-            self._dependencies.admission.record_placement(demand, now, is_placed=None)
-            demand = dataclasses.replace(demand, deadline_at=math.inf)
         self._search = self._dependencies.placer.start_search(demand, self._handle_offer)
 
     def _handle_offer(self, offer: Reservation | None) -> None:
@@ -187,17 +178,11 @@ class OwnedRequest:
         self._search, self._offer = None, offer
         failure: Failure | None = None if offer else failures.NO_CAPACITY
         send_by = math.inf
+        self._ticket.record_offer(offer, now)
         if self.state.phase is Phase.PLACING:
-            is_placed = bool(offer) if offer or readiness.is_discovery_complete else None
-            dependencies.admission.record_placement(demand, now, is_placed=is_placed)
             failure = readiness.find_refusal(now) if offer else explain_missing_offer(demand, now)
             if offer and dependencies.placer.sheds_load:
                 send_by, self._max_overrun_ms = plan_first_grant(offer, demand, now)
-            # Links that turned gray during the search may have stretched a default deadline.
-            deadline_ms = round(1000 * (demand.deadline_at - demand.started_at))
-            if deadline_ms != self.info.deadline_ms:
-                self.info = replace(self.info, deadline_ms=deadline_ms)
-                self._work = replace(self._work, info=self.info)
         if failure:
             self.handle_event(events.Failed(failure))
         elif offer:
@@ -217,6 +202,8 @@ class OwnedRequest:
                 self._work.prompt.body,
                 info.mode is Mode.STREAMING and not info.is_flex,
                 max_overrun_ms=self._max_overrun_ms if effect.has_deadline else None,
+                prompt_tokens=self._work.prompt.token_count,
+                prefixes=tuple(self._work.prompt.prefixes) if info.is_flex else (),
             )
         )
         if effect.has_deadline:
@@ -379,17 +366,13 @@ class OwnedRequest:
         if self._write:
             self._write.stop()
         self._write = self._attempt = None
-        stored_bytes = self._progress.output_bytes + len(self.info.api_context)
-        self._ticket.release(self._progress.token_count, stored_bytes if self._outcome else 0)
+        self._ticket.release(self._progress.token_count)
         if self.readers.waiters:
             self.readers.fail_readers(OwnershipLostError)
 
     def _release_capacity(self, now: float) -> None:
         if self._search:
             self._search.cancel()
-            if not self.state.revision:
-                admission = self._dependencies.admission
-                admission.record_placement(self._ticket.demand, now, is_placed=None)
         if self._offer:
             self._offer.release()
         if self._attempt:

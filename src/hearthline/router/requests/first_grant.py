@@ -6,8 +6,9 @@ late request is refused, and one that is running is not.
 """
 
 from hearthline.protocol.errors import Failure
+from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
-from hearthline.router.placement.demand import TARGET_FIRST_TOKEN_S, Demand
+from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.reservations import Reservation
 
 _TOLERATED_LATENESS_S = 0.15

@@ -7,9 +7,9 @@ from http import HTTPStatus
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import Failure
+from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.rate_limits import TokenBucket
-from hearthline.router.placement.demand import TARGET_FIRST_TOKEN_S
 from hearthline.router.requests.interfaces import Submission
 from hearthline.runtime import Runtime
 
@@ -17,6 +17,8 @@ MAX_LOOKUPS_PER_S = 50
 """For requests that admission refuses. Beyond it, a flood of refusals would load the journal."""
 
 _LOOKUP_BURST = 200
+_MAX_READ_BYTES_PER_S = 1 << 20
+"""Of the bodies of keyed requests that their headers alone would have refused."""
 _MIN_TIMEOUT_S = 0.1
 """A search that leaves a lookup less time than this does not show that the journal is down."""
 _ROUTER_FAILURES = (failures.ROUTER_STALLED, failures.NOT_READY, failures.DRAINING)
@@ -32,6 +34,11 @@ class KeyLookups:
         self._get_time = runtime.get_time
         self._journal = journal
         self._budget = TokenBucket()
+        self._reading_budget = TokenBucket()
+
+    def take_reading_budget(self, byte_count: int) -> bool:
+        cost_s = max(byte_count / _MAX_READ_BYTES_PER_S, 1 / MAX_LOOKUPS_PER_S)
+        return self._reading_budget.take_token(1, 5, self._get_time(), cost_s)
 
     def take_budget(self) -> bool:
         return self._budget.take_token(MAX_LOOKUPS_PER_S, _LOOKUP_BURST, self._get_time())

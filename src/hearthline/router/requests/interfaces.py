@@ -10,6 +10,7 @@ from typing import Protocol
 import msgspec
 
 from hearthline.journal.records import Mode, Outcome, Prompt, RequestInfo
+from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
 
 
@@ -98,6 +99,13 @@ class RequestService(Protocol):
         """Return the tenant of `api_key`."""
 
     def list_models(self) -> list[str]: ...
+
+    def check_headers(
+        self, tenant: str, byte_count: int, *, is_retry: bool = False, is_keyed: bool = False
+    ) -> Failure | None:
+        """Return the refusal of a submission whose body need not be read, if there is one."""
+
+    def get_rate_limit_headers(self, tenant: str) -> dict[str, str]: ...
 
     async def submit(self, submission: Submission) -> RequestHandle:
         """Admit, place and commit a request. After the return, its ID may go to the client.

@@ -83,7 +83,10 @@ class RequestTable:
         )
         work = Work(info, submission.prompt)
         request = OwnedRequest(dependencies, self.by_id, work, state, ticket, submission.body_hash)
-        request.handle_event(events.Submitted())
+        if submission.is_flex:
+            ticket.wait_for_commit_turn(lambda: request.handle_event(events.Submitted()))
+        else:
+            request.handle_event(events.Submitted())
         return request
 
     def adopt_request(self, work: Work, current: VersionedRecord) -> None:

@@ -51,6 +51,11 @@ class _Handler:
 
     async def submit(self, request: Request, body: bytes, mode: Mode, key: str | None) -> None:
         tenant = request.row.tenant
+        is_retry = request.retry_count > 0
+        if failure := self._service.check_headers(
+            tenant, len(body), is_retry=is_retry, is_keyed=bool(key)
+        ):
+            raise RequestError(failure)
         submission = Submission(
             tenant,
             MODEL,

@@ -5,7 +5,7 @@ import asyncio
 from hearthline.protocol.link import Identity, Role
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
-from hearthline.router.placement.search import Placer
+from hearthline.router.placement.placer import Placer
 from hearthline.testbed.simulator.journal import SimulatedJournal, SimulatedStore
 from hearthline.testbed.simulator.network import Fabric, Host, SimulatedNetwork
 from hearthline.testbed.simulator.scheduler import Process, Program

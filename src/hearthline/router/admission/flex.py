@@ -1,0 +1,78 @@
+"""Admission of flex work: the estimate of its wait, and the pacing of its journal writes."""
+
+from collections import OrderedDict
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from hearthline.router.fleet.pools import Pool
+
+MAX_CONCURRENT_COMMITS = 4
+
+_PRIOR_DEADLINE_FRACTION = 0.1
+"""The spare capacity counts as if it had been measured for this part of the deadline."""
+
+
+@dataclass(slots=True)
+class FlexBacklog:
+    """One tenant's flex work for one model at this router, since it last had none."""
+
+    started_at: float
+    request_count: int = 0
+    unfinished_gpu_s: float = 0.0
+    finished_gpu_s: float = 0.0
+
+    def estimate_wait_s(
+        self, pool: Pool, metro_count: float, deadline_s: float, now: float
+    ) -> float:
+        """Return when one more request would start, at the rate that the tenant has been served.
+
+        `metro_count` is `request_count` plus the tenant's flex requests at the other routers.
+        """
+        gpus = pool.reference
+        waiting_fraction = 1 - gpus.slot_count / metro_count
+        if waiting_fraction <= 0:
+            return 0.0
+        prior_s = _PRIOR_DEADLINE_FRACTION * deadline_s
+        spare_gpu_count = max(1.0, gpus.flex_gpu_count * (1 - gpus.occupancy))
+        prior_gpu_s = prior_s * spare_gpu_count * self.request_count / metro_count
+        served_gpu_s = self.finished_gpu_s + prior_gpu_s
+        gpu_count = served_gpu_s / (now - self.started_at + prior_s)
+        return waiting_fraction * self.unfinished_gpu_s / gpu_count
+
+
+class CommitTurns:
+    """Lets a few flex requests commit at a time, in rotation among tenants.
+
+    Thousands may arrive together. They must neither be refused nor delay interactive work.
+    """
+
+    def __init__(self) -> None:
+        self._waiting: OrderedDict[str, OrderedDict[object, Callable[[], None]]] = OrderedDict()
+        self._committing: set[object] = set()
+        self._is_starting = False
+
+    def request_turn(self, tenant: str, key: object, callback: Callable[[], None]) -> None:
+        self._waiting.setdefault(tenant, OrderedDict())[key] = callback
+        self._start_turns()
+
+    def finish_turn(self, tenant: str, key: object) -> None:
+        """End the turn of `key`, or its wait for one."""
+        self._committing.discard(key)
+        if (callbacks := self._waiting.get(tenant)) and callbacks.pop(key, None) and not callbacks:
+            del self._waiting[tenant]
+        self._start_turns()
+
+    def _start_turns(self) -> None:
+        if self._is_starting:  # A callback has ended its own turn.
+            return
+        self._is_starting = True
+        try:
+            while self._waiting and len(self._committing) < MAX_CONCURRENT_COMMITS:
+                tenant, callbacks = self._waiting.popitem(last=False)
+                key, callback = callbacks.popitem(last=False)
+                if callbacks:
+                    self._waiting[tenant] = callbacks
+                self._committing.add(key)
+                callback()
+        finally:
+            self._is_starting = False

@@ -1,0 +1,58 @@
+"""What a tenant's recent busy replies say about its next requests."""
+
+import math
+
+from hearthline.protocol import parameters
+from hearthline.router.decay import DecayingSums
+from hearthline.router.placement.demand import Demand
+
+MIN_RETRY_AFTER_S = 0.8
+MAX_RETRY_AFTER_S = 8.0
+"""Both before a jitter of 50%."""
+
+_MAX_FAILURE_COUNT = 5
+_RUN_GAP_S = 0.3
+"""A run ends after this long without a refusal. It is less than any retry's delay."""
+
+
+class SearchThrottle:
+    """Refuses without a search while most of a tenant's searches for prompts of one size fail.
+
+    Prompts can exhaust the fleet's prefill time while slots are free. A failed search is the most
+    expensive kind, and its holds spoil other tenants' offers.
+    """
+
+    def __init__(self) -> None:
+        self._failure_counts = DecayingSums(1.0)
+
+    def is_throttled(self, demand: Demand, now: float) -> bool:
+        return self._failure_counts.get_value(_build_key(demand), now) > _MAX_FAILURE_COUNT
+
+    def record_search(self, demand: Demand, now: float, *, is_placed: bool) -> None:
+        count = self._failure_counts.get_value(key := _build_key(demand), now)
+        if not is_placed:
+            self._failure_counts.add_amount(key, min(1.0, _MAX_FAILURE_COUNT + 1 - count), now)
+        elif count:
+            self._failure_counts.add_amount(key, -min(count, parameters.FAILURES_PER_SUCCESS), now)
+
+
+class RefusalHistory:
+    """Each tenant's latest run of busy replies, which decides how its retries are treated."""
+
+    def __init__(self) -> None:
+        self._runs: dict[str, tuple[float, float]] = {}
+        """The times of the first and last refusal. The registry bounds the tenants."""
+
+    def is_overloaded(self, tenant: str, now: float) -> bool:
+        return now < self._runs.get(tenant, (0.0, -math.inf))[1] + _RUN_GAP_S
+
+    def record_refusal(self, tenant: str, now: float) -> None:
+        self._runs[tenant] = self._runs[tenant][0] if self.is_overloaded(tenant, now) else now, now
+
+    def get_retry_after_s(self, tenant: str, now: float) -> float:
+        """An overload that has lasted long will probably go on, so its retries come later."""
+        return min(max((now - self._runs[tenant][0]) / 2, MIN_RETRY_AFTER_S), MAX_RETRY_AFTER_S)
+
+
+def _build_key(demand: Demand) -> str:
+    return f"{demand.tenant}/{demand.model}/{demand.prompt.token_count.bit_length()}"

@@ -1,0 +1,116 @@
+"""What the requests of each tenant hold at this router."""
+
+from collections.abc import Callable
+
+from hearthline.protocol import parameters
+from hearthline.protocol.messages import Priority
+from hearthline.router.admission.budget import SharedBudget
+from hearthline.router.admission.flex import CommitTurns, FlexBacklog
+from hearthline.router.admission.refusals import RefusalHistory, SearchThrottle
+from hearthline.router.fleet.pools import Pool
+from hearthline.router.placement.demand import Demand
+from hearthline.router.placement.flex import estimate_gpu_s
+from hearthline.router.placement.reservations import Reservation
+from hearthline.router.placement.shares import SlotShares
+
+# One tenant can take half of each limit.
+MAX_MEMORY_BYTES = 1000 << 20
+"""For the prompts of interactive requests. Flex requests have the same again."""
+MIN_REQUEST_MEMORY_BYTES = 50 << 10
+"""A smaller request counts as this, which limits a router to 20,480 of each kind."""
+MAX_STARTING_WORK = 1000
+"""For requests that are admitted and not yet committed, in small requests."""
+
+
+class Holdings:
+    def __init__(self, get_time: Callable[[], float]) -> None:
+        self.get_time = get_time
+        self.memory = SharedBudget(MAX_MEMORY_BYTES)
+        self.flex_memory = SharedBudget(MAX_MEMORY_BYTES)
+        self.starting_work = SharedBudget(MAX_STARTING_WORK)
+        self.flex_backlogs: dict[tuple[str, str], FlexBacklog] = {}
+        """By tenant and model."""
+        self.commit_turns = CommitTurns()
+        self.refusals = RefusalHistory()
+        self.search_throttle = SearchThrottle()
+
+
+class Ticket:
+    """One request's part of `Holdings` and `SlotShares`, from its admission until `release`."""
+
+    __slots__ = (
+        "_byte_count",
+        "_flex_gpu_s",
+        "_has_slot",
+        "_holdings",
+        "_pool",
+        "_shares",
+        "_starting_work",
+        "demand",
+    )
+
+    def __init__(
+        self, holdings: Holdings, shares: SlotShares, pool: Pool, demand: Demand, byte_count: int
+    ) -> None:
+        self.demand = demand
+        """For the request's first search."""
+        self._holdings = holdings
+        self._shares = shares
+        self._pool = pool
+        self._byte_count = byte_count
+        self._has_slot = True
+        self._starting_work = 0
+        self._flex_gpu_s = 0.0
+        if demand.priority is Priority.NEW:
+            self._starting_work = 1 + byte_count // parameters.BYTES_PER_WORK_UNIT
+            holdings.starting_work.add_amount(demand.tenant, self._starting_work)
+        elif demand.priority is Priority.FLEX and pool.reference.slot_count:
+            self._flex_gpu_s = estimate_gpu_s(pool, demand.prompt.token_count)
+        shares.add_local_slots(demand.tenant, 1)
+        self._add_holdings(1)
+
+    def wait_for_commit_turn(self, callback: Callable[[], None]) -> None:
+        """Call `callback` when a flex request may commit its creation, which may be at once."""
+        self._holdings.commit_turns.request_turn(self.demand.tenant, self, callback)
+
+    def record_offer(self, offer: Reservation | None, now: float) -> None:
+        """Note the result of a search. A slot in another metro is not part of this one's share."""
+        self._holdings.search_throttle.record_search(self.demand, now, is_placed=bool(offer))
+        if not offer:
+            self._holdings.refusals.record_refusal(self.demand.tenant, now)
+        elif self._has_slot != offer.gpu.node.is_local and self.demand.priority != Priority.FLEX:
+            self._has_slot = not self._has_slot
+            self._shares.add_local_slots(self.demand.tenant, 1 if self._has_slot else -1)
+
+    def record_commit(self) -> None:
+        """Note that the request's creation is committed."""
+        if self._starting_work:
+            self._holdings.starting_work.add_amount(self.demand.tenant, -self._starting_work)
+            self._starting_work = 0
+        elif self.demand.priority is Priority.FLEX:
+            self._holdings.commit_turns.finish_turn(self.demand.tenant, self)
+
+    def release(self, output_tokens: int = 0) -> None:
+        """Call once, when the request is refused, disowned or final."""
+        holdings, tenant = self._holdings, self.demand.tenant
+        if self._has_slot:
+            self._shares.add_local_slots(tenant, -1)
+        if output_tokens:
+            self._pool.record_output(self.demand.prompt.token_count, output_tokens)
+            if self._flex_gpu_s:
+                holdings.flex_backlogs[tenant, self.demand.model].finished_gpu_s += self._flex_gpu_s
+        self._add_holdings(-1)
+        self.record_commit()
+
+    def _add_holdings(self, sign: int) -> None:
+        holdings, demand = self._holdings, self.demand
+        is_flex = demand.priority is Priority.FLEX
+        memory = holdings.flex_memory if is_flex else holdings.memory
+        memory.add_amount(demand.tenant, sign * max(self._byte_count, MIN_REQUEST_MEMORY_BYTES))
+        if is_flex:
+            key = demand.tenant, demand.model
+            backlog = holdings.flex_backlogs.pop(key, None) or FlexBacklog(demand.started_at)
+            backlog.request_count += sign
+            backlog.unfinished_gpu_s += sign * self._flex_gpu_s
+            if backlog.request_count:
+                holdings.flex_backlogs[key] = backlog

@@ -1,0 +1,64 @@
+"""How late the router's event loop runs a timer: lasting saturation, and single stalls."""
+
+import asyncio
+import math
+from collections import deque
+
+from hearthline.runtime import Runtime
+
+SAMPLE_INTERVAL_S = 0.05
+
+_NEGLIGIBLE_LAG_S = 0.01
+_STALL_SAMPLE_COUNT = 6
+"""A connection that waited in the backlog is read several loop iterations after a stall."""
+_MIN_RELAY_REQUEST_COUNT = 16
+"""One frame for each of fewer requests is relayed in about a millisecond."""
+
+
+class LoopLag:
+    def __init__(self) -> None:
+        self.standing_lag_s = 0.0
+        """The median of the last three samples, which a single stall does not raise."""
+        self._recent_lags_s = deque([0.0] * _STALL_SAMPLE_COUNT, _STALL_SAMPLE_COUNT)
+        self._due_at = self._caught_up_at = math.inf
+        self._stall_ended_at = -math.inf
+
+    def get_stall_s(self, now: float) -> float:
+        """Return the length of a stall that has just ended, whether or not the timer has run."""
+        return max(*self._recent_lags_s, now - self._due_at)
+
+    def has_stalled_since(self, start_at: float, now: float) -> bool:
+        return self._stall_ended_at > start_at or now - self._due_at >= SAMPLE_INTERVAL_S
+
+    def get_backlog_age_s(self, now: float) -> float:
+        """Return the time since the loop had last caught up with all of its stalls."""
+        return max(0.0, now - self._caught_up_at)
+
+    def get_input_wait_s(self, now: float) -> float:
+        """Return the longest that input read at `now` may have waited, or 0 without any lag.
+
+        Input is read between any two samples, and a stall may begin an interval before one is due.
+        """
+        if self._recent_lags_s[-1] + max(0.0, now - self._due_at) < _NEGLIGIBLE_LAG_S:
+            return 0.0
+        return now - self._due_at + self._recent_lags_s[-1] + 2 * SAMPLE_INTERVAL_S
+
+    def get_relay_lag_s(self, request_count: int) -> float:
+        """Return the standing lag, or 0 if the frames of `request_count` cannot cause it."""
+        return self.standing_lag_s if request_count >= _MIN_RELAY_REQUEST_COUNT else 0.0
+
+    def record_lag(self, lag_s: float) -> None:
+        lags_s = self._recent_lags_s
+        lags_s.append(lag_s)
+        self.standing_lag_s = sorted((lags_s[-3], lags_s[-2], lag_s))[1]
+        if lag_s >= SAMPLE_INTERVAL_S:
+            self._stall_ended_at = self._due_at + lag_s
+        if max(lags_s) < SAMPLE_INTERVAL_S:
+            self._caught_up_at = self._due_at
+
+    async def run(self, runtime: Runtime) -> None:
+        while True:
+            self._due_at = runtime.get_time() + SAMPLE_INTERVAL_S
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+            await runtime.wait_for_input()
+            self.record_lag(max(0.0, runtime.get_time() - self._due_at))

@@ -1,0 +1,183 @@
+"""The cost of running a request on a GPU, and the choice of the GPUs to ask.
+
+The unit is one first token that misses the target. journal/placement.md has each term's effect.
+"""
+
+import math
+import operator
+import random
+from collections.abc import Container, Mapping
+
+from hearthline.protocol import parameters
+from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
+from hearthline.router.fleet.link_health import GRAY_RTT_S
+from hearthline.router.fleet.node_link import Gpu
+from hearthline.router.fleet.pools import Pool, predict_prefill_s
+from hearthline.router.placement.demand import Demand
+
+_MAX_EXPONENT = 50.0
+_get_rank = operator.itemgetter(0)
+
+
+class CostModel:
+    """The prices of one request."""
+
+    __slots__ = (
+        "_duration_weight",
+        "_inflow_weight",
+        "_metro_risk",
+        "_reserve_fraction",
+        "cached_tokens",
+        "demand",
+        "pool",
+        "target_at",
+    )
+
+    def __init__(
+        self,
+        pool: Pool,
+        demand: Demand,
+        cached_tokens: Mapping[Gpu, int],
+        reserve_fraction: float,
+        metro_risk: float,
+    ) -> None:
+        """`metro_risk` is the risk of a cut that all local homes share, from 0 to 1."""
+        self.pool = pool
+        self.demand = demand
+        self.cached_tokens = cached_tokens
+        arrived_at = demand.started_at - demand.waited_s
+        self.target_at = arrived_at + TARGET_FIRST_TOKEN_S - parameters.DELIVERY_MARGIN_S
+        """When the first token should reach the router."""
+        # If every link is slow, all requests would otherwise compete for the few fastest GPUs.
+        self.target_at += 2 * max(0.0, pool.reference.typical_rtt_s - GRAY_RTT_S)
+        self._reserve_fraction = reserve_fraction
+        self._metro_risk = metro_risk
+        self._inflow_weight = parameters.INFLOW_WEIGHT / pool.reference.mean_prefill_rate**2
+        output_tokens = pool.estimate_output_tokens(demand.prompt.token_count)
+        self._duration_weight = parameters.DURATION_WEIGHT * output_tokens
+
+    def compute_cost(
+        self, gpu: Gpu, granted_at: float, engine_s: float, new_tokens: int, used_slots: float
+    ) -> float:
+        """`engine_s` is the time from the grant's arrival to the engine's first token."""
+        state, node = gpu.state, gpu.node
+        rtt_s, reputation = node.health.rtt_s, node.reputation
+        slack_s = self.target_at - granted_at - rtt_s - engine_s
+        occupancy = (used_slots + 1) / max(state.allowed_slots, used_slots + 1)
+        # The floor keeps a fast GPU for long prompts before any load has given it a price.
+        min_inflow = parameters.MIN_INFLOW_FRACTION * state.prefill_tokens_per_s
+        cost = (
+            self._inflow_weight * new_tokens * max(state.inflow_tokens_per_s, min_inflow)
+            + parameters.OCCUPANCY_WEIGHT * occupancy * occupancy
+            + parameters.LATENCY_WEIGHT * (TARGET_FIRST_TOKEN_S - slack_s)
+        )
+        risk = self._metro_risk if node.is_local else 0.0
+        if granted_at < reputation.expires_at:
+            cost += reputation.get_penalty_s(granted_at)
+            risk += reputation.recent_cuts.get_value(granted_at)
+        if risk:
+            step_s = (1 + state.decode_slowdown * used_slots) / state.decode_tokens_per_s
+            cost -= math.expm1(-risk * self._duration_weight * step_s)
+        if self.demand.is_interactive:
+            error_s = parameters.PREDICTION_ERROR * engine_s + parameters.LINK_ERROR * rtt_s
+            cost += 1 / (1 + math.exp(min(slack_s / (error_s + 1e-6), _MAX_EXPONENT)))
+        return cost
+
+    def compute_reserve(self, gpu: Gpu) -> tuple[int, bool]:
+        """Return the slots to leave free on `gpu`, and whether its prefill time is reserved."""
+        fraction = self._reserve_fraction
+        if not gpu.node.is_local:
+            fraction = parameters.NEIGHBOUR_RESERVE_FRACTION
+        rank = gpu.reserve_rank
+        return max(0, math.ceil(fraction * gpu.state.allowed_slots - rank)), rank < fraction
+
+    def has_ample_room(self, gpu: Gpu, now: float) -> bool:
+        """Return whether the granted work that `gpu` reports cannot explain a decline."""
+        state, (kept_slots, is_reserved) = gpu.state, self.compute_reserve(gpu)
+        engine_s = state.backlog_ms / 1000 + predict_prefill_s(
+            state, self.demand.prompt.token_count
+        )
+        limit_s = parameters.RESERVED_BACKLOG_S if is_reserved else self.target_at - now
+        return state.used_slots + kept_slots < state.allowed_slots and 2 * engine_s < limit_s
+
+    def choose_gpus(
+        self, excluded: Container[Gpu], round_number: int, now: float, rng: random.Random
+    ) -> dict[Gpu, float]:
+        """Return the GPUs to ask, with their estimated costs.
+
+        Each pull holds a slot and delays other offers, so a round asks only as many as make a
+        good offer likely. Each round demands more certainty.
+        """
+        candidates = []
+        for gpu in self._sample_gpus(round_number == 1, now, rng):
+            if gpu not in excluded and (estimate := self._estimate_offer(gpu, now)):
+                cost, full_probability, failure_probability = estimate
+                rank = cost * (1 + parameters.RANK_NOISE * rng.random()) + full_probability
+                rank = 0.0 if gpu in self.cached_tokens else rank
+                candidates.append((rank, gpu, cost, failure_probability))
+        candidates.sort(key=_get_rank)
+        costs: dict[Gpu, float] = {}
+        probability, max_probability = 1.0, parameters.ROUND_FAILURE_PROBABILITY**round_number
+        hold_budget_s = parameters.PROBE_COUNT * parameters.HEALTHY_RTT_S
+        for _, gpu, cost, failure_probability in candidates[: parameters.PROBE_COUNT]:
+            costs[gpu] = cost
+            probability *= failure_probability
+            hold_budget_s -= gpu.node.health.rtt_s  # A losing pull holds for a round trip.
+            if len(costs) > 1 and (probability < max_probability or hold_budget_s < 0):
+                break
+        return costs
+
+    def _sample_gpus(self, is_first_round: bool, now: float, rng: random.Random) -> list[Gpu]:
+        demand, pool = self.demand, self.pool
+        if gpu := demand.required_gpu:
+            return [gpu] if gpu.node.is_open else []
+        gpu_sets = [] if demand.is_above_share or not pool.local.slot_count else [pool.local]
+        if pool.neighbours.slot_count and not (is_first_round and gpu_sets):
+            gpu_sets.append(pool.neighbours)
+        context_tokens = demand.get_context_tokens(pool)
+        sample: dict[Gpu, None] = {}
+        for gpus in gpu_sets:
+            for gpu in (*self.cached_tokens, *gpus.sample_gpus(parameters.SAMPLE_SIZE, now, rng)):
+                if (
+                    gpu in gpus.slots_by_gpu
+                    and gpu.info.context_tokens >= context_tokens
+                    and gpu.node.node_id not in demand.excluded_node_ids
+                ):
+                    sample[gpu] = None
+        return list(sample)
+
+    def _estimate_offer(self, gpu: Gpu, now: float) -> tuple[float, float, float] | None:
+        """Return the cost, and the probabilities of no free slot and of no offer at that cost.
+
+        Returns None if even an idle `gpu` would decline.
+        """
+        state, health, demand = gpu.state, gpu.node.health, self.demand
+        prompt_tokens, cached_tokens = demand.prompt.token_count, self.cached_tokens.get(gpu, 0)
+        prefill_s = predict_prefill_s(state, prompt_tokens, cached_tokens)
+        # An unanswered probe shows a lost segment or a slowing link before any sample does.
+        granted_at = now + max(health.rtt_s, now - health.probe_sent_at)
+        kept_slots, is_reserved = self.compute_reserve(gpu)
+        open_slots = state.allowed_slots - kept_slots
+        if (
+            open_slots < 1
+            or granted_at + health.rtt_s + prefill_s > demand.deadline_at
+            or (is_reserved and prefill_s > parameters.RESERVED_BACKLOG_S)
+        ):
+            return None
+        # Routers that trusted an old report would all ask the same GPUs, so it fades to the mean.
+        weight = math.exp((gpu.state_at - now) / parameters.REPORT_TIME_CONSTANT_S)
+        used_slots: float = state.used_slots
+        is_flex_victim = state.flex_slots and not 0 < used_slots < open_slots - state.flex_slots
+        full_probability = weight if used_slots >= open_slots else 0.0
+        if gpu.node.link.version > 1:
+            used_slots = weight * used_slots + (1 - weight) * state.mean_used_slots
+        engine_s = prefill_s + weight * max(
+            0.0, gpu.state_at + state.backlog_ms / 1000 - granted_at
+        )
+        new_tokens = prompt_tokens - cached_tokens
+        cost = self.compute_cost(gpu, granted_at, engine_s, new_tokens, used_slots)
+        if is_flex_victim:
+            cost += parameters.PREEMPTION_WEIGHT
+        # The longer its own prefill, the less of another's a request can wait for.
+        load = max((used_slots / open_slots) ** 2, engine_s / TARGET_FIRST_TOKEN_S)
+        return cost, full_probability, min(1.0, load)

@@ -1,0 +1,110 @@
+"""Flex work of one model, which idle GPUs pull.
+
+While requests wait, the router keeps one reservation queued on each GPU. A node pulls it when the
+GPU has no interactive work, and only then is the request chosen.
+"""
+
+import functools
+import math
+from collections.abc import Callable
+
+from hearthline.protocol import parameters
+from hearthline.protocol.messages import Priority, Pull, Reserve
+from hearthline.router.fleet.node_link import Gpu
+from hearthline.router.fleet.pools import GpuSet, Pool, predict_prefill_s
+from hearthline.router.placement.demand import Demand
+from hearthline.router.placement.fair_queue import FairQueue, Waiter
+from hearthline.router.placement.reservations import HOLD_S, Reservation
+from hearthline.router.placement.search import Environment, ResultHandler
+
+_QUEUE_MS = 30_000
+_RESERVATIONS_PER_REQUEST = 2
+
+
+class FlexQueue:
+    def __init__(
+        self,
+        environment: Environment,
+        get_pool: Callable[[], Pool | None],
+        get_weight: Callable[[str], float],
+    ) -> None:
+        self.waiters = FairQueue(self._compute_service)
+        self._environment = environment
+        self._get_pool = get_pool
+        self._get_weight = get_weight
+        self._reservations: dict[Gpu, Reservation] = {}
+
+    def add_request(self, demand: Demand, handle_result: ResultHandler) -> Waiter:
+        waiter = Waiter(self.waiters, demand, handle_result)
+        self.waiters.add_waiter(waiter)
+        self._add_reservations(_RESERVATIONS_PER_REQUEST)
+        return waiter
+
+    def handle_tick(self) -> None:
+        """Spread the reservations while any request waits, and release them when none does."""
+        if self.waiters:
+            self._add_reservations(parameters.SAMPLE_SIZE)
+        while self._reservations and not self.waiters:
+            self._reservations.popitem()[1].release()
+
+    def handle_pull(self, reservation: Reservation, pull: Pull) -> None:
+        gpu, pool, waiter = reservation.gpu, self._get_pool(), None
+        del self._reservations[gpu]
+        if pool and gpu in pool.reference.slots_by_gpu:
+            waiter = self.waiters.take_next(functools.partial(_is_suitable, pool, gpu))
+        if not waiter:
+            reservation.release()
+            return
+        reservation.first_token_s += predict_prefill_s(gpu.state, waiter.demand.prompt.token_count)
+        waiter.handle_result(reservation)
+        if self.waiters and gpu not in self._reservations:
+            self._reserve_gpu(gpu)
+
+    def handle_decline(self, reservation: Reservation, *, is_queued: bool) -> None:
+        if not is_queued and self._reservations.get(reservation.gpu) is reservation:
+            del self._reservations[reservation.gpu]
+
+    def _add_reservations(self, max_count: int) -> None:
+        if not (pool := self._get_pool()):
+            return
+        now, rng = self._environment.get_time(), self._environment.rng
+        loads = {
+            gpu: (gpu.state.used_slots, gpu.state.flex_slots, rng.random())
+            for gpu in pool.reference.sample_gpus(parameters.SAMPLE_SIZE, now, rng)
+            if gpu not in self._reservations and _accepts_flex(pool.reference, gpu)
+        }
+        for gpu in sorted(loads, key=loads.__getitem__)[:max_count]:
+            self._reserve_gpu(gpu)
+
+    def _reserve_gpu(self, gpu: Gpu) -> None:
+        reservation = Reservation(self, gpu, math.inf, self._environment.get_time())
+        self._reservations[gpu] = reservation
+        hold_ms = int(1000 * (HOLD_S + 2 * gpu.node.health.rtt_s))
+        gpu.node.link.send(
+            Reserve(
+                reservation.handle, gpu.index, 0, [], _QUEUE_MS, hold_ms, _QUEUE_MS, Priority.FLEX
+            )
+        )
+
+    def _compute_service(self, demand: Demand) -> float:
+        pool = self._get_pool()
+        gpu_s = estimate_gpu_s(pool, demand.prompt.token_count) if pool else 1.0
+        return gpu_s / self._get_weight(demand.tenant)
+
+
+def estimate_gpu_s(pool: Pool, prompt_tokens: int) -> float:
+    """Return a request's time on an average GPU whose slots are all in use."""
+    gpus = pool.reference
+    output_s = pool.estimate_output_tokens(prompt_tokens) / gpus.typical_output_rate
+    return prompt_tokens / gpus.mean_prefill_rate + output_s
+
+
+def _accepts_flex(gpus: GpuSet, gpu: Gpu) -> bool:
+    return gpu.node.link.version > 1 and gpu in gpus.slots_by_gpu
+
+
+def _is_suitable(pool: Pool, gpu: Gpu, demand: Demand) -> bool:
+    return (
+        gpu.info.context_tokens >= demand.get_context_tokens(pool)
+        and gpu.node.node_id not in demand.excluded_node_ids
+    )

@@ -1,0 +1,124 @@
+"""Starts the searches of new work, and holds the queues of moved and flex work."""
+
+import asyncio
+import dataclasses
+import functools
+from collections import defaultdict
+from collections.abc import Callable
+
+from hearthline.journal.records import Mode
+from hearthline.protocol import parameters
+from hearthline.protocol.messages import Priority
+from hearthline.router.fleet.fleet import Fleet
+from hearthline.router.fleet.pools import Pool
+from hearthline.router.placement.cost import CostModel
+from hearthline.router.placement.demand import Demand, compute_deadline_s
+from hearthline.router.placement.fair_queue import FairQueue, Waiter
+from hearthline.router.placement.flex import FlexQueue
+from hearthline.router.placement.reservations import Reservation
+from hearthline.router.placement.search import Cancellable, ResultHandler, Search
+from hearthline.router.placement.shares import SlotShares
+from hearthline.runtime import Runtime
+
+MAX_REPEATED_SEARCH_COUNT = 32
+"""Limit on the moved requests that search at once, after their first search has failed."""
+
+_MOVE_QUEUE_S = 0.5
+"""How long a moved request's reservation waits at a node for a slot."""
+_MAX_MOVE_DEADLINE_FACTOR = 16
+
+
+class Placer:
+    """Finds a GPU that holds a slot for a request. No prompt leaves the router here."""
+
+    sheds_load = True
+    """Whether admission may refuse requests without asking any node, or despite an offer."""
+
+    def __init__(self, fleet: Fleet, runtime: Runtime, get_weight: Callable[[str], float]) -> None:
+        self.shares_by_model = defaultdict[str, SlotShares](SlotShares)
+        self.get_time = runtime.get_time
+        self.rng = runtime.rng
+        self._fleet = fleet
+        self._call_after_input = runtime.call_after_input
+        self._get_weight = get_weight
+        self._moves = FairQueue(lambda demand: 1 / get_weight(demand.tenant))
+        self._repeating_moves: list[Waiter] = []
+        self._flex_queues: dict[str, FlexQueue] = {}
+
+    def start_search(self, demand: Demand, handle_result: ResultHandler) -> Cancellable:
+        """Call `handle_result` once, possibly before returning, unless the search is cancelled.
+
+        Moved and flex work waits for an offer without a time limit.
+        """
+        if demand.priority is Priority.ACCEPTED:
+            self._search_for_move(waiter := Waiter(self._moves, demand, handle_result))
+            return waiter
+        if demand.priority is Priority.FLEX:
+            if demand.model not in self._flex_queues:
+                get_pool = functools.partial(self._fleet.get_pool, demand.model)
+                self._flex_queues[demand.model] = FlexQueue(self, get_pool, self._get_weight)
+            return self._flex_queues[demand.model].add_request(demand, handle_result)
+        search = self._create_search(demand, handle_result, 0.0)
+        search.advance()
+        return search
+
+    def call_soon(self, callback: Callable[[], None]) -> None:
+        asyncio.get_running_loop().call_soon(callback)
+
+    def start_timer(self, delay_s: float, callback: Callable[[], None]) -> Cancellable:
+        return asyncio.get_running_loop().call_later(delay_s, self._call_after_input, callback)
+
+    def handle_tick(self) -> None:
+        self._repeating_moves = [waiter for waiter in self._repeating_moves if waiter.search]
+        free_count = MAX_REPEATED_SEARCH_COUNT - len(self._repeating_moves)
+        waiters = [self._moves.take_next() for _ in range(min(free_count, len(self._moves)))]
+        for waiter in filter(None, waiters):
+            self._repeating_moves.append(waiter)
+            self._search_for_move(waiter)
+        for queue in self._flex_queues.values():
+            queue.handle_tick()
+
+    def _create_search(
+        self, demand: Demand, handle_result: ResultHandler, queue_s: float
+    ) -> Search:
+        fleet, shares = self._fleet, self.shares_by_model[demand.model]
+        pool, now = fleet.get_pool(demand.model) or Pool(), self.get_time()
+        slot_count = max(1, pool.local.slot_count)
+        held_fraction = max(0.0, shares.get_count(demand.tenant) - 1) / slot_count
+        relative_size = shares.compare_with_largest(demand.tenant, self._get_weight, now)
+        # Crowding streams on the fastest decoders costs capacity, which a full fleet needs.
+        free_fraction = max(0.0, 1 - shares.get_total() / slot_count)
+        cut_count = round(fleet.recent_cuts.get_value(now), 1)
+        costs = CostModel(
+            pool,
+            demand,
+            fleet.find_prefix_holder(demand.model, demand.prompt.prefixes),
+            min(parameters.MAX_RESERVE_FRACTION * relative_size, held_fraction),
+            min(1.0, cut_count) * free_fraction**2,
+        )
+        return Search(self, costs, handle_result, fleet.loop_lag.standing_lag_s, queue_s)
+
+    def _search_for_move(self, waiter: Waiter) -> None:
+        """Accepted work prefers a late start to none, so each search accepts slower GPUs."""
+        demand, now = waiter.demand, self.get_time()
+        pool = self._fleet.get_pool(demand.model)
+        waiter.search_count += 1
+        factor = min(waiter.search_count**2, _MAX_MOVE_DEADLINE_FACTOR)
+        deadline_s = factor * compute_deadline_s(pool, demand.prompt.token_count, Mode.STREAMING)
+        demand = dataclasses.replace(
+            demand,
+            started_at=now,
+            deadline_at=now + deadline_s + _MOVE_QUEUE_S,
+            is_above_share=False,
+            waited_s=0.0,
+        )
+        handle_result = functools.partial(self._handle_move_result, waiter)
+        waiter.search = search = self._create_search(demand, handle_result, _MOVE_QUEUE_S)
+        search.advance()
+
+    def _handle_move_result(self, waiter: Waiter, offer: Reservation | None) -> None:
+        waiter.search = None
+        if offer:
+            waiter.handle_result(offer)
+        else:
+            self._moves.add_waiter(waiter)

@@ -1,0 +1,128 @@
+"""A light tenant beside a heavy one, and the queues of moved and flex work, in virtual time."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.protocol.messages import Hello, Reserve
+from hearthline.router.fleet.node_link import NodeLink
+from hearthline.testbed.outcomes import get_status
+from hearthline.testbed.scenario import (
+    Clients,
+    Event,
+    GpuClass,
+    Journal,
+    Metro,
+    Tenant,
+    load_scenario,
+)
+from hearthline.testbed.simulator.configs import SimulationSettings
+from hearthline.testbed.simulator.runner import simulate_scenario
+from tests.support.simulator import METRO, create_cluster, create_request, run_requests
+
+REALISTIC = load_scenario(Path(__file__).parents[2] / "scenarios" / "heavy-tenants.toml")
+LIGHT = Tenant("light", requests_per_s=2, prompt_tokens=300, output_tokens=60)
+UNIFORM_GPUS = (GpuClass("uniform", 1, 4, 4000, 60, 0.05, 50, 40),)
+
+
+def simulate_tenants(*tenants, duration_s=16, **changes):
+    """Return the figures of each tenant on 12 homes with realistic engines."""
+    metros = (Metro(METRO, nodes=12, routers=2),)
+    scenario = replace(REALISTIC, metros=metros, tenants=tenants, duration_s=duration_s, warmup_s=1)
+    report = simulate_scenario(
+        replace(scenario, **changes), SimulationSettings(token_interval_s=0.5)
+    )
+    assert report["violations"] == []
+    assert all(each["accepted"] == each["completed"] for each in report["per_tenant"].values())
+    return report["per_tenant"]
+
+
+def create_flex_requests(tenant, count, arrival_ms=0, **fields):
+    requests = [create_request(f"{tenant}{i}", arrival_ms, 30, 2000) for i in range(count)]
+    return [replace(r, row=replace(r.row, tenant=tenant), is_flex=True, **fields) for r in requests]
+
+
+@pytest.mark.parametrize(
+    "heavy",
+    [
+        Tenant("heavy", weight=0.01, requests_per_s=20, prompt_tokens=100, output_tokens=2000),
+        Tenant("heavy", requests_per_s=6, prompt_tokens=20_000, deadline_ms=600_000),
+        Tenant("heavy", requests_per_s=25, prompt_tokens=4000, output_tokens=20),
+        Tenant("heavy", requests_per_s=6, prompt_tokens=(1000, 30_000), service_tier="flex"),
+    ],
+    ids=["long answers", "long deadlines", "many prompts", "flex documents"],
+)
+def test_light_tenant_starts_in_time_beside_a_heavy_one(heavy):
+    figures = simulate_tenants(LIGHT, heavy)
+    assert figures["light"]["clean_800_share"] == 1
+    assert figures["light"]["tpot_p99_ms"] <= 60
+    assert figures["heavy"]["gpu_time_share"] > 0.35
+
+
+def test_router_keeps_the_reserve_on_homes_of_protocol_1(monkeypatch):
+    handle_message = NodeLink.handle_message
+
+    def downgrade_hello(node, message):
+        handle_message(node, replace(message, max_version=1) if type(message) is Hello else message)
+
+    monkeypatch.setattr(NodeLink, "handle_message", downgrade_hello)
+    monkeypatch.setattr("hearthline.router.placement.search.Reserve", lambda *a: Reserve(*a[:8]))
+    heavy = Tenant("heavy", requests_per_s=25, prompt_tokens=4000, output_tokens=20)
+    assert simulate_tenants(LIGHT, heavy)["light"]["clean_800_share"] == 1
+
+
+def test_weights_divide_the_slots_of_an_overloaded_fleet():
+    small = Tenant("small", requests_per_s=30, prompt_tokens=100, output_tokens=300)
+    figures = simulate_tenants(small, replace(small, name="large", weight=3), warmup_s=8)
+    assert 2.5 < figures["large"]["slot_share"] / figures["small"]["slot_share"] < 3.5
+
+
+def test_retries_take_no_slots_from_first_attempts():
+    tenant = Tenant("tenant", requests_per_s=40, prompt_tokens=100, output_tokens=(100, 300))
+    without_retries, with_retries = (
+        simulate_tenants(tenant, clients=Clients(max_retries=count))["tenant"]["clean_800_share"]
+        for count in (0, 2)
+    )
+    assert without_retries - 0.04 < with_retries < 0.8
+
+
+def test_moved_work_of_a_full_fleet_completes_and_leaves_the_reserve():
+    heavy = Tenant("heavy", requests_per_s=20, prompt_tokens=100, output_tokens=(500, 2000))
+    figures = simulate_tenants(LIGHT, heavy, events=(Event(6, "reclaim", share=0.25),))
+    assert figures["heavy"]["moved"] >= 8
+    assert figures["light"]["ttft_800_share"] == 1
+
+
+def test_tenant_that_fills_the_journal_is_refused_before_the_others():
+    heavy = Tenant("heavy", requests_per_s=20, prompt_tokens=20_000, service_tier="flex", end_s=6)
+    figures = simulate_tenants(LIGHT, heavy, journal=Journal(quota_bytes=2_000_000))
+    assert figures["heavy"]["refused_share"] > 0.2
+    assert figures["light"]["refused_share"] == 0
+
+
+def test_flex_backlog_completes_once_through_a_reclaim_and_a_routers_death():
+    events = Event(3, "reclaim"), Event(6, "kill", role="router", for_s=10)
+    cluster = create_cluster(gpu_classes=UNIFORM_GPUS, events=events)
+    run = run_requests(cluster, create_flex_requests("batch", 120, is_background=True))
+    assert (run.violations, run.leaks) == ([], {})
+    assert set(map(get_status, run.history.requests)) == {"completed"}
+
+
+def test_flex_request_does_not_wait_for_another_tenants_backlog():
+    requests = create_flex_requests("batch", 150) + create_flex_requests("other", 3, 2000)
+    run = run_requests(create_cluster(gpu_classes=UNIFORM_GPUS), requests)
+    durations_s = [each.calls[0].ended_at - each.sent_at for each in run.history.requests]
+    assert max(durations_s[-3:]) < 8 < 16 < max(durations_s)
+
+
+def test_flex_work_that_cannot_start_by_its_deadline_is_refused_at_once():
+    cluster = create_cluster(gpu_classes=UNIFORM_GPUS, metros=(Metro(METRO, nodes=4, routers=3),))
+    requests = create_flex_requests("batch", 300, deadline_ms=10_000)
+    requests = [replace(r, row=replace(r.row, arrival_ms=10 * i)) for i, r in enumerate(requests)]
+    run = run_requests(cluster, requests)
+    assert (run.violations, run.leaks) == ([], {})
+    calls = [each.calls[0] for each in run.history.requests if get_status(each) == "busy"]
+    assert 150 < len(calls) < 240
+    assert max(call.ended_at - call.started_at for call in calls) < 0.01
+    assert max(each.started_at for each in run.history.engine_runs) < run.history.started_at + 13
