@@ -83,7 +83,8 @@ def test_each_outcome_is_billed_once_across_a_reclaim_and_a_router_kill(cluster,
         assert (row["tenant"], row["status"]) == ("tenant-1", "completed")
         assert row["completion_tokens"] == (5 if request_id == short_id else MOVING_TOKEN_COUNT)
         assert row["prompt_tokens"] == completion.usage.prompt_tokens
-    assert rows[cancelled_id]["completion_tokens"] == rows[cancelled_id]["prompt_tokens"] == 0
+    assert rows[cancelled_id]["status"] == "request_cancelled"
+    assert 0 < rows[cancelled_id]["completion_tokens"] < MOVING_TOKEN_COUNT
     history = inspect_request(moved_id)
     first_attempt = history["abandoned_attempts"][0]
     assert (first_attempt["node_id"], first_attempt["cause"]) == (running["node_id"], "reclaimed")

@@ -53,7 +53,6 @@ def draw_change(rng):
             changes.UpdateTenant(name, rng.choice([None, 2.0]), rng.choice([None, 0.0, 5.0])),
             changes.AddKey(name, digest, revokes_others=rng.random() < 0.3),
             changes.RevokeKey(digest[:12]),
-            changes.CopyKey(name, digest, rng.random() < 0.3),
             changes.AddToken(name, digest, 1000.0),
             changes.RevokeHome(name),
             changes.DrainHome(name, rng.random() < 0.5),

@@ -1,5 +1,6 @@
 """Tenants and keys, changed while two metros run."""
 
+import functools
 import os
 import re
 import signal
@@ -67,21 +68,22 @@ def test_rate_limit_applies_and_is_lifted_without_a_restart(cluster):
     assert re.search(r"west +limited +2.5 +unlimited", listing)
 
 
-def test_copy_gives_a_metro_the_keys_and_revocations_that_it_lacks(cluster):
+def test_metro_gets_by_itself_the_keys_and_revocations_that_it_lacks(cluster):
     def change_east(*arguments):
         return administer_cluster(cluster, *arguments, "--metro", "east").stdout.strip()
 
     shared_key = create_key(cluster, "shared")
     change_east("key", "revoke", hash_secret(shared_key))
     change_east("home", "revoke", "stolen", "--force")
+    change_east("tenant", "set", "shared", "--weight", 7)
     change_east("tenant", "create", "eastern")
     old_key, new_key = (change_east("key", "rotate", "eastern") for _ in range(2))
-    administer_cluster(cluster, "registry", "copy", "west", "east")
-    administer_cluster(cluster, "registry", "copy", "east", "west")
     wait_for_key_status(cluster, new_key, 200)
     for api_key in (shared_key, old_key):
         wait_for_key_status(cluster, api_key, 401)
     wait_until(lambda: administer_cluster(cluster, "home", "list").stdout.count("stolen") == 2)
+    list_west = functools.partial(administer_cluster, cluster, "tenant", "list", "--metro", "west")
+    wait_until(lambda: re.search(r"shared +7 ", list_west().stdout))
 
 
 @pytest.mark.parametrize(

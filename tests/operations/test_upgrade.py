@@ -107,8 +107,9 @@ class Customer:
 
 
 @contextlib.contextmanager
-def run_cluster(command, directory, journal):
-    options = ["--state-dir", directory, "--journal", journal, "--nodes", 2, "--port", 0]
+def run_cluster(command, directory, journal, router_count=1):
+    options = ["--state-dir", directory, "--journal", journal, "--port", 0]
+    options += ["--nodes", 1, "--routers", router_count]
     with run_program([*command, "up", *options], directory.with_name("up.log")) as process:
         wait_until(lambda: (directory / "cluster.json").exists() or process.poll() is not None)
         assert process.poll() is None, directory.with_name("up.log").read_text()
@@ -139,7 +140,7 @@ def test_stopped_journal_opens_whole(tmp_path, journal):
 @pytest.mark.parametrize("journal", ["etcd"])
 def test_rolling_upgrade_of_routers_loses_nothing(tmp_path, journal):
     directory, previous_command = tmp_path / "state", extract_previous_release(tmp_path)
-    with run_cluster(previous_command, directory, journal), contextlib.ExitStack() as stack:
+    with run_cluster(previous_command, directory, journal, 2), contextlib.ExitStack() as stack:
         customer = Customer(directory)
         with customer.generate_load():
             wait_until(lambda: len(customer.completions) > 5)

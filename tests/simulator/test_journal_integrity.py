@@ -8,10 +8,17 @@ import pytest
 from hearthline.journal import keys
 from hearthline.journal.corruption import count_corrupt_values
 from hearthline.journal.records import encode_value
-from hearthline.journal.registry import AddKey, CreateTenant, RevokeKey
+from hearthline.journal.registry import (
+    AddKey,
+    AddToken,
+    CreateTenant,
+    DrainHome,
+    RevokeKey,
+    UpdateTenant,
+)
 from hearthline.journal.store import Transaction
 from hearthline.protocol.credentials import hash_secret
-from hearthline.testbed.scenario import Journal
+from hearthline.testbed.scenario import Journal, Metro
 from tests.support.journal_simulation import call_router, fetch_result, run_script
 from tests.support.simulator import METRO, create_cluster, submit_request
 
@@ -84,3 +91,32 @@ def test_router_applies_a_revocation_before_it_serves_again():
         assert set(results) == {"journal_unavailable", "invalid_api_key"}
 
     run_script(cluster, check_revocation)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_metros_converge_on_the_latest_changes_and_on_every_revocation(seed):
+    cluster = create_cluster(metros=tuple(Metro(name, nodes=1, routers=1) for name in "abc"))
+    rng, router_ids, hashes = random.Random(seed), list(cluster.routers), []
+
+    async def check_convergence():
+        await apply_changes(cluster, router_ids[0], CreateTenant("t"), AddToken("h", KEY_HASH, 9))
+        await asyncio.sleep(10)
+        for index in range(1, 9):
+            absent_id, router_id = rng.sample(router_ids, 2)
+            cluster.routers[absent_id].host.is_partitioned = True
+            hashes.append(hash_secret(str(index)))
+            changes = UpdateTenant("t", index), DrainHome("h", index % 2), AddKey("t", hashes[-1])
+            await apply_changes(cluster, router_id, *changes)
+            await asyncio.sleep(rng.uniform(0, 4))
+            await apply_changes(cluster, router_id, RevokeKey(hashes[-1]))
+            cluster.routers[absent_id].host.is_partitioned = False
+        await asyncio.sleep(15)
+        for router_id, simulated in cluster.routers.items():
+            registry = simulated.router.registry.current
+            assert (registry.tenants["t"].weight, registry.drained_homes) == (8, set())
+            assert all(registry.api_keys[key_hash].is_revoked for key_hash in hashes)
+            assert bool(registry.tokens) == (router_id == router_ids[0])
+        caches = [each.router.registry.cache for each in cluster.routers.values()]
+        assert all(cache.digests == caches[0].digests and not cache.unwritten for cache in caches)
+
+    run_script(cluster, check_convergence)

@@ -54,7 +54,7 @@ def _print_tenants(registries: dict[str, Registry]) -> None:
         key_ids: dict[str, list[str]] = {name: [] for name in registry.tenants}
         for key_hash, key in registry.api_keys.items():
             if not key.is_revoked:
-                key_ids[key.tenant].append(key_hash[:KEY_ID_LENGTH])
+                key_ids.setdefault(key.tenant, []).append(key_hash[:KEY_ID_LENGTH])
         for name, tenant in sorted(registry.tenants.items()):
             limit = f"{tenant.requests_per_s:g}" if tenant.requests_per_s else "unlimited"
             rows.append((metro, name, f"{tenant.weight:g}", limit, " ".join(key_ids[name])))

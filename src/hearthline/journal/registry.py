@@ -19,6 +19,8 @@ from hearthline.journal.records import Stored
 
 GRANT_KINDS = ("tenants", "api_keys", "tokens")
 """The kinds that count toward the limit on the registry's size."""
+LOCAL_KINDS = ("tokens", "homes", "forwarding", "settled_metros")
+"""The kinds that are not replicated to other metros."""
 KEY_ID_LENGTH = 12
 """A key's ID is this many leading digits of its hash."""
 
@@ -144,20 +146,6 @@ class RevokeKey(_Change, frozen=True):
         registry.api_keys[matches[0]] = replace(registry.api_keys[matches[0]], is_revoked=True)
 
 
-class CopyKey(_Change, frozen=True):
-    """A key as another metro has it. One that is revoked there is never valid here."""
-
-    tenant: Name
-    key_hash: SecretHash
-    is_revoked: bool
-
-    def apply(self, registry: Registry, now: float) -> None:
-        registry.get_tenant(self.tenant)
-        key = registry.api_keys.setdefault(self.key_hash, ApiKey(self.tenant))
-        if self.is_revoked:
-            registry.api_keys[self.key_hash] = replace(key, is_revoked=True)
-
-
 class AddToken(_Change, frozen=True):
     node_id: Name
     token_hash: SecretHash
@@ -190,5 +178,5 @@ class DrainHome(_Change, frozen=True):
 
 
 Change: TypeAlias = (
-    CreateTenant | UpdateTenant | AddKey | RevokeKey | CopyKey | AddToken | RevokeHome | DrainHome
+    CreateTenant | UpdateTenant | AddKey | RevokeKey | AddToken | RevokeHome | DrainHome
 )

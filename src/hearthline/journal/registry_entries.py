@@ -4,6 +4,7 @@ Of two entries with the same kind and name, the one with the higher `rank` appli
 merged in any order, and no merge undoes a revocation. A deleted entry stays as a tombstone.
 """
 
+import hashlib
 import typing
 import zlib
 from collections.abc import Callable, Iterable, Iterator, MutableMapping
@@ -12,7 +13,7 @@ from typing import Any, TypeAlias
 import msgspec
 
 from hearthline.journal import keys
-from hearthline.journal.registry import KEY_ID_LENGTH, Registry
+from hearthline.journal.registry import KEY_ID_LENGTH, LOCAL_KINDS, Registry
 from hearthline.journal.store import ABSENT
 
 SHARD_COUNT = 256
@@ -61,6 +62,16 @@ class RegistryEntry(msgspec.Struct, array_like=True, frozen=True, gc=False):
     def rank(self) -> tuple[bool, int, bytes]:
         return self.is_revocation, self.version, self.value
 
+    @property
+    def is_replicated(self) -> bool:
+        return self.kind not in LOCAL_KINDS
+
+    def compute_digest(self) -> int:
+        """An initial value may differ between metros, so only its existence counts."""
+        content = self if self.version > INITIAL_VERSION else (self.entry_id, self.is_revocation)
+        digest = hashlib.blake2b(msgspec.msgpack.encode(content), digest_size=8).digest()
+        return int.from_bytes(digest) if self.is_replicated else 0
+
     def decode_value(self) -> Any:
         """Return None for a tombstone, and for a kind that a later release added."""
         if self.value and self.kind in VALUE_TYPES:
@@ -108,6 +119,8 @@ class RegistryCache:
     def __init__(self) -> None:
         self.registry = Registry()
         self.shards: list[dict[EntryId, RegistryEntry]] = [{} for _ in range(SHARD_COUNT)]
+        self.digests = [0] * SHARD_COUNT
+        """For each shard, the XOR of its entries' digests."""
         self.revisions: dict[EntryId, int] = {}
         """The store revision of each entry's key."""
         self.unwritten: dict[EntryId, RegistryEntry] = {}
@@ -130,13 +143,27 @@ class RegistryCache:
         else:
             self.set_entry(entry)
 
+    def merge_remote(self, entry: RegistryEntry) -> bool:
+        """Return whether another metro's `entry` applies here. Initial values replace nothing."""
+        known = self.get_entry(*entry.entry_id)
+        is_change = entry.version > INITIAL_VERSION or entry.is_revocation
+        if is_newer := entry.is_replicated and (
+            not known or (is_change and entry.rank > known.rank)
+        ):
+            self.add_unwritten(entry)
+        return is_newer
+
     def add_unwritten(self, entry: RegistryEntry) -> None:
         self.set_entry(entry)
         self.unwritten[entry.entry_id] = entry
 
     def set_entry(self, entry: RegistryEntry) -> None:
         entry_id, value = entry.entry_id, entry.decode_value()
-        self.shards[get_shard_index(entry.name)][entry_id] = entry
+        index = get_shard_index(entry.name)
+        if previous := self.shards[index].get(entry_id):
+            self.digests[index] ^= previous.compute_digest()
+        self.digests[index] ^= entry.compute_digest()
+        self.shards[index][entry_id] = entry
         self.unwritten.pop(entry_id, None)
         if entry.kind == "api_keys" and value:
             for term in (entry.name[:KEY_ID_LENGTH], value.tenant):
@@ -148,7 +175,8 @@ class RegistryCache:
     def remove_entry(self, kind: str, name: str) -> None:
         """Leave no tombstone, as format 1 has none."""
         self.set_entry(RegistryEntry.create(kind, name, FORMAT_1_VERSION, None))
-        del self.shards[get_shard_index(name)][kind, name]
+        index = get_shard_index(name)
+        self.digests[index] ^= self.shards[index].pop((kind, name)).compute_digest()
 
     def plan_changes(
         self, modify: Callable[[Registry], object], wall_time: float

@@ -25,6 +25,7 @@ from hearthline.router.cluster.load_exchange import send_counters
 from hearthline.router.cluster.peers import Peers
 from hearthline.router.cluster.recovery import Recovery, transfer_request
 from hearthline.router.cluster.registry_follower import RegistryFollower
+from hearthline.router.cluster.registry_replication import RegistryReplication
 from hearthline.router.cluster.resolver import Resolver
 from hearthline.router.config import RouterConfig
 from hearthline.router.fleet.fleet import Fleet
@@ -102,6 +103,7 @@ class Router:
             config.metro, dependencies, requests, self._peers, recovery, config.journal.retention_s
         )
         self.service = RouterService(dependencies, self.tenants, requests, self._resolver)
+        self._replication = RegistryReplication(self.registry, membership, self._peers, runtime)
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
 
@@ -115,12 +117,14 @@ class Router:
         )
         self.registry.add_seeds(config.tenants)
         self._resolver.metro_addresses = {m.name: m.link_addresses for m in config.metros}
+        self._replication.metro_addresses = self._resolver.metro_addresses
         self._publish_directory()
 
     def start(self, *process_loops: Coroutine[Any, Any, None]) -> None:
         """Start the background loops, among them `process_loops`, which a simulation lacks."""
         loops = (
             self.registry.run(),
+            self._replication.run(),
             self.membership.run(),
             self._recovery.run(),
             JournalMaintenance(
