@@ -140,7 +140,8 @@ class RaftProcess:
 
     def _handle_rejection(self, sender, commit_index):
         if self.is_leader:
-            self._next_indexes[sender] = min(commit_index + 1, len(self.disk.log))
+            next_index = self._next_indexes.get(sender, len(self.disk.log))
+            self._next_indexes[sender] = max(1, min(commit_index + 1, next_index - 1))
             self._send_append(sender)
 
     def _handle_confirmation(self, sender, index):

@@ -108,7 +108,7 @@ async def test_paused_leader_confirms_no_write_that_it_does_not_store(group, sta
     group.start(follower)
     with contextlib.suppress(TimeoutError):
         await asyncio.wait_for(group.wait_for_leader(), 4)
-        assert await load.find_lost_keys() == []
+        assert await load.count_lost_writes(group) == {}
     group.start(leader)
     for name in (paused, rolled_back):
         await wait_for_result(lambda name=name: any((group.directory / name).glob("archived/*")))
