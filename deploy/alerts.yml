@@ -21,6 +21,34 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No router in {{ $labels.metro }} can write to the journal"}
 
+      - alert: JournalRegressed
+        expr: max by (metro) (hearthline_journal_regressed) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The journal of {{ $labels.metro }} has lost commits, and routers refuse it"}
+
+      - alert: JournalReplicaDown
+        expr: min by (metro) (hearthline_journal_replicas - hearthline_journal_voters) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A replica in {{ $labels.metro }} does not vote, or no router reaches its supervisor"}
+
+      - alert: JournalDiskSlow
+        expr: max by (metro) (hearthline_journal_slow_disks) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "A replica in {{ $labels.metro }} takes over 30 ms for an fsync"}
+
+      - alert: JournalDataArchived
+        expr: max by (metro) (hearthline_journal_archives) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A replica in {{ $labels.metro }} has archived data that may hold lost commits"}
+
+      - alert: JournalWitnessNotDurable
+        expr: hearthline_journal_replicas > 0 unless hearthline_journal_witness_durable == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Router {{ $labels.instance }} cannot write to its witness_directory"}
+
       - alert: JournalNearQuota
         expr: max by (metro) (hearthline_journal_used_bytes / hearthline_journal_quota_bytes) > 0.72
         for: 5m

@@ -47,6 +47,7 @@ def decide_action(state, others, **changes):
     view = rules.View(
         replica_count=3,
         has_data=True,
+        is_etcd_running=False,
         check=rules.Check.COMPARING,
         uptime_s=0,
         failed_start_count=0,
@@ -132,6 +133,13 @@ def test_replica_that_has_run_after_its_rollback_restarts_and_rejoins_last():
     assert (b.stale_reason, b.should_rejoin) == ("", True)
     a = receive_from(a, b)
     assert decide_action(receive_from(c, a, b), [a, b], serving_names={"a"}).should_archive
+
+
+def test_stopped_learner_rejoins_given_a_leader_and_otherwise_restarts():
+    a, b, c = create_states()
+    a = a.join_group(10, b.build_report(is_voter=True), draw_entropy())
+    assert isinstance(decide_action(a, [b, c], serving_names={"b"}), rules.Rejoin)
+    assert decide_action(a, [b, c], check=rules.Check.VERIFIED) == rules.Run()
 
 
 def test_disk_of_release_0_6_rejoins_given_a_leader_and_otherwise_restarts():

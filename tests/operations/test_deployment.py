@@ -27,7 +27,7 @@ def test_example_configs_load_and_agree():
     (metro,) = load_config(DEPLOY_DIRECTORY / "admin.toml", AdminConfig).metros
     assert router.metro == node.metro == metro.name
     assert router.advertised_link_address in node.routers
-    assert metro.admin_urls == journal.router_admin_urls
+    assert f"http://{router.admin_address}" in metro.admin_urls
     client_urls = tuple(f"https://{replica.client_address}" for replica in journal.replicas)
     assert router.journal.etcd_endpoints == client_urls
 

@@ -34,6 +34,7 @@ from hearthline.journal.supervisor.credentials import issue_journal_credentials
 from hearthline.journal.supervisor.group import Group
 from hearthline.journal.witness.messages import TICK_INTERVAL_S, Phase, SupervisorStatus
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
+from tests.support import slow_disk
 from tests.support.waiting import wait_for_result
 
 WITNESS_DELAY_S = 3 * TICK_INTERVAL_S
@@ -138,6 +139,21 @@ class ReplicaGroup:
             for member in (supervisor, *supervisor.children()):
                 with contextlib.suppress(psutil.NoSuchProcess):
                     member.rlimit(resource.RLIMIT_FSIZE, (limit_bytes, resource.RLIM_INFINITY))
+
+    def enable_fsync_delays(self) -> None:
+        """Make `set_fsync_delay` apply to the replicas that start from now on."""
+        for name in self.names:
+            wrapper = (
+                sys.executable,
+                "-I",
+                slow_disk.__file__,
+                str(self.directory / f"{name}.delay"),
+            )
+            self.commands[name] = (*wrapper, sys.executable, "-m", "hearthline")
+
+    def set_fsync_delay(self, delay_s: float, *names: str) -> None:
+        for name in names:
+            (self.directory / f"{name}.delay").write_text(str(delay_s))
 
     def back_up_disk(self, name: str) -> None:
         self.send_signal(name, signal.SIGSTOP)

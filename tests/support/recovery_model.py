@@ -80,7 +80,8 @@ class RecoveryModel:
         self._cut_links = set()
         self._absent = []
         self._messages = []
-        self._acknowledged = set()
+        self._acknowledged = {}
+        """The log index of each entry."""
         members = [Member(name, 0) for name in "abcde"[:replica_count]]
         log, epoch = (Entry(0, 0, frozenset(members)),), create_first_epoch(0, self._draw_entropy())
         self._replicas = {
@@ -174,7 +175,7 @@ class RecoveryModel:
         absent = [r for r in self._replicas.values() if not self._can_send(r, replica)]
         return (
             self._allows_absent_witness
-            and not replica.forgotten_writes & self._acknowledged
+            and not replica.forgotten_writes & self._acknowledged.keys()
             and bool(absent)
             and all(other in witnesses for other in absent)
         )
@@ -242,13 +243,20 @@ class RecoveryModel:
             has_client = any(self._can_send(replica, router) for router in self._routers)
             if (entry := self._commit_through(replica)) and has_client:
                 self._check_log(replica)
-                self._acknowledged.add(entry)
-        elif not self._find_leader(replica) and self._rng.random() < 0.6:
+                self._acknowledged[entry] = replica.disk.log.index(entry)
+        elif self._find_leader(replica):
+            # A follower confirms everything up to its commit index, and serves reads from it.
+            log = replica.disk.log[: replica.disk.commit_index + 1]
+            if any(i < len(log) and log[i] != entry for entry, i in self._acknowledged.items()):
+                raise LostWriteError(
+                    f"{replica.name} has committed another entry at a write's index"
+                )
+        elif self._rng.random() < 0.6:
             replica.etcd.start_election()
             self._deliver_messages()
 
     def _check_log(self, replica):
-        if lost := self._acknowledged - set(replica.disk.log):
+        if lost := self._acknowledged.keys() - set(replica.disk.log):
             raise LostWriteError(f"{replica.name} lacks {len(lost)} acknowledged writes")
 
     def _find_leader(self, replica):
@@ -340,6 +348,7 @@ class RecoveryModel:
         return rules.View(
             replica_count=len(self._replicas),
             has_data=bool(replica.disk),
+            is_etcd_running=bool(replica.etcd),
             check=memory.check,
             uptime_s=memory.uptime_s,
             failed_start_count=memory.failed_start_count,
@@ -382,6 +391,7 @@ class RecoveryModel:
         report, entropy = view.reports[decision.source], self._draw_entropy()
         replica.state = replica.state.join_group(len(log), report, entropy)
         replica.disk, replica.forgotten_writes = RaftDisk(member, log[:1]), None
+        replica.etcd = RaftProcess(replica.disk, replica.state.epoch)
         replica.memory.check, replica.memory.failed_start_count = rules.Check.VERIFIED, 0
 
     def _advance_to_voter(self, replica):

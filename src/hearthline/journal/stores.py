@@ -22,7 +22,3 @@ async def open_store(config: JournalConfig, router_id: str = "") -> Store:
     state_path = directory / f"witness-{router_id}.db" if directory and router_id else None
     witness = await asyncio.to_thread(Witness, state_path)
     return EtcdStore(config.etcd_endpoints, ssl_context, config.quota_bytes, witness)
-
-
-def add_watermark_route(*_: object) -> None:
-    """Unused."""

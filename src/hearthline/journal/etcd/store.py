@@ -121,7 +121,7 @@ class EtcdStore:
         timeout_s = self._get_try_timeout_s(is_urgent=is_urgent) + transfer_s
         error = StoreUnavailableError("no etcd member responded in time")
         tries: _Tries = {}
-        failure_count = 0
+        failure_count, is_retry = 0, False
         body, earlier_commit = encode_batch(batch), self.witness.get_last_commit()
         try:
             while (now := self._loop.time()) < deadline:
@@ -131,17 +131,22 @@ class EtcdStore:
                     tries, timeout=min(timeout_s, deadline - now), return_when="FIRST_COMPLETED"
                 )
                 for response in done:
+                    responder, sent_at = tries.pop(response)
                     try:
-                        return self._accept_response(
-                            response, *tries.pop(response), transfer_s, earlier_commit
-                        )
+                        results = self._accept_response(response, responder, earlier_commit)
                     except StoreFullError:
                         raise
                     except StoreUnavailableError as failure:
                         # The traceback would make a cycle that holds the batch's prompts.
                         error = failure.with_traceback(None)
                         failure_count += 1
+                    else:
+                        self._record_latency(self._loop.time() - sent_at - transfer_s)
+                        if is_retry:
+                            self._prefer_endpoint(responder)
+                        return results
                 self._demote_endpoint(endpoint)
+                is_retry = True
                 if not done:
                     self._stalled_at = min(self._stalled_at, self._loop.time())
                     jitter = self._runtime.rng.uniform(0.9, 1.1)
@@ -162,8 +167,6 @@ class EtcdStore:
         self,
         response: asyncio.Future[bytearray],
         endpoint: Endpoint,
-        started_at: float,
-        transfer_s: float,
         earlier_commit: tuple[int, int],
     ) -> list[Result]:
         try:
@@ -171,14 +174,14 @@ class EtcdStore:
         except msgspec.DecodeError as error:
             raise StoreUnavailableError(f"{endpoint.url}: not an etcd response: {error}") from error
         self.witness.check_commit(results[0].cluster_id, results[0].revision, earlier_commit)
-        now = self._answered_at = self._loop.time()
+        return results
+
+    def _record_latency(self, latency_s: float) -> None:
         # One late answer shows a slow cluster, not a dead member, and more tries would harm it.
-        latency_s = min(max(0.0, now - started_at - transfer_s), TRANSACTION_TIMEOUT_S)
+        latency_s = min(max(0.0, latency_s), TRANSACTION_TIMEOUT_S)
         gain = 1 if latency_s > max(MIN_TRY_TIMEOUT_S, self._latency_s) else _LATENCY_SMOOTHING
         self._latency_s += gain * (latency_s - self._latency_s)
-        self._stalled_at = math.inf
-        self._prefer_endpoint(endpoint)
-        return results
+        self._answered_at, self._stalled_at = self._loop.time(), math.inf
 
     def _prefer_endpoint(self, endpoint: Endpoint) -> None:
         if endpoint is not self._endpoints[0]:
@@ -208,6 +211,7 @@ class EtcdStore:
             ):
                 self._prefer_endpoint(endpoint)
                 return
+            self._demote_endpoint(endpoint)
 
     async def _refresh_status(self) -> maintenance.MemberStatus:
         for endpoint in self._endpoints[:]:

@@ -19,7 +19,6 @@ from hearthline.journal.supervisor.state import ReplicaState
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
 
-__all__ = ["find_etcd"]
 RESTART_FLAGS = ("--initial-cluster-state=existing",)
 """For a start from a log. With this state, etcd cannot create a group if it finds none."""
 

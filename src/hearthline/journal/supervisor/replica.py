@@ -70,6 +70,7 @@ class Replica:
         return View(
             replica_count=len(self.config.replicas),
             has_data=bool(self.etcd_pid) or self.disk.has_data(),
+            is_etcd_running=bool(self.etcd_pid),
             check=self.exchange.check,
             uptime_s=asyncio.get_running_loop().time() - self._started_at,
             failed_start_count=self.failed_start_count,

@@ -39,6 +39,7 @@ class View:
 
     replica_count: int
     has_data: bool
+    is_etcd_running: bool
     check: Check
     uptime_s: float
     failed_start_count: int
@@ -149,6 +150,9 @@ def _find_rejoin_reason(state: ReplicaState, view: View, source: str) -> str | N
         return "the group has continued from a rolled-back disk without it"
     if view.failed_start_count >= MAX_FAILED_STARTS:
         return "etcd does not start from it"
+    if state.is_learner and not view.is_etcd_running:
+        # A new etcd takes its member ID from any peer. With an outdated one, a restart hangs.
+        return "its previous rejoin was interrupted"
     if not state.history:
         return "it has no history"
     if view.check is not Check.VERIFIED and 2 * len(view.legacy_names) > view.replica_count:

@@ -79,7 +79,6 @@ class ConfigBuilder:
             name=replica.replica_id,
             data_directory=self.state.get_data_directory(replica.replica_id),
             credentials_directory=self.state.path / replica.replica_id / "credentials",
-            router_admin_urls=tuple(router.admin_url for router in metro.routers),
             replicas=tuple(
                 ReplicaConfig(r.replica_id, r.client_address, r.peer_address, r.supervisor_address)
                 for r in metro.replicas

@@ -15,7 +15,7 @@ import tomli_w
 from hearthline.config import Config, ConfigError
 from hearthline.journal.supervisor.config import REPLICA_COUNTS
 from hearthline.journal.supervisor.credentials import issue_journal_credentials
-from hearthline.journal.supervisor.etcd_process import find_etcd
+from hearthline.journal.supervisor.programs import find_etcd
 from hearthline.node.config import NodeConfig
 from hearthline.protocol.link import Identity, Role
 from hearthline.testbed.cluster.configs import ConfigBuilder, build_peer_home

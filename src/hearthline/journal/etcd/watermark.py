@@ -1,3 +1,0 @@
-"""Unused."""
-
-WATERMARK_PATH = "/journal/watermark"

@@ -1,0 +1,40 @@
+"""`scripts/journal-benchmark slow-disk` measures the times."""
+
+import asyncio
+import contextlib
+
+from prometheus_client import CollectorRegistry
+
+from hearthline.journal.witness.metrics import WitnessCollector
+from tests.support.journal import ReplicaGroup, assert_recovered, start_router_load
+from tests.support.waiting import wait_for_result
+
+
+async def test_leader_with_a_slow_disk_hands_over_unless_every_disk_is_slow(tmp_path):
+    async with contextlib.AsyncExitStack() as stack:
+        group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3)))
+        group.enable_fsync_delays()
+        await group.bootstrap()
+        load = await start_router_load(group)
+        stack.push_async_callback(load.close)
+        (registry := CollectorRegistry()).register(WitnessCollector(load.store.witness))
+
+        def count_transfers():
+            return sum(
+                p.read_text().count("transferred leadership") for p in tmp_path.glob("*.log")
+            )
+
+        def count_slow_disks():
+            return registry.get_sample_value("hearthline_journal_slow_disks")
+
+        slow_name = await group.wait_for_leader()
+        group.set_fsync_delay(0.06, slow_name)
+        await wait_for_result(lambda: count_transfers() and count_slow_disks())
+        assert await group.wait_for_leader() != slow_name
+        group.set_fsync_delay(0.06, *group.names)
+        await wait_for_result(lambda: count_slow_disks() == 3)
+        transfer_count = count_transfers()
+        await asyncio.sleep(2)
+        assert count_transfers() == transfer_count
+        group.set_fsync_delay(0, *group.names)
+        await assert_recovered(group, load)
