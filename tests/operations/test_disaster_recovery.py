@@ -4,6 +4,7 @@ import json
 
 import openai
 
+from hearthline.protocol.credentials import hash_secret
 from tests.support.operations import administer_cluster, call_url, invoke_command
 from tests.support.sdk import build_chat_request
 from tests.support.waiting import wait_until
@@ -11,7 +12,10 @@ from tests.support.waiting import wait_until
 
 def test_restore_skips_and_repeats_no_usage_and_revives_no_key(create_cluster, tmp_path):
     cluster = create_cluster(journal="etcd", node_count=1, router_count=1)
-    names, (router,) = [replica.id for replica in cluster.description.journal], cluster.description.routers
+    names, (router,) = (
+        [replica.id for replica in cluster.description.journal],
+        cluster.description.routers,
+    )
     journal_command = "journal", "--config", cluster.state_directory / names[0] / "journal.toml"
     usage_path, backup_path = tmp_path / "usage.jsonl", tmp_path / "journal.backup"
 
@@ -30,13 +34,13 @@ def test_restore_skips_and_repeats_no_usage_and_revives_no_key(create_cluster, t
     def get_key_status():
         return call_url(f"{router.url}/v1/models", key)[0]
 
-    key, key_id = KEYS
+    key = administer_cluster(cluster, "key", "create", "tenant-1").stdout.strip()
     saved_id = complete_request()
     invoke_command(*journal_command, "backup", backup_path)
     lost_id = complete_request()
     wait_until(lambda: lost_id in export_request_ids())
     assert get_key_status() == 200
-    administer_cluster(cluster, "key", "revoke", key_id)
+    administer_cluster(cluster, "key", "revoke", hash_secret(key))
     wait_until(lambda: get_key_status() == 401)
 
     for name in names:
@@ -51,6 +55,10 @@ def test_restore_skips_and_repeats_no_usage_and_revives_no_key(create_cluster, t
     assert get_key_status() == 401
     with cluster.create_client() as client:
         assert client.chat.completions.retrieve(saved_id).choices[0].message.content
+    assert (
+        "was restored"
+        in administer_cluster(cluster, "usage", "export", usage_path, exit_code=1).output
+    )
     wait_until(lambda: new_id in export_request_ids())
     assert sorted(export_request_ids()) == sorted([saved_id, lost_id, new_id])
     cluster.wait_until_ready()

@@ -185,6 +185,11 @@ class ReplicaGroup:
     async def wait_for_leader(self) -> str:
         return await wait_for_result(lambda: operations.find_leader(self.config))
 
+    async def list_voter_urls(self) -> list[str]:
+        async with Group(self.config) as group:
+            response = await call_method(group.get_endpoint("a"), b"cluster/member/list", {}, dict)
+        return [item["peerURLs"][0] for item in response["members"] if not item.get("isLearner")]
+
     async def read_replica(self, name: str, prefix: bytes) -> dict[bytes, bytes]:
         """Read one replica's own data, once it has caught up with the leader."""
         selection = select_prefix(prefix, limit=0)

@@ -8,6 +8,7 @@ from hearthline.journal.etcd.store import EtcdStore
 from hearthline.journal.sqlite_store import SqliteStore
 from hearthline.journal.store import Store
 from hearthline.journal.witness.client import Witness
+from hearthline.journal.witness.metrics import WitnessCollector
 
 
 async def open_store(config: JournalConfig, router_id: str = "") -> Store:
@@ -22,3 +23,8 @@ async def open_store(config: JournalConfig, router_id: str = "") -> Store:
     state_path = directory / f"witness-{router_id}.db" if directory and router_id else None
     witness = await asyncio.to_thread(Witness, state_path)
     return EtcdStore(config.etcd_endpoints, ssl_context, config.quota_bytes, witness)
+
+
+def create_replica_collector(store: Store) -> WitnessCollector:
+    """Return the metrics of the store's replicas. SQLite has none, so its metrics are all 0."""
+    return WitnessCollector(store.witness if isinstance(store, EtcdStore) else Witness())

@@ -11,9 +11,7 @@ from aiohttp import web
 from aiohttp.log import server_logger
 
 from hearthline.config import ConfigError
-from hearthline.journal.etcd.store import EtcdStore
-from hearthline.journal.stores import open_store
-from hearthline.journal.witness.metrics import WitnessCollector
+from hearthline.journal.stores import create_replica_collector, open_store
 from hearthline.process import watch_stop_signals
 from hearthline.protocol.authority import check_identity
 from hearthline.protocol.link import Identity, Role
@@ -53,8 +51,7 @@ async def serve_router(
             store = await open_store(config.journal, config.router_id)
             stack.push_async_callback(store.close)
             router = Router(config, runtime, store, network, create_placer)
-            if isinstance(store, EtcdStore):
-                router.metrics.registry.register(WitnessCollector(store.witness))
+            router.metrics.registry.register(create_replica_collector(store))
             api = create_application(router.service, runtime)
             await _serve_http(stack, api, config.api_address, _create_api_context(config))
             await _serve_http(stack, create_admin_application(router), config.admin_address, None)

@@ -4,19 +4,10 @@ import contextlib
 
 import pytest
 
-from hearthline.journal.etcd.maintenance import call_method
 from hearthline.journal.supervisor import operations
-from hearthline.journal.supervisor.group import Group
 from tests.support.journal import ReplicaGroup, WriteLoad, assert_recovered
 from tests.support.releases import extract_previous_release
 from tests.support.waiting import wait_for_result
-
-
-async def count_tls_voters(group):
-    async with Group(group.config) as client:
-        response = await call_method(client.get_endpoint("a"), b"cluster/member/list", {}, dict)
-    voters = [member for member in response["members"] if not member.get("isLearner")]
-    return sum(member["peerURLs"][0].startswith("https:") for member in voters)
 
 
 @pytest.mark.parametrize(("has_tls", "steps"), [(True, ["a", "a", "b", "c"]), (False, ["abc"])])
@@ -35,7 +26,7 @@ async def test_upgrade_loses_nothing_and_then_a_bare_majority_recovers(tmp_path,
             await assert_recovered(group, load)
 
         async def do_all_peers_use_tls():
-            return await count_tls_voters(group) == 3
+            return sum(url.startswith("https:") for url in await group.list_voter_urls()) == 3
 
         await wait_for_result(do_all_peers_use_tls)
         await group.wait_for_voters()

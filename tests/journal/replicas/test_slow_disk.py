@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import functools
+import re
 
 from prometheus_client import CollectorRegistry
 
+from hearthline.journal.supervisor.group import Group
 from hearthline.journal.witness.metrics import WitnessCollector
 from tests.support.journal import ReplicaGroup, assert_recovered, start_router_load
 from tests.support.waiting import wait_for_result
@@ -26,6 +29,16 @@ async def test_leader_with_a_slow_disk_hands_over_unless_every_disk_is_slow(tmp_
 
         def count_slow_disks():
             return registry.get_sample_value("hearthline_journal_slow_disks")
+
+        # One router's requests reach every member within a few seconds.
+        async with Group(group.config) as client:
+
+            async def has_served_load(name):
+                pattern = r'grpc_server_started_total\{grpc_method="Txn".*\} (\d+)'
+                return int(re.search(pattern, await client.fetch_metrics(name))[1]) > 10
+
+            for name in group.names:
+                await wait_for_result(functools.partial(has_served_load, name))
 
         slow_name = await group.wait_for_leader()
         group.set_fsync_delay(0.06, slow_name)

@@ -7,9 +7,10 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from hearthline.journal.etcd.maintenance import MemberStatus, call_method, fetch_status
-from hearthline.journal.store import StoreUnavailableError
+from hearthline.journal.store import StoreFullError, StoreUnavailableError
 from hearthline.journal.supervisor import membership, rules
-from hearthline.journal.supervisor.etcd_process import run_etcd, run_watchdog
+from hearthline.journal.supervisor.etcd_process import format_peer_url, run_etcd, run_watchdog
+from hearthline.journal.supervisor.group import REQUEST_TIMEOUT_S
 from hearthline.journal.supervisor.replica import Replica
 from hearthline.journal.supervisor.state import PeerEpoch
 from hearthline.journal.witness.messages import SUPERVISORS_KEY, TICK_INTERVAL_S, Phase
@@ -88,7 +89,10 @@ class MemberRunner:
             # etcd responds only once it has applied a proposal that it made after starting.
             status = await fetch_status(self._endpoint)
             if status and replica.phase is not Phase.VOTER:
-                await self._advance_to_voter(status)
+                try:
+                    await self._advance_to_voter(status)
+                except StoreUnavailableError as error:
+                    replica.set_phase(replica.phase, f"cannot become a voter yet: {error}")
             if replica.phase is Phase.VOTER:
                 if status:
                     replica.etcd_status, position = status, (status.raft_term, status.raft_index)
@@ -114,20 +118,21 @@ class MemberRunner:
     async def _advance_to_voter(self, status: MemberStatus) -> None:
         replica = self._replica
         if status.is_learner:
-            try:
-                await membership.promote_if_caught_up(replica.group, replica.config.name)
-            except StoreUnavailableError as error:
-                replica.set_phase(Phase.LEARNER, f"cannot be promoted yet: {error}")
+            await membership.promote_if_caught_up(replica.group, replica.config.name)
         elif await replica.group.probe_member(replica.config.name):
-            urls = " ".join(replica.config.supervisor_urls).encode()
-            # A full store refuses this, and the start of any voter repeats it.
-            with contextlib.suppress(StoreUnavailableError):
-                parameters = {"key": SUPERVISORS_KEY, "value": urls}
-                await call_method(self._endpoint, b"kv/put", parameters, object)
+            await self._publish_addresses(status.header.member_id)
             self._exchange.state = replace(self._exchange.state, is_learner=False)
             await asyncio.to_thread(replica.disk.delete_replaced_data)
             replica.failed_start_count, self._start_timeout_s = 0, START_TIMEOUT_S
             replica.set_phase(Phase.VOTER, "")
+
+    async def _publish_addresses(self, member_id: int) -> None:
+        config, is_plain = self._replica.config, self._exchange.state.has_plain_peer_url
+        peer_url = format_peer_url(config.own_replica.peer_address, is_plain)
+        await membership.update_peer_url(self._endpoint, member_id, peer_url)
+        parameters = {"key": SUPERVISORS_KEY, "value": " ".join(config.supervisor_urls).encode()}
+        with contextlib.suppress(StoreFullError):
+            await call_method(self._endpoint, b"kv/put", parameters, object, REQUEST_TIMEOUT_S)
 
 
 async def _wait_for_exit(process: asyncio.subprocess.Process) -> str:

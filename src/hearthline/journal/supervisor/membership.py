@@ -50,6 +50,13 @@ async def add_learner(
     return status.raft_index, format_membership_flags("existing", peer_urls)
 
 
+async def update_peer_url(voter: Endpoint, member_id: int, peer_url: str) -> None:
+    """List the member under `peer_url`, if its disk has moved there from another address."""
+    for member in await _call_cluster(voter, b"list"):
+        if member.member_id == member_id and peer_url not in member.peer_urls:
+            await _call_cluster(voter, b"update", ID=member_id, peerURLs=[peer_url])
+
+
 async def promote_if_caught_up(group: Group, name: str) -> None:
     """Promote only at the leader's commit index: etcd itself accepts 90% of the log."""
     if not (leader := await group.find_leader()):

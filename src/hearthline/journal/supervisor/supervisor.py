@@ -41,6 +41,8 @@ _RETRY_INTERVAL_S = 0.1
 _RESTART_BACKOFF_S = 1.0
 _STOP_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT)
 
+_ServerFactory = Callable[[], contextlib.AbstractAsyncContextManager[None]]
+
 
 def draw_entropy() -> Entropy:
     return Entropy(secrets.token_bytes(35), time.time_ns() // 1_000_000)
@@ -59,9 +61,7 @@ class Supervisor:
         self._runner = MemberRunner(replica, lambda: self._is_stop_requested)
         self._first_start_flags: Sequence[str] | None = None
 
-    async def run(
-        self, serve_client_address: Callable[[], contextlib.AbstractAsyncContextManager[None]]
-    ) -> None:
+    async def run(self, serve_client_address: _ServerFactory) -> None:
         """Supervise etcd, and return if a signal from elsewhere ends it."""
         while True:
             try:
@@ -113,9 +113,7 @@ class Supervisor:
             async with self._stop_control_loop():
                 await self._install_generation(data_directory)
 
-    async def _run_step(
-        self, serve_client_address: Callable[[], contextlib.AbstractAsyncContextManager[None]]
-    ) -> int | None:
+    async def _run_step(self, serve_client_address: _ServerFactory) -> int | None:
         """Carry out one decision. Return etcd's exit code, if it ran and ended by itself."""
         exchange = self._exchange
         flags, self._first_start_flags = self._first_start_flags, None
@@ -138,7 +136,7 @@ class Supervisor:
         return None
 
     async def _wait_for_decision(
-        self, serve_client_address: Callable[[], contextlib.AbstractAsyncContextManager[None]]
+        self, serve_client_address: _ServerFactory
     ) -> tuple[rules.Decision, rules.View]:
         """Return a decision that is current, or a `Wait` that has been carried out."""
         decision, view = await self._decide_action()

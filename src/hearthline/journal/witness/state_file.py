@@ -2,6 +2,7 @@
 
 import contextlib
 import sqlite3
+import threading
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Generic, TypeVar
@@ -32,14 +33,16 @@ class StateFile(Generic[_T]):
         self._path = path
         self._value_type = value_type
         self._connection: sqlite3.Connection | None = None
+        self._lock = threading.RLock()
+        """A cancelled caller can close the file while its write continues in another thread."""
 
     def read_value(self) -> _T | None:
-        with self._connect() as connection:
+        with self._lock, self._connect() as connection:
             row = connection.execute("SELECT value FROM state").fetchone()
             return msgspec.json.decode(row[0], type=self._value_type) if row else None
 
     def write_value(self, value: _T) -> None:
-        with self._connect() as connection:
+        with self._lock, self._connect() as connection:
             connection.execute("REPLACE INTO state VALUES (0, ?)", (msgspec.json.encode(value),))
 
     def delete(self) -> None:
@@ -48,9 +51,10 @@ class StateFile(Generic[_T]):
             self._path.with_name(self._path.name + suffix).unlink(missing_ok=True)
 
     def close(self) -> None:
-        if connection := self._connection:
-            self._connection = None
-            connection.close()
+        with self._lock:
+            if connection := self._connection:
+                self._connection = None
+                connection.close()
 
     @contextlib.contextmanager
     def _connect(self) -> Iterator[sqlite3.Connection]:
