@@ -3,6 +3,7 @@
 import datetime
 import hashlib
 import ipaddress
+import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -34,6 +35,7 @@ def prepare_peer_credentials(
     authority_key, key = ec.derive_private_key(scalar, ec.SECP256R1()), generate_key()
     constraints = x509.BasicConstraints(ca=True, path_length=0)
     names = x509.SubjectAlternativeName(_list_own_names(config))
+    shutil.rmtree(output_directory, ignore_errors=True)  # A full disk leaves partial files.
     write_credentials(
         output_directory,
         key,
