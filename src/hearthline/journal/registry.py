@@ -16,10 +16,12 @@ from msgspec.structs import replace
 
 from hearthline.config import Name, SecretHash
 from hearthline.journal.records import Stored
+from hearthline.journal.routing import TABLE_ENTRY, ForwardingTable
+from hearthline.protocol.link import Identity
 
 GRANT_KINDS = ("tenants", "api_keys", "tokens")
 """The kinds that count toward the limit on the registry's size."""
-LOCAL_KINDS = ("tokens", "homes", "forwarding", "settled_metros")
+LOCAL_KINDS = ("tokens", "homes", "forwarding", "settled_metros", "routing_times")
 """The kinds that are not replicated to other metros."""
 KEY_ID_LENGTH = 12
 """A key's ID is this many leading digits of its hash."""
@@ -51,6 +53,16 @@ class EnrolmentToken(Stored, frozen=True):
     """The key for which the token was redeemed. Only that key may repeat the request."""
 
 
+class HomeCertificate(Stored, frozen=True):
+    """The latest certificate that a home has used."""
+
+    generation: int
+    serial_number: str
+    """Hexadecimal. It orders the certificates of one generation."""
+    expires_at: float
+    """Wall time. A renewal raises it before the new certificate is used."""
+
+
 class Registry(msgspec.Struct, omit_defaults=True):
     tenants: dict[str, Tenant] = {}
     api_keys: dict[str, ApiKey] = {}
@@ -59,6 +71,12 @@ class Registry(msgspec.Struct, omit_defaults=True):
     """By hash."""
     revoked_homes: set[str] = set()
     drained_homes: set[str] = set()
+    homes: dict[str, HomeCertificate] = {}
+    forwarding: dict[str, ForwardingTable] = {}
+    settled_metros: dict[str, str] = {}
+    """By metro: the ID of the lowest routing of which it may hold an idempotency key."""
+    routing_times: dict[str, float] = {}
+    """By routing ID: a journal time by which this metro had committed it."""
 
     def count_grants(self) -> int:
         return sum(len(getattr(self, kind)) for kind in GRANT_KINDS)
@@ -76,6 +94,23 @@ class Registry(msgspec.Struct, omit_defaults=True):
         if node_id in self.revoked_homes:
             raise RegistryError(f"home {node_id} was revoked; enrol it under a new ID")
 
+    def check_certificate(self, home: Identity) -> None:
+        self.check_home(home.name)
+        latest = self.homes.get(home.name)
+        if latest and _rank_certificate(home) < (latest.generation, latest.serial_number):
+            raise RegistryError(f"another machine has used a later certificate for {home.name}")
+
+    def is_newer_certificate(self, home: Identity) -> bool:
+        latest = self.homes.get(home.name)
+        return not latest or _rank_certificate(home) > (latest.generation, latest.serial_number)
+
+    def record_certificate(self, home: Identity) -> None:
+        if self.is_newer_certificate(home):
+            self.homes[home.name] = HomeCertificate(*_rank_certificate(home), home.expires_at)
+
+    def merge_forwarding_table(self, table: ForwardingTable) -> None:
+        self.forwarding[TABLE_ENTRY] = table.merge(self.forwarding.get(TABLE_ENTRY))
+
     def check_token(self, token_hash: str, public_key: bytes, now: float) -> None:
         token = self.tokens.get(token_hash)
         if not token or token.expires_at <= now:
@@ -87,6 +122,11 @@ class Registry(msgspec.Struct, omit_defaults=True):
     def redeem_token(self, token_hash: str, public_key: bytes, now: float) -> None:
         self.check_token(token_hash, public_key, now)
         self.tokens[token_hash] = replace(self.tokens[token_hash], public_key=public_key)
+
+
+def _rank_certificate(home: Identity) -> tuple[int, str]:
+    """Certificates of generation 0 have no known order, so none of them replaces another."""
+    return home.generation, f"{home.serial_number:x}" if home.generation else ""
 
 
 class _Change(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
@@ -177,6 +217,20 @@ class DrainHome(_Change, frozen=True):
             registry.drained_homes.discard(self.node_id)
 
 
+class MergeForwardingTable(_Change, frozen=True):
+    table: ForwardingTable
+
+    def apply(self, registry: Registry, now: float) -> None:
+        registry.merge_forwarding_table(self.table)
+
+
 Change: TypeAlias = (
-    CreateTenant | UpdateTenant | AddKey | RevokeKey | AddToken | RevokeHome | DrainHome
+    CreateTenant
+    | UpdateTenant
+    | AddKey
+    | RevokeKey
+    | AddToken
+    | RevokeHome
+    | DrainHome
+    | MergeForwardingTable
 )

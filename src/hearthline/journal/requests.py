@@ -50,6 +50,7 @@ from hearthline.journal.store import (
     Store,
     StoreUnavailableError,
     Transaction,
+    select_prefix,
 )
 
 _CORRUPT_RECORD = Record(owner="", attempt=1, node_id=None)
@@ -187,6 +188,10 @@ class RequestJournal(OutcomeStore):
         if claim := decode_entry(entry, IdempotencyClaim):
             return claim
         raise CorruptValueError("the idempotency claim is corrupt")
+
+    async def has_claims(self) -> bool:
+        reads = [select_prefix(prefix, 1) for prefix in (keys.IDEMPOTENCY, keys.CLAIM_BUCKET)]
+        return bool((await self._store.transact(Transaction(reads=reads))).entries)
 
     async def scan_records(self, metro: str, now: float) -> AsyncIterator[list[VersionedRecord]]:
         """Yield every unfinished request, a page at a time. `now` is a wall time."""

@@ -59,4 +59,11 @@ class PullRegistry(Fields, frozen=True, tag=60):
     digests: bytes
 
 
-PeerMessage: TypeAlias = Call | Transfer | PullRegistry | Relay | Reply | Abort
+class Invoke(Fields, frozen=True, tag=61):
+    """Protocol 2, between metros: a call about forwarding. The `Reply` holds its result."""
+
+    handle: int
+    payload: bytes
+
+
+PeerMessage: TypeAlias = Call | Transfer | PullRegistry | Invoke | Relay | Reply | Abort

@@ -20,6 +20,7 @@ from hearthline.router.admission.readiness import Readiness
 from hearthline.router.admission.saturation import CommitLag
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.admission.tickets import Holdings
+from hearthline.router.cluster.home_certificates import record_certificates
 from hearthline.router.cluster.journal_maintenance import JournalMaintenance
 from hearthline.router.cluster.load_exchange import send_counters
 from hearthline.router.cluster.peers import Peers
@@ -135,6 +136,13 @@ class Router:
                 self.store,
                 self.config.journal.retention_s,
             ).run(),
+            record_certificates(
+                self.config.metro,
+                self.runtime,
+                self.fleet,
+                self.registry,
+                self.membership.journal_state,
+            ),
             self._run_ticks(),
             self.fleet.loop_lag.run(self.runtime),
             *process_loops,

@@ -29,6 +29,9 @@ KEY_EXPIRED = Failure(
 METRO_UNAVAILABLE = Failure(
     503, "metro_unavailable", "No router of the metro that accepted this request is reachable."
 )
+TABLE_CHANGED = Failure(
+    503, "table_changed", "The metro that owns this Idempotency-Key has changed. Send it again."
+)
 OWNER_UNREACHABLE = Failure(
     503, "owner_unreachable", "This router reaches neither the request's router nor its home."
 )
@@ -90,6 +93,13 @@ def describe_abandonment(request_id: str, attempt: int | None, next_attempt: int
         f"read attempt {next_attempt} or fetch the completion."
     )
     return Failure(409, "attempt_abandoned", message, None, request_id, attempt, next_attempt)
+
+
+def describe_unavailable_metro(metro: str) -> Failure:
+    return replace(
+        METRO_UNAVAILABLE,
+        message=f"This request needs the metro {metro}, and none of its routers answers.",
+    )
 
 
 def describe_unknown_attempt(attempt: int, current_attempt: int) -> Failure:

@@ -11,6 +11,12 @@ class Metrics:
         self.accepted = Counter(
             "hearthline_accepted", "Requests committed to the journal.", registry=registry
         )
+        self.forwarded = Counter(
+            "hearthline_forwarded",
+            "Requests that another metro accepted.",
+            ["metro"],
+            registry=registry,
+        )
         self.refusals = Counter(
             "hearthline_refusals", "Requests refused, by error code.", ["code"], registry=registry
         )

@@ -14,6 +14,7 @@ from aiohttp.typedefs import Handler
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import load_der_public_key
+from msgspec.structs import replace
 
 from hearthline.config import ConfigError
 from hearthline.journal.registry import Registry, RegistryError
@@ -67,18 +68,33 @@ class _Issuer:
         router = self._router
         body, public_key = await _read_request(request)
         token_hash, now = hash_secret(body.token_secret), router.runtime.get_wall_time()
-        (await self._read_registry()).check_token(token_hash, body.public_key, now)
+        registry = await self._read_registry()
+        registry.check_token(token_hash, body.public_key, now)
+        if (node_id := registry.tokens[token_hash].node_id) in router.fleet.nodes:
+            raise web.HTTPForbidden(
+                text=f"a machine is linked as {node_id}; stop its agent, or choose another ID"
+            )
         await router.registry.update(
             lambda latest: latest.redeem_token(token_hash, body.public_key, now)
         )
-        node_id = router.registry.current.tokens[token_hash].node_id
-        return self._issue_certificate(node_id, public_key, "enrolled")
+        # The previous machine may hold an unused certificate of the next generation.
+        latest = registry.homes.get(node_id)
+        generation = 2 + (latest.generation if latest else 0)
+        return self._issue_certificate(node_id, public_key, generation, "enrolled")
 
     async def renew_certificate(self, request: web.Request) -> web.Response:
         body, public_key = await _read_request(request)
         peer = self._authenticate_home(request, body)
-        (await self._read_registry()).check_home(peer.name)
-        return self._issue_certificate(peer.name, public_key, "renewed")
+        (await self._read_registry()).check_certificate(peer)
+        expires_at = self._router.runtime.get_wall_time() + self._lifetime.total_seconds()
+
+        def record_renewal(registry: Registry) -> None:
+            registry.record_certificate(peer)
+            registry.homes[peer.name] = replace(registry.homes[peer.name], expires_at=expires_at)
+
+        if self._router.membership.journal_state.has_format_2:
+            await self._router.registry.update(record_renewal)
+        return self._issue_certificate(peer.name, public_key, peer.generation + 1, "renewed")
 
     def _authenticate_home(self, request: web.Request, body: CertificateRequest) -> Identity:
         """A protocol 1 home presents its certificate in the TLS handshake, not in `body`."""
@@ -106,10 +122,12 @@ class _Issuer:
         return self._router.registry.current
 
     def _issue_certificate(
-        self, node_id: str, public_key: ec.EllipticCurvePublicKey, cause: str
+        self, node_id: str, public_key: ec.EllipticCurvePublicKey, generation: int, cause: str
     ) -> web.Response:
         identity = Identity(Role.NODE, node_id, self._router.config.metro)
-        certificate_pem = self._authority.sign_key(public_key, identity, lifetime=self._lifetime)
+        certificate_pem = self._authority.sign_key(
+            public_key, identity, lifetime=self._lifetime, generation=generation
+        )
         _logger.info("certificate issued", extra={"node": node_id, "cause": cause})
         return web.Response(body=certificate_pem, content_type="application/x-pem-file")
 

@@ -12,7 +12,15 @@ from hearthline.protocol.errors import Failure, ProtocolError, RequestError
 from hearthline.protocol.events import Event
 from hearthline.protocol.link import Link, Message, Network
 from hearthline.protocol.messages import PROTOCOL_VERSION, Counters, Ping, Report, Welcome
-from hearthline.protocol.peer_messages import Abort, Call, PullRegistry, Relay, Reply, Transfer
+from hearthline.protocol.peer_messages import (
+    Abort,
+    Call,
+    Invoke,
+    PullRegistry,
+    Relay,
+    Reply,
+    Transfer,
+)
 from hearthline.router.cluster.queries import Answer, Query
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
 from hearthline.router.requests.interfaces import Cursor, Sink
@@ -21,12 +29,18 @@ from hearthline.runtime import Runtime
 _DIAL_TIMEOUT_S = 1.0
 _CALLER_TIMEOUT_TICK_COUNT = round(1.4 / TICK_INTERVAL_S)
 """Shorter than a session, so that a reader is waiting at the adopter when it takes over."""
+_PING_TICK_COUNT = 2
+"""A caller pings once a whole tick has passed without a message."""
+_SUSPECT_TICK_COUNT = _PING_TICK_COUNT + 2
+"""An `Invoke` then fails, because a new request cannot wait for the link's timeout."""
+_KEEP_ALIVE_TICK_COUNT = round(2.0 / TICK_INTERVAL_S)
 _CALLEE_TIMEOUT_TICK_COUNT = round(5.0 / TICK_INTERVAL_S)
 _IDLE_TICK_COUNT = round(10.0 / TICK_INTERVAL_S)
 
 QueryHandler: TypeAlias = Callable[[Query, Sink, str], Awaitable[Answer]]
 """Answers a query from a router of the given metro."""
 TransferHandler: TypeAlias = Callable[[str, int], Awaitable[bool]]
+InvokeHandler: TypeAlias = Callable[[bytes], Awaitable[bytes]]
 PullHandler: TypeAlias = Callable[[bytes], bytes | None]
 CountsHandler: TypeAlias = Callable[[str, Counters, float], None]
 """Takes a router's ID, its counters and the time."""
@@ -41,6 +55,7 @@ class _PendingCall:
     cursor: Cursor | None
     sink: Sink | None
     reply: asyncio.Future[Reply]
+    is_urgent: bool
 
 
 class _CallerLink:
@@ -52,19 +67,20 @@ class _CallerLink:
         self._last_handle = 0
         self._silent_tick_count = 0
         self._idle_tick_count = 0
+        self._tick_count = 0
         self.has_negotiated = asyncio.Event()
         """Set once `link.version` is final, or the link is closed."""
         link.send(Ping(0, max_version=PROTOCOL_VERSION))
 
     async def call(
         self,
-        message: Call | Transfer | PullRegistry,
+        message: Call | Transfer | PullRegistry | Invoke,
         cursor: Cursor | None = None,
         sink: Sink | None = None,
     ) -> Reply:
         self._last_handle = handle = self._last_handle + 1
-        call = _PendingCall(cursor, sink, asyncio.get_running_loop().create_future())
-        self._calls[handle] = call
+        reply = asyncio.get_running_loop().create_future()
+        call = self._calls[handle] = _PendingCall(cursor, sink, reply, type(message) is Invoke)
         self.link.send(msgspec.structs.replace(message, handle=handle))
         try:
             return await call.reply
@@ -72,15 +88,28 @@ class _CallerLink:
             if self._calls.pop(handle, None):
                 self.link.send(Abort(handle))
 
+    @property
+    def is_silent(self) -> bool:
+        return self._silent_tick_count >= _SUSPECT_TICK_COUNT
+
     def handle_tick(self) -> None:
-        self._silent_tick_count += 1
+        self._tick_count += 1
         counters, self.unsent_counters = self.unsent_counters, None
         self._idle_tick_count = 0 if self._calls or counters else self._idle_tick_count + 1
+        if not self._idle_tick_count or self._silent_tick_count >= _PING_TICK_COUNT:
+            self._silent_tick_count += 1
+        for call in self._calls.values() if self.is_silent else ():
+            if call.is_urgent and not call.reply.done():
+                call.reply.set_result(Reply(0, None, None))
         if self._silent_tick_count > _CALLER_TIMEOUT_TICK_COUNT:
             self.link.close("the peer is silent")
         elif self._idle_tick_count > _IDLE_TICK_COUNT:
             self.link.close("the link is idle")
-        else:
+        elif (
+            counters
+            or self._silent_tick_count >= _PING_TICK_COUNT
+            or not self._tick_count % _KEEP_ALIVE_TICK_COUNT
+        ):
             self.link.send(Ping(0, counters=counters))
 
     def handle_message(self, message: Message) -> None:
@@ -127,7 +156,9 @@ class _CalleeLink:
         accept_transfer: TransferHandler,
         record_counts: CountsHandler,
         answer_pull: PullHandler,
+        answer_invoke: InvokeHandler,
     ) -> None:
+        self._answer_invoke = answer_invoke
         self._answer_pull = answer_pull
         self.link = link
         self.is_open = True
@@ -147,6 +178,8 @@ class _CalleeLink:
         self._silent_tick_count = 0
         if isinstance(message, Call):
             self._tasks[message.handle] = self._runtime.spawn_task(self._serve_call(message))
+        elif isinstance(message, Invoke):
+            self._tasks[message.handle] = self._runtime.spawn_task(self._serve_invoke(message))
         elif isinstance(message, Transfer):
             self._runtime.spawn_task(self._serve_transfer(message))
         elif isinstance(message, PullRegistry):
@@ -174,6 +207,14 @@ class _CalleeLink:
         is_accepted = await self._accept_transfer(transfer.request_id, transfer.revision)
         self.link.send(Reply(transfer.handle, msgspec.msgpack.encode(is_accepted), None))
 
+    async def _serve_invoke(self, invoke: Invoke) -> None:
+        answer: bytes | None = None
+        try:
+            answer = await self._answer_invoke(invoke.payload)
+        finally:
+            if self._tasks.pop(invoke.handle, None):
+                self.link.send(Reply(invoke.handle, answer, None))
+
     async def _serve_call(self, call: Call) -> None:
         answer: bytes | None = None
         failure: Failure | None = None
@@ -197,6 +238,7 @@ class Peers:
 
     def __init__(self, network: Network, runtime: Runtime) -> None:
         self.answer_pull: PullHandler = lambda digests: None
+        self.answer_invoke: InvokeHandler = lambda payload: asyncio.sleep(0, b"")
         self._network = network
         self._runtime = runtime
         self._callers: dict[str, _CallerLink] = {}
@@ -211,7 +253,13 @@ class Peers:
         record_counts: CountsHandler,
     ) -> _CalleeLink:
         callee = _CalleeLink(
-            link, self._runtime, answer_query, accept_transfer, record_counts, self.answer_pull
+            link,
+            self._runtime,
+            answer_query,
+            accept_transfer,
+            record_counts,
+            self.answer_pull,
+            self.answer_invoke,
         )
         self._links.append(callee)
         return callee
@@ -225,6 +273,21 @@ class Peers:
             if reply.answer:
                 return msgspec.msgpack.decode(reply.answer, type=Answer)
         raise PeerUnavailableError
+
+    async def invoke(self, address: str, payload: bytes) -> bytes:
+        """Return the answer to an `Invoke`. Raises `PeerUnavailableError` after a short silence."""
+        caller = await self._open_negotiated_caller(address)
+        if (
+            caller
+            and caller.link.version >= 2
+            and (answer := (await caller.call(Invoke(0, payload))).answer)
+        ):
+            return answer
+        raise PeerUnavailableError
+
+    def is_silent(self, address: str) -> bool:
+        caller = self._callers.get(address)
+        return caller is not None and caller.is_open and caller.is_silent
 
     async def pull_registry(self, address: str, digests: bytes) -> bytes | None:
         """Return the answer to a `PullRegistry`, or None if there is none."""

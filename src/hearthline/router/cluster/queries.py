@@ -14,6 +14,8 @@ class Operation(enum.IntEnum):
     FETCH = 2
     CANCEL = 3
     DELETE = 4
+    ABANDON = 5
+    """Only with `is_from_submitter`: the client left without learning the ID."""
 
 
 class Query(msgspec.Struct):
@@ -23,6 +25,8 @@ class Query(msgspec.Struct):
     cursor: Cursor | None = None
     wait_s: float | None = None
     """For `FETCH`: the time left before the answer is `request_pending`."""
+    is_from_submitter: bool = False
+    """From the router that forwarded the request. The callee answers from memory or not at all."""
 
 
 class Answer(msgspec.Struct, frozen=True):

@@ -93,9 +93,21 @@ class Resolver:
         finally:
             self.active_count -= 1
 
+    async def query_accepting_router(
+        self, address: str, query: Query, sink: Sink | None
+    ) -> Answer | None:
+        """Ask the router that accepted a forwarded request. None means that it is not the owner."""
+        self.active_count += 1
+        try:
+            return await self._peers.call(address, replace(query, is_from_submitter=True), sink)
+        except PeerUnavailableError:
+            return None
+        finally:
+            self.active_count -= 1
+
     async def answer_peer(self, query: Query, sink: Sink, peer_metro: str) -> Answer:
         """A router of this metro has read the journal already, and needs only the owner."""
-        if peer_metro != self._metro:
+        if peer_metro != self._metro and not query.is_from_submitter:
             try:
                 return await self.resolve_query(query, sink, is_new_call=False)
             except RequestError:
@@ -217,6 +229,9 @@ class Resolver:
 async def _query_owned_request(request: OwnedRequest, query: Query, sink: Sink | None) -> Answer:
     if request.info.tenant != query.tenant:
         raise RequestError(failures.NOT_FOUND)
+    if query.operation is Operation.ABANDON:
+        request.abandon()
+        return Answer(request.info, None)
     request.register_client()
     if query.operation is Operation.DESCRIBE:
         if query.cursor:

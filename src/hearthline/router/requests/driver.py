@@ -8,7 +8,7 @@ import dataclasses
 import functools
 import logging
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
 
 from msgspec.structs import replace
@@ -51,6 +51,7 @@ class OwnedRequest:
         state: RequestState,
         ticket: Ticket,
         body_hash: bytes = b"",
+        conditions: Sequence[tuple[bytes, int]] = (),
     ) -> None:
         self.info = work.info
         self.state = state
@@ -65,6 +66,7 @@ class OwnedRequest:
         self._work_bytes = 0
         self._ticket = ticket
         self._body_hash = body_hash
+        self._conditions = conditions
         self._pending_events: list[events.RequestEvent] = []
         self._search: Cancellable | None = None
         self._offer: Reservation | None = None
@@ -104,6 +106,11 @@ class OwnedRequest:
     def record_client(self) -> None:
         self._has_known_client = True
         self.handle_event(events.ClientSeen())
+
+    def abandon(self) -> None:
+        """Note that the submitter left without learning the ID."""
+        self.is_submitter_expected = False
+        self.handle_event(events.ClientLeft())
 
     def check_cursor(self, cursor: Cursor) -> None:
         if failure := self._find_conflict(cursor):
@@ -259,7 +266,9 @@ class OwnedRequest:
         if self._attempt:
             delay_s = min(BATCH_DELAY_S, (self._attempt.predicted_at - now) / 4)
         create = self._dependencies.journal.create_request
-        send = functools.partial(create, self._work, self.state.record, self._body_hash, delay_s)
+        send = functools.partial(
+            create, self._work, self.state.record, self._body_hash, delay_s, self._conditions
+        )
         self._start_write(send, self._handle_record)
 
     def _update_record(self, effect: events.UpdateRecord, now: float) -> None:

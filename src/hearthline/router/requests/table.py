@@ -1,5 +1,7 @@
 """The requests that this router owns or is placing."""
 
+from collections.abc import Sequence
+
 from hearthline.journal.records import Mode, Record, RequestInfo, Work
 from hearthline.journal.requests import VersionedRecord
 from hearthline.protocol.errors import Failure
@@ -36,7 +38,10 @@ class RequestTable:
         )
 
     def submit_request(
-        self, submission: Submission, idempotency_hash: bytes
+        self,
+        submission: Submission,
+        idempotency_hash: bytes,
+        conditions: Sequence[tuple[bytes, int]] = (),
     ) -> OwnedRequest | Failure:
         """Start a request, unless admission refuses it. A refusal writes nothing."""
         dependencies, tenant = self._dependencies, submission.tenant
@@ -82,7 +87,9 @@ class RequestTable:
             info, record, 0, needs_confirmation=submission.needs_confirmation
         )
         work = Work(info, submission.prompt)
-        request = OwnedRequest(dependencies, self.by_id, work, state, ticket, submission.body_hash)
+        request = OwnedRequest(
+            dependencies, self.by_id, work, state, ticket, submission.body_hash, conditions
+        )
         if submission.is_flex:
             ticket.wait_for_commit_turn(lambda: request.handle_event(events.Submitted()))
         else:
