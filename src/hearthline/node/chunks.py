@@ -13,7 +13,9 @@ from hearthline.protocol.messages import StopReason
 _ENGINE_FAULT_STATUSES = frozenset({401, 403, 404, 405, 407, 408, 429})
 """4xx statuses that describe this engine's set-up or load, not the request."""
 _FAILED_FINISH_REASONS = ("abort", "error")
-_CONTEXT_OVERFLOW = re.compile(r"context[ _](length|size|window)|maximum model length", re.I)
+_CONTEXT_OVERFLOW = re.compile(
+    r"context[ _](length|size|window)|maximum model length|max_model_len", re.I
+)
 _MEMORY_EXHAUSTED = re.compile(
     r"out of memory|more system memory|failed to allocate|context size has been exceeded", re.I
 )

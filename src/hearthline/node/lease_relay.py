@@ -7,7 +7,7 @@ the watchdog hangs or dies.
 import asyncio
 import contextlib
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -38,7 +38,7 @@ class RelayedPanel:
     def __init__(self, state_directory: Path) -> None:
         self._state_directory = state_directory
 
-    async def watch_budget(self, handle_confirmation: Callable[..., None]) -> None:
+    async def watch_budget(self, handle_confirmation: ConfirmationHandler) -> None:
         def read_confirmations() -> None:
             for confirmation in _decode_lines(_read_available(descriptor)):
                 handle_confirmation(*confirmation)

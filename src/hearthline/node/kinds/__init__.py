@@ -1,12 +1,12 @@
 """What the agent and the watchdog need to know about each kind of engine."""
 
 import contextlib
-import logging
 
 from hearthline.node.config import EngineConfig, EngineKind
 from hearthline.node.kinds.generic import EngineAdapter
 from hearthline.node.kinds.llama_server import LlamaServerAdapter
 from hearthline.node.kinds.ollama import OllamaAdapter
+from hearthline.node.kinds.sglang import SglangAdapter
 from hearthline.node.kinds.vllm import VllmAdapter
 
 _ADAPTER_TYPES: dict[EngineKind, type[EngineAdapter]] = {
@@ -14,7 +14,6 @@ _ADAPTER_TYPES: dict[EngineKind, type[EngineAdapter]] = {
     "vllm": VllmAdapter,
     "ollama": OllamaAdapter,
 }
-_logger = logging.getLogger(__name__)
 
 
 def create_adapter(config: EngineConfig) -> EngineAdapter:
@@ -23,10 +22,9 @@ def create_adapter(config: EngineConfig) -> EngineAdapter:
 
 async def detect_adapter(config: EngineConfig) -> EngineAdapter:
     """Like `create_adapter`, but ask the server if `config` has no `kind`. May raise `OSError`."""
-    for kind, adapter_type in () if config.kind else _ADAPTER_TYPES.items():
-        adapter = adapter_type(config)
+    for adapter_type in () if config.kind else (*_ADAPTER_TYPES.values(), SglangAdapter):
+        adapter: EngineAdapter = adapter_type(config)
         with contextlib.suppress(ValueError, ConnectionResetError):
             if await adapter.recognize_server():
-                _logger.debug("recognized an engine", extra={"url": config.url, "kind": kind})
                 return adapter
     return create_adapter(config)

@@ -111,6 +111,9 @@ class EngineAdapter:
         except (ValueError, RecursionError) as error:
             raise ValueError(f"unexpected reply from {path}: {error}") from error
 
+    async def _has_model_owner(self, owner: str) -> bool:
+        return any(model.owned_by == owner for model in await self._fetch_models())
+
     async def _fetch_models(self) -> list[ServedModel]:
         return (await self._fetch_json("/v1/models", _ModelList)).data
 

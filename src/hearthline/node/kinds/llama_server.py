@@ -69,17 +69,23 @@ class LlamaServerAdapter(EngineAdapter):
             *("--host", self.chat_endpoint.host, "--port", str(self.chat_endpoint.port)),
             # Each slot gets its own share of the KV cache. A shared one fails every call when full.
             *("--parallel", str(slots), "--ctx-size", str(slots * context_tokens)),
-            # A cancel takes effect between two batches.
-            *("--batch-size", "512", "--ubatch-size", "512"),
-            *("--flash-attn", "on", "--cache-type-k", "q8_0", "--cache-type-v", "q8_0"),
-            *("--cache-ram", str(host_cache_mib)),
             *("--metrics", "--no-webui", "--no-slots", "--offline"),
         ]
-        # Huge pages halve the time for which a copy to the host cache blocks all slots.
-        return EngineCommand(arguments, {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"})
+        # `config.arguments` can override a variable, whereas repeating a flag is deprecated.
+        environment = {
+            "LLAMA_ARG_BATCH": "512",  # A cancel takes effect between two batches.
+            "LLAMA_ARG_UBATCH": "512",
+            "LLAMA_ARG_FLASH_ATTN": "on",
+            "LLAMA_ARG_CACHE_TYPE_K": "q8_0",
+            "LLAMA_ARG_CACHE_TYPE_V": "q8_0",
+            "LLAMA_ARG_CACHE_RAM": str(host_cache_mib),
+            # Huge pages shorten the copies to the host cache, which block all slots.
+            "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
+        }
+        return EngineCommand(arguments, environment)
 
     async def recognize_server(self) -> bool:
-        return any(model.owned_by == "llamacpp" for model in await self._fetch_models())
+        return await self._has_model_owner("llamacpp")
 
     async def fetch_limits(self) -> EngineLimits:
         config, properties = self._config, await self._fetch_json("/props", _Properties)

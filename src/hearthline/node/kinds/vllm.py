@@ -1,5 +1,7 @@
 """vLLM's OpenAI-compatible server."""
 
+import math
+
 from hearthline.node.gauge import fetch_samples
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.generic import (
@@ -15,6 +17,7 @@ from hearthline.node.kinds.generic import (
 class VllmAdapter(EngineAdapter):
     default_metric = "vllm:num_requests_running"
     hides_prefills = True  # It updates the gauge only after a step.
+    _engine_context_tokens: float = math.inf
 
     def build_command(self, host_cache_mib: int) -> EngineCommand:
         config, (slots, context_tokens) = self._config, self.configured_limits
@@ -33,7 +36,7 @@ class VllmAdapter(EngineAdapter):
         return EngineCommand(arguments, {"VLLM_NO_USAGE_STATS": "1", "HF_HUB_OFFLINE": "1"})
 
     async def recognize_server(self) -> bool:
-        return any(model.owned_by == "vllm" for model in await self._fetch_models())
+        return await self._has_model_owner("vllm")
 
     async def fetch_limits(self) -> EngineLimits:
         """Offer only as many slots as the KV cache holds in full, so that no call is preempted."""
@@ -42,12 +45,16 @@ class VllmAdapter(EngineAdapter):
             raise ValueError(f"it serves {list(models)}, not `model` {self._config.model!r}")
         slots, context_tokens = self.configured_limits
         context_tokens = min(context_tokens, model.max_model_len or context_tokens)
+        self._engine_context_tokens = model.max_model_len or math.inf
         if cache_tokens := await self._fetch_cache_tokens():
             slots = min(slots, max(1, cache_tokens // context_tokens))
         return EngineLimits(slots, context_tokens)
 
     def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
         rename_field(request, "repeat_penalty", "repetition_penalty")
+        rename_field(request, "max_completion_tokens", "max_tokens")
+        if request.get("max_tokens", 0) >= self._engine_context_tokens:
+            del request["max_tokens"]  # vLLM refuses it, although it limits nothing.
         return super().adapt_request(request)
 
     async def _fetch_cache_tokens(self) -> int:

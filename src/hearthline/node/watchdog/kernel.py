@@ -5,8 +5,10 @@ import fcntl
 import os
 import signal
 import time
+from pathlib import Path
 
 _PR_SET_PDEATHSIG = 1
+_PR_SET_DUMPABLE = 4
 _PR_SET_NO_NEW_PRIVS = 38
 _PR_CAP_AMBIENT = 47
 _PR_CAP_AMBIENT_CLEAR_ALL = 4
@@ -68,13 +70,15 @@ class DeathSignal:
 
 
 def confine_child() -> None:
-    """Between fork and exec: end with the parent, and pass none of its capabilities on."""
+    """Between fork and exec: end with the parent, and drop its capabilities and OOM protection."""
     for option, value in (
         (_PR_SET_PDEATHSIG, signal.SIGKILL),
         (_PR_CAP_AMBIENT, _PR_CAP_AMBIENT_CLEAR_ALL),
         (_PR_SET_NO_NEW_PRIVS, 1),
+        (_PR_SET_DUMPABLE, 1),  # A change of user has made /proc/self read-only.
     ):
         _call_libc("prctl", option, *map(ctypes.c_ulong, (value, 0, 0, 0)))
+    Path("/proc/self/oom_score_adj").write_bytes(b"1000")
 
 
 def _call_libc(name: str, *arguments: object) -> None:

@@ -7,12 +7,14 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequen
 
 from hearthline.config import ConfigError
 from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.node.watchdog.enforcer import LOAD_TIMEOUT_S
 from hearthline.testbed.cluster import readiness
 from hearthline.testbed.cluster.configs import ConfigBuilder
 from hearthline.testbed.cluster.deployment import Deployment
 from hearthline.testbed.cluster.entry_points import PRELOADED_MODULES
 from hearthline.testbed.cluster.fork_server import ForkServer
 from hearthline.testbed.cluster.layout import Layout
+from hearthline.testbed.cluster.managed_engines import wait_for_managed_engines
 from hearthline.testbed.cluster.processes import ProcessRole, ProcessSpec, ProcessTable
 from hearthline.testbed.cluster.settings import ClusterSettings
 from hearthline.testbed.cluster.state import StateDirectory
@@ -64,6 +66,7 @@ class Cluster:
     async def wait_until_ready(self) -> None:
         """Wait until every replica votes and every router knows its homes."""
         await self._supervise_wait("journal replicas", self._wait_for_journals())
+        await self._supervise_wait("engines", self._wait_for_managed_engines(), LOAD_TIMEOUT_S)
         await self._supervise_wait("routers", self._wait_for_routers())
 
     async def stop(self) -> None:
@@ -93,6 +96,12 @@ class Cluster:
         configs = map(self.build_journal_config, metro_names)
         await asyncio.gather(*map(readiness.wait_for_journal, configs))
 
+    async def _wait_for_managed_engines(self) -> None:
+        for home in self.layout.homes.values():
+            config = self.configs.build_node_config(home, is_packed=False)
+            if any(engine.is_managed for engine in config.engines):
+                await wait_for_managed_engines(config)
+
     async def _wait_for_routers(self) -> None:
         for metro in self.layout.metros.values():
             if not self.settings.uses_proxies:
@@ -102,10 +111,12 @@ class Cluster:
                 config = self.configs.build_proxy_config(metro, router)
                 await wait_until_proxy_ready(self.settings.policy, config)
 
-    async def _supervise_wait(self, subject: str, wait: Awaitable[None]) -> None:
+    async def _supervise_wait(
+        self, subject: str, wait: Awaitable[None], timeout_s: float = _START_TIMEOUT_S
+    ) -> None:
         """Await `wait`, unless a process ends or the start timeout passes first."""
         loop, task = asyncio.get_running_loop(), asyncio.ensure_future(wait)
-        timeout_s = _START_TIMEOUT_S + _START_TIMEOUT_PER_PROCESS_S * len(self.specs)
+        timeout_s += _START_TIMEOUT_PER_PROCESS_S * len(self.specs)
         router_count = sum(spec.role == "router" for spec in self.specs)
         timeout_s += _START_TIMEOUT_PER_LINK_S * router_count * len(self.layout.homes)
         deadline = loop.time() + timeout_s

@@ -2,7 +2,7 @@
 
 import asyncio
 import signal
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import partial
 
 from hearthline.node.config import NodeConfig
@@ -67,7 +67,7 @@ class RelayedPanelClient:
         self._probe = probe
         self._process = process
 
-    async def watch_budget(self, handle_confirmation: Callable[..., None]) -> None:
+    async def watch_budget(self, handle_confirmation: ConfirmationHandler) -> None:
         self._probe.relay_confirmation = partial(self._process.deliver, handle_confirmation)
         await asyncio.Future()
 
