@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from http import HTTPStatus
 
+from msgspec.structs import replace
+
 from hearthline.testbed.history import Call, CallKind, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.outcomes import ABANDONED_CODE
@@ -135,6 +137,7 @@ class RandomClient:
 async def run_random_clients(cluster: SimulatedCluster, request: Request) -> RequestActivity:
     """Start at the request's arrival time, counted from now."""
     rng = cluster.runtime.rng
+    request = replace(request, is_flex=rng.random() < 0.15)
     idempotency_key = request.label if rng.random() < 0.5 else None
     activity = RequestActivity(request, idempotency_key, is_background=rng.random() < 0.25)
 

@@ -81,7 +81,7 @@ def generate_settings(seed: int) -> SimulationSettings:
     return SimulationSettings(
         token_interval_s=0.2,
         is_exhaustive=True,
-        max_clock_skew_s=rng.choice((0.05, 120.0)),
+        max_clock_skew_s=rng.choice((0.05, 120.0, 6 * 3600.0)),
         drain_timeout_s=rng.choice((0.3, 2.0, 30.0)),
     )
 

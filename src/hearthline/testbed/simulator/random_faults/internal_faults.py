@@ -12,11 +12,13 @@ from hearthline.journal import keys
 from hearthline.journal.store import Result, Transaction
 from hearthline.testbed.history import FaultRecord, ProcessAction
 from hearthline.testbed.simulator.cluster import SimulatedCluster
+from hearthline.testbed.simulator.network import cut_routes
 from hearthline.testbed.simulator.random_faults.generator import DURATION_S, draw_duration_s
 from hearthline.testbed.simulator.scheduler import Process, ProcessState
 
 _DRAIN_POLL_INTERVAL_S = 0.1
 _WRITE_TIMEOUT_S = 3.0
+_CLOCK_STEPS_S = (10, 3 * 3600, 48 * 3600)
 _logger = logging.getLogger(__name__)
 
 
@@ -42,6 +44,8 @@ class InternalFaults:
             self._silence_panel,
             self._crash_engine,
             self._ignore_cancels,
+            self._cut_routes,
+            self._step_clock,
         )
         enabled = self._rng.sample(faults, self._rng.randint(1, 4))
         chosen = self._rng.choices(enabled, k=self._rng.randint(0, 8))
@@ -109,6 +113,23 @@ class InternalFaults:
         for link in list(router.network.links):
             if self._rng.random() < 0.5:
                 link.reset()
+
+    async def _cut_routes(self, duration_s: float) -> None:
+        """Cut a router off from some routers and homes, but not from its journal or clients."""
+        cluster = self._cluster
+        router_id = self._rng.choice(list(cluster.routers))
+        names = [name for name in (*cluster.routers, *cluster.homes) if name != router_id]
+        names = self._rng.sample(names, self._rng.randint(1, len(names)))
+        _logger.info("routes between %s and %s are cut", router_id, names)
+        with cut_routes(cluster.hosts[router_id], [cluster.hosts[name] for name in names]):
+            await asyncio.sleep(duration_s)
+
+    async def _step_clock(self, duration_s: float) -> None:
+        router = self._rng.choice(list(self._cluster.routers.values()))
+        step_s = self._rng.choice(_CLOCK_STEPS_S) * self._rng.uniform(-1, 1)
+        router.clock_offset_s += step_s
+        await asyncio.sleep(duration_s)
+        router.clock_offset_s -= step_s
 
     async def _degrade_store(self, duration_s: float) -> None:
         journal = self._rng.choice(list(self._quotas))

@@ -1,0 +1,246 @@
+"""The request's state machine, without a loop: events in, effects out."""
+
+import random
+
+from hearthline.journal.records import Record
+from hearthline.protocol.events import TokenCounts
+from hearthline.protocol.messages import StopReason
+from hearthline.router import failures
+from hearthline.router.requests import events
+from hearthline.router.requests.retries import MAX_STARTED_ATTEMPTS
+from hearthline.router.requests.state import (
+    CONFIRMATION_TIMEOUT_S,
+    LINK_CLOSED,
+    REQUEST_TIMEOUT_S,
+    SECOND_OPINION_TIMEOUT_S,
+    Phase,
+    RequestState,
+)
+
+COMPLETED = events.Completed([], TokenCounts())
+
+
+def create_state(expires_at_journal_s=REQUEST_TIMEOUT_S, **options):
+    return RequestState(Record("session", 1, None, 0), 0, expires_at_journal_s, **options)
+
+
+def feed_events(state, *request_events, now=0.0):
+    """Return the names of the effects."""
+    return [
+        type(effect).__name__
+        for event in request_events
+        for effect in state.handle_event(event, now)
+    ]
+
+
+def start_request(**options):
+    state = create_state(**options)
+    feed_events(
+        state, events.Submitted(), events.Offered("a", 1), events.GrantSent(), events.Committed(1)
+    )
+    return state
+
+
+def create_loss(reason, **fields):
+    return events.AttemptLost(reason.name.lower(), "the message", reason, **fields)
+
+
+def move_request(state, loss, node_id):
+    """Lose the attempt, and start the next on `node_id` unless the request fails."""
+    feed_events(state, loss)
+    if state.phase is Phase.ABANDONING:
+        feed_events(state, events.Committed(2), events.Offered(node_id, 1), events.Committed(3))
+
+
+def test_commit_overlaps_the_prefill_and_precedes_the_relay():
+    state = create_state()
+    assert feed_events(state, events.Submitted(), events.Offered("a", 1), events.GrantSent()) == [
+        "StartSearch",
+        "SendGrant",
+        "CreateRecord",
+    ]
+    assert feed_events(state, COMPLETED) == []
+    expected = ["AnswerSubmitter", "StartRelay", "CommitOutcome"]
+    assert feed_events(state, events.Committed(1)) == expected
+    assert feed_events(state, events.Committed(2)) == ["PublishOutcome", "Close"]
+
+
+def test_keyed_request_is_committed_before_its_grant():
+    state = create_state(is_keyed=True)
+    assert feed_events(state, events.Offered("a", 1)) == ["CreateRecord"]
+    assert feed_events(state, events.Committed(1)) == ["SendGrant"]
+
+
+def test_moved_request_waits_for_a_node_until_its_total_time_ends():
+    state = start_request()
+    feed_events(state, create_loss(StopReason.RECLAIMED), events.Committed(2))
+    assert feed_events(state, events.Tick(REQUEST_TIMEOUT_S - 1, False), now=1e6) == []
+    feed_events(state, events.Tick(REQUEST_TIMEOUT_S + 1, False), now=1e6)
+    assert state.failure == failures.NO_CAPACITY
+
+
+def test_next_attempt_is_placed_only_after_the_node_has_stopped_the_last():
+    state = start_request()
+    effects = feed_events(state, events.AttemptLost("slow"), events.Committed(2))
+    assert effects == ["DropAttempt", "UpdateRecord", "AnnounceMove", "StopAttempt"]
+    assert feed_events(state, events.AttemptStopped(is_link_lost=True)) == ["Transfer"]
+    assert feed_events(state, events.TransferDeclined()) == ["StartSearch"]
+
+
+def test_only_the_first_power_cut_of_each_home_is_free():
+    state, loss = start_request(), create_loss(StopReason.RECLAIMED)
+    for index in range(20):
+        move_request(state, loss, f"home-{index}")
+    for _ in range(MAX_STARTED_ATTEMPTS):
+        move_request(state, loss, "home-0")
+        assert state.phase is Phase.RUNNING
+    move_request(state, loss, "home-0")
+    assert state.failure.code == "attempts_exhausted"
+
+
+def test_flex_request_is_acknowledged_unplaced_and_preempted_unseen():
+    state = create_state(is_flex=True)
+    effects = feed_events(state, events.Submitted(), events.Committed(1))
+    assert effects == ["CreateRecord", "AnswerSubmitter", "StartSearch"]
+    for _ in range(20):
+        effects = feed_events(state, events.Offered("a", 1), events.Committed(2))
+        assert effects == ["UpdateRecord", "SendGrant"]
+        feed_events(state, create_loss(StopReason.PREEMPTED), events.Committed(3))
+    assert (state.phase, state.record.was_restarted) == (Phase.WAITING, False)
+
+
+def test_flex_request_fails_at_its_deadline_unless_it_has_started():
+    state = create_state(REQUEST_TIMEOUT_S + 600, is_flex=True, is_background=True)
+    feed_events(state, events.Submitted(), events.Committed(1))
+    assert feed_events(state, events.Tick(599, False)) == []
+    feed_events(state, events.Tick(601, False))
+    assert state.failure == failures.NO_CAPACITY
+
+
+def test_forwarded_request_has_no_outcome_before_its_confirmation():
+    state = start_request(needs_confirmation=True)
+    assert feed_events(state, COMPLETED) == []
+    assert feed_events(state, events.ClientSeen()) == ["StartRelay", "CommitOutcome"]
+    assert state.failure is None
+
+
+def test_unconfirmed_request_is_stopped():
+    state = start_request(needs_confirmation=True, is_background=True)
+    feed_events(state, events.Tick(0, False), now=CONFIRMATION_TIMEOUT_S + 1)
+    assert state.failure == failures.NEVER_ACKNOWLEDGED
+    assert "StopAttempt" in feed_events(state, events.Committed(2))
+
+
+def test_second_crash_is_final_also_after_an_adoption():
+    first_owner = start_request()
+    move_request(first_owner, create_loss(StopReason.ENGINE_CRASHED), "b")
+    adopter = RequestState(first_owner.record, 4, REQUEST_TIMEOUT_S)
+    effects = feed_events(adopter, events.Adopted(), create_loss(StopReason.ENGINE_CRASHED))
+    assert effects[-2:] == ["BlameTenant", "CommitOutcome"]
+    assert adopter.failure == failures.ENGINE_CRASHED
+
+
+def test_refusal_needs_two_trusted_nodes():
+    state, refusal = start_request(), create_loss(StopReason.INVALID_REQUEST)
+    move_request(state, refusal, "b")
+    move_request(state, create_loss(StopReason.INVALID_REQUEST, is_node_distrusted=True), "c")
+    assert state.retries.refusing_node_ids == ("a", "b")
+    move_request(state, refusal, "d")
+    assert (state.failure.status, "the message" in state.failure.message) == (400, True)
+
+
+def test_refusal_stands_if_no_second_node_takes_the_request():
+    state = start_request()
+    feed_events(state, create_loss(StopReason.INVALID_REQUEST), events.Committed(2))
+    feed_events(state, events.Tick(0, True), now=SECOND_OPINION_TIMEOUT_S + 1)
+    assert state.failure.code == "invalid_request"
+
+
+class RandomDriver:
+    """Answers effects in random order and with random faults, and checks the invariants."""
+
+    def __init__(self, seed):
+        self.rng = rng = random.Random(seed)
+        names = ("is_keyed", "is_background", "is_flex", "needs_confirmation")
+        self.state = create_state(**{name: rng.random() < 0.3 for name in names})
+        self.possible_events = {"start": [events.Submitted()]}
+        self.now = 0.0
+        self.committed = self.written = self.outcome = None
+        self.granted_attempts = set()
+        self.answers = []
+        self.is_closed = self.is_disowned = False
+
+    def run_step(self):
+        source = self.rng.choice([*self.possible_events, *self.possible_events, "client"])
+        if source == "client" and "start" not in self.possible_events:
+            event = self._draw_client_event()
+        else:
+            event = self.rng.choice(self.possible_events.pop(source, None) or [None])
+        if isinstance(event, events.Committed):
+            self.committed = self.written
+        self.is_disowned |= isinstance(event, events.OwnershipLost)
+        self.now += self.rng.choice((0, 0, 0.1, 3))
+        for effect in self.state.handle_event(event, self.now):
+            assert not self.is_closed
+            self._check_effect(effect)
+
+    def _draw_client_event(self):
+        if "write" in self.possible_events and self.rng.random() < 0.3:
+            return events.WriteStalled(1)
+        rare = (events.ClientLeft(), events.Failed(failures.CANCELLED), events.OwnershipLost())
+        common = (events.ClientSeen(), events.Tick(self.now, False))
+        return self.rng.choice(rare if self.rng.random() < 0.1 else common)
+
+    def _check_effect(self, effect):
+        record, possible = self.state.record, self.possible_events
+        match effect:
+            case events.StartSearch():
+                assert not {"search", "attempt", "stop", "write"} & possible.keys()
+                possible["search"] = [events.Offered(self.rng.choice("abc"), self.now + 1)]
+            case events.CreateRecord() | events.UpdateRecord() | events.CommitOutcome():
+                assert "write" not in possible and not self.outcome
+                assert isinstance(effect, events.CreateRecord) == (self.committed is None)
+                self.written = record
+                possible["write"] = [events.Committed(7, self.rng.random() < 0.5)]
+                if isinstance(effect, events.CommitOutcome):
+                    self.outcome = self.written = effect
+            case events.SendGrant():
+                assert record.attempt not in self.granted_attempts
+                assert self.committed == record or not (self.committed or self.state.is_keyed)
+                self.granted_attempts.add(record.attempt)
+                losses = [*map(create_loss, StopReason), events.AttemptLost(LINK_CLOSED)]
+                possible["attempt"] = [COMPLETED, COMPLETED, events.AttemptLost("slow"), *losses]
+                if effect.has_deadline:
+                    possible["grant"] = [events.GrantSent()]
+            case events.StartRelay():
+                assert self.committed == record and record.node_id and not self.state.is_flex
+            case events.StopAttempt():
+                is_replaced = self.committed is not None and (
+                    self.committed is self.outcome or self.committed.attempt > effect.attempt
+                )
+                assert self.answers[0] or (is_replaced and not self.is_disowned)
+                possible["stop"] = [events.AttemptStopped(False), events.AttemptStopped(True)]
+            case events.Transfer():
+                possible["transfer"] = [events.TransferDeclined()]
+            case events.AnswerSubmitter():
+                assert effect.refusal or self.committed
+                self.answers.append(effect.refusal)
+            case events.PublishOutcome():
+                assert self.committed is self.outcome
+            case events.Close():
+                assert self.is_disowned or self.committed is self.outcome
+                assert self.is_disowned or "write" not in possible
+                self.is_closed = True
+
+
+def test_random_event_orders_keep_the_invariants_and_end():
+    seen_phases = set()
+    for seed in range(3000):
+        driver = RandomDriver(seed)
+        for _ in range(1000):
+            driver.run_step()
+            seen_phases.add(driver.state.phase)
+            if driver.is_closed:
+                break
+        assert (driver.is_closed, len(driver.answers)) == (True, 1), seed
+    assert seen_phases == set(Phase)

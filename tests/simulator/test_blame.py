@@ -1,0 +1,84 @@
+"""A request that crashes engines, and a home that refuses everything, harm nobody else."""
+
+from collections import Counter
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from hearthline.protocol.messages import StopReason
+from hearthline.testbed.outcomes import get_last_call, get_status
+from hearthline.testbed.scenario import Metro
+from hearthline.testbed.simulator.engine import SimulatedEngine
+from tests.support.simulator import METRO, create_cluster, create_request, run_requests
+
+
+def create_bad_request(index, arrival_ms, tenant):
+    request = create_request(index, arrival_ms, 20, 50)
+    return replace(request, label=f"bad{index}", row=replace(request.row, tenant=tenant))
+
+
+def intercept_runs(monkeypatch, handle_run):
+    """`handle_run` returns whether it has dealt with the run. Returns the count of each label."""
+    start_run, run_counts = SimulatedEngine.start_run, Counter()
+
+    def start_intercepted_run(engine, body, connection):
+        label = msgspec.json.decode(body).get("fake_label", "")
+        run_counts[label] += 1
+        if not handle_run(engine, label, connection):
+            start_run(engine, body, connection)
+
+    monkeypatch.setattr(SimulatedEngine, "start_run", start_intercepted_run)
+    return run_counts
+
+
+def split_records(run):
+    assert (run.violations, run.leaks) == ([], {})
+    bad = [record for record in run.history.requests if record.label.startswith("bad")]
+    return bad, [record for record in run.history.requests if record not in bad]
+
+
+@pytest.mark.parametrize("crash_delay_s", [0, 0.25], ids=["in prefill", "in decoding"])
+def test_crashing_requests_fail_alone_and_their_tenant_is_stopped(monkeypatch, crash_delay_s):
+    cluster = create_cluster(metros=(Metro(METRO, nodes=8, routers=3),))
+
+    def crash_engine(engine, label, connection):
+        if label.startswith("bad"):
+            cluster.scheduler.main_process.call_later(crash_delay_s, engine.kill)
+            cluster.scheduler.main_process.call_later(2, engine.start)
+
+    run_counts = intercept_runs(monkeypatch, crash_engine)
+    requests = [create_request(index, 500 * index, 200, 100) for index in range(60)]
+    requests += [create_bad_request(index, 4000 * (index + 1), "other") for index in range(7)]
+    requests.sort(key=lambda request: request.row.arrival_ms)
+    bad, bystanders = split_records(run_requests(cluster, requests))
+    assert {get_status(record) for record in bystanders} == {"completed"}
+    codes = [get_last_call(record).error_code for record in bad]
+    assert codes == ["engine_crashed"] * 3 + ["crash_limit_exceeded"] * 4
+    assert len({record.calls[0].router_id for record in bad}) > 1
+    assert [count for label, count in run_counts.items() if label.startswith("bad")] == [2] * 3
+
+
+@pytest.mark.parametrize("reason", [StopReason.INVALID_REQUEST, StopReason.CONTEXT_OVERFLOW])
+def test_home_that_refuses_everything_fails_no_valid_request(monkeypatch, reason):
+    cluster = create_cluster()
+    broken_home = max(cluster.homes.values(), key=lambda home: home.engines[0].config.slots)
+
+    def refuse_run(engine, label, connection):
+        is_refused = engine in broken_home.engines or label.startswith("bad")
+        if is_refused:
+            connection.refuse(reason, "refused by the test")
+        return is_refused
+
+    run_counts = intercept_runs(monkeypatch, refuse_run)
+    requests = [
+        create_request(index, 200 * index, 20, 50)
+        if index % 20
+        else create_bad_request(index, 200 * index, "tenant")
+        for index in range(1, 200)
+    ]
+    bad, valid = split_records(run_requests(cluster, requests))
+    assert {get_status(record) for record in valid} == {"completed"}
+    assert {get_status(record) for record in bad} == {"failed"}
+    assert max(record.calls[0].ended_at - record.calls[0].started_at for record in bad) < 1
+    assert len(requests) + len(bad) < run_counts.total() < 1.15 * len(requests)
