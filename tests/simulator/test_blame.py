@@ -32,6 +32,17 @@ def intercept_runs(monkeypatch, handle_run):
     return run_counts
 
 
+def report_crash(engine):
+    """Classify the crash as an agent's HTTP client does, which the simulator replaces."""
+    outputs = list(engine.outputs.values())
+    has_prefill = not all(output.record.token_count for output in outputs)
+    for output in outputs:
+        is_bystander = has_prefill and output.record.token_count
+        reason = StopReason.ENGINE_FAILED if is_bystander else StopReason.ENGINE_CRASHED
+        output.connection.refuse(reason, "killed by the test")
+    engine.kill()
+
+
 def split_records(run):
     assert (run.violations, run.leaks) == ([], {})
     bad = [record for record in run.history.requests if record.label.startswith("bad")]
@@ -44,7 +55,7 @@ def test_crashing_requests_fail_alone_and_their_tenant_is_stopped(monkeypatch, c
 
     def crash_engine(engine, label, connection):
         if label.startswith("bad"):
-            cluster.scheduler.main_process.call_later(crash_delay_s, engine.kill)
+            cluster.scheduler.main_process.call_later(crash_delay_s, report_crash, engine)
             cluster.scheduler.main_process.call_later(2, engine.start)
 
     run_counts = intercept_runs(monkeypatch, crash_engine)

@@ -137,7 +137,7 @@ def test_expiry_of_a_refused_request_leaves_the_key_to_its_retry(monkeypatch):
 def test_grant_on_a_link_that_closed_during_the_stall_is_refused(monkeypatch, key):
     """No other router ends the session, so the commit would succeed and the request would move."""
     metros = (Metro(METRO, nodes=4, routers=1),)
-    cluster = create_stalling_cluster(monkeypatch, "before_send", 7, metros=metros)
+    cluster = create_stalling_cluster(monkeypatch, "before_send", 12, metros=metros)
     run, (record,) = run_submissions(cluster, key, 0)
     assert (record.calls[0].error_code, run.history.engine_runs) == ("not_ready", [])
 

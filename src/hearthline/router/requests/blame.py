@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import RequestInfo, Work
+from hearthline.journal.records import Record, RequestInfo, Work
 from hearthline.protocol.messages import StopReason
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.fleet.fleet import Fleet
@@ -63,18 +63,34 @@ class Blame:
         is_blocked = self._admission.get_crash_count(info.tenant, now) > MAX_TENANT_CRASH_COUNT
         return replace(loss, is_tenant_blocked=is_blocked)
 
+    def list_avoided_nodes(
+        self, model: str, record: Record, refusing_ids: Sequence[str]
+    ) -> tuple[str, ...]:
+        """Return the nodes that have failed the request, provided that another could take it.
+
+        A broken engine is idle and so attracts the retry, and one home alone must not be able to
+        use up the attempts or to report both crashes.
+        """
+        history = record.abandoned_attempts
+        node_ids = tuple(lost.node_id or "" for lost in history if lost.cause in _NODE_FAULTS)
+        is_avoidable = node_ids and self._has_usable_node(model, (*node_ids, *refusing_ids))
+        return node_ids if is_avoidable else ()
+
+    def _has_usable_node(self, model: str, excluded_ids: Sequence[str]) -> bool:
+        return any(
+            gpu.info.model == model and gpu.state.allowed_slots and not gpu.is_withheld
+            for node in self._fleet.nodes.values()
+            if node.node_id not in excluded_ids
+            for gpu in node.gpus
+        )
+
     def _record_refusal(
         self, loss: AttemptLost, node: NodeLink, model: str, refusing_ids: Sequence[str], now: float
     ) -> AttemptLost:
         """A trusted node loses no rank, or invalid requests could push the best nodes away."""
         if is_distrusted := node.node_id in self._distrusted_node_ids:
             node.reputation.record_fault(now)
-        has_other_node = any(
-            gpu.info.model == model and gpu.state.allowed_slots
-            for other in self._fleet.nodes.values()
-            if other is not node and other.node_id not in refusing_ids
-            for gpu in other.gpus
-        )
+        has_other_node = self._has_usable_node(model, (node.node_id, *refusing_ids))
         loss = replace(loss, is_node_distrusted=is_distrusted, has_other_node=has_other_node)
         context_tokens = max(gpu.info.context_tokens for gpu in node.gpus)
         pool = self._fleet.get_pool(model)

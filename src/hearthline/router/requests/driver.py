@@ -35,6 +35,8 @@ from hearthline.router.requests.writer import Write
 
 _ADOPTION_LINK_TIMEOUT_S = 2.0
 """A router that has just started or woken may claim a request before its home redials."""
+_AVOIDANCE_INTERVAL_S = 10.0
+"""A search that avoids nodes starts again after this time, since the others may be gone."""
 
 _T = TypeVar("_T")
 _logger = logging.getLogger(__name__)
@@ -69,6 +71,7 @@ class OwnedRequest:
         self._conditions = conditions
         self._pending_events: list[events.RequestEvent] = []
         self._search: Cancellable | None = None
+        self._search_restart_at = math.inf
         self._offer: Reservation | None = None
         self._max_overrun_ms: int | None = None
         self._attempt: Attempt | None = None
@@ -132,6 +135,9 @@ class OwnedRequest:
             self._attempt.relay_events()
         try:
             return await waiter
+        except asyncio.CancelledError:
+            self.handle_event(events.ClientSeen())
+            raise
         finally:
             self.readers.remove_reader(waiter)
             del waiter  # Its exception refers to this frame, which would make a reference cycle.
@@ -139,6 +145,9 @@ class OwnedRequest:
     def handle_tick(self, now: float, tick: events.Tick) -> None:
         if self._adoption_timeout_at < math.inf:
             self._send_adopt(events.SendAdopt(), now)
+        elif now > self._search_restart_at and self._search:
+            self._search.cancel()
+            self._start_search(events.StartSearch(), now)
         elif (attempt := self._attempt) and attempt.ended_at == math.inf:
             status = attempt.stall_detector.check_progress(len(attempt.events), now)
             if status is ProgressStatus.STALLED:
@@ -169,12 +178,15 @@ class OwnedRequest:
     def _start_search(self, effect: events.StartSearch, now: float) -> None:
         demand = self._ticket.demand
         if retries := self.state.retries:
+            refusing_ids, blame = retries.refusing_node_ids, self._dependencies.blame
+            avoided_ids = blame.list_avoided_nodes(self.info.model, self.state.record, refusing_ids)
+            self._search_restart_at = now + _AVOIDANCE_INTERVAL_S if avoided_ids else math.inf
             demand = dataclasses.replace(
                 demand,
                 started_at=demand.started_at if self.info.is_flex else now,
                 priority=Priority.FLEX if self.info.is_flex else Priority.ACCEPTED,
                 min_context_tokens=retries.min_context_tokens,
-                excluded_node_ids=retries.refusing_node_ids,
+                excluded_node_ids=refusing_ids + avoided_ids,
                 is_suspect=bool(retries.crash_count),
             )
         self._search = self._dependencies.placer.start_search(demand, self._handle_offer)
@@ -201,6 +213,7 @@ class OwnedRequest:
         node, get_time = offer.gpu.node, self._dependencies.runtime.get_time
         predicted_at = offer.predict_first_token(now)
         self._attempt = Attempt(node, offer.handle, self, get_time, now, predicted_at)
+        self._attempt.gpu_index = offer.gpu.index
         node.send_grant(
             Grant(
                 offer.handle,
@@ -402,6 +415,8 @@ class OwnedRequest:
         dependencies, history = self._dependencies, self.state.record.abandoned_attempts
         if any(lost.cause == "slow" for lost in history) or len(dependencies.fleet.nodes) < 2:
             return False
+        if self.info.is_flex or b'"tools":' in self._work.prompt.body:
+            return False  # Flex work may wait at its node, and an engine may buffer a tool call.
         return dependencies.hedge_budget.take_hedge()
 
 

@@ -137,7 +137,12 @@ class _Trial:
         return counts
 
     async def _recover(self) -> None:
-        """Restart the engines that a watchdog has killed, as a service manager would."""
+        """Act as the operator after the loss of most disks, and as the engines' service manager."""
+        for journal in self._cluster.journals.values():
+            replicas = journal.replicas.values()
+            if 2 * sum(replica.has_intact_disk for replica in replicas) < len(replicas):
+                for replica in replicas:
+                    replica.has_intact_disk = True
         for _ in range(3):
             await asyncio.sleep(_RECOVERY_S / 3)
             for home in self._cluster.homes.values():
