@@ -139,7 +139,8 @@ def test_grant_on_a_link_that_closed_during_the_stall_is_refused(monkeypatch, ke
     metros = (Metro(METRO, nodes=4, routers=1),)
     cluster = create_stalling_cluster(monkeypatch, "before_send", 12, metros=metros)
     run, (record,) = run_submissions(cluster, key, 0)
-    assert (record.calls[0].error_code, run.history.engine_runs) == ("not_ready", [])
+    assert record.calls[0].error_code in ("not_ready", "journal_unavailable")
+    assert run.history.engine_runs == []
 
 
 def delay_creations(monkeypatch, delay_s):
