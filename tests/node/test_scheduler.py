@@ -53,8 +53,9 @@ async def test_engine_gets_one_prefill_at_a_time_by_due_time(home):
 
 
 @with_home()
-async def test_gpu_holds_one_long_prefill(home):
-    assert [type(home.router.reserve(1000, time_left_ms=60_000)) for _ in "ab"] == [Pull, Decline]
+async def test_second_long_prefill_needs_ample_time(home):
+    replies = [home.router.reserve(1000, time_left_ms=limit) for limit in (5000, 5000, 60_000)]
+    assert [type(reply) for reply in replies] == [Pull, Decline, Pull]
 
 
 @with_home()

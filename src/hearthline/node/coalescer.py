@@ -5,12 +5,13 @@ import math
 from collections.abc import Callable
 from typing import Protocol
 
-from hearthline.protocol import parameters
 from hearthline.protocol.link import Link, Message
 
 NON_STREAMING_DELAY_S = 1.0
 MAX_STREAM_DELAY_S = 0.2
 _MAX_DELAY_RATIO = 4
+_READER_TOKENS_PER_S = 20
+"""Several times a person's reading speed."""
 
 
 class Flushable(Protocol):
@@ -34,7 +35,7 @@ class Coalescer:
 
     def compute_stream_delay_s(self, token_count: int, elapsed_s: float) -> float:
         """Return half of the time that a reader needs for the unread tokens, within the limits."""
-        lead_s = token_count / parameters.READER_TOKENS_PER_S - elapsed_s
+        lead_s = token_count / _READER_TOKENS_PER_S - elapsed_s
         return max(self._min_delay_s, min(lead_s / 2, self._max_delay_s))
 
     def schedule_flush(self, attempt: Flushable, due_at: float) -> None:

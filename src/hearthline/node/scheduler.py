@@ -5,7 +5,7 @@ Engines do not keep the order of their requests, so the agent gives them one pre
 Invariants:
 - The queue is ordered by due time. It includes holds, so each pull is a promise.
 - A job enters the queue only if it, and every job behind it, is predicted to meet its due time.
-- At most one admitted interactive job is long, which means due after its target.
+- A job is long if it is due after its target. A second one must leave ample time for overtaking.
 - Pacing delays a prefill for the streams' sake, but never beyond a granted job's due time.
 """
 
@@ -23,6 +23,8 @@ _INITIAL_CANCEL_TOKENS = 256
 """Half of the batch size with which the node starts its engines."""
 _CALL_LATENCY_S = 0.2
 """Bounds the time that a call needs to reach the engine on a busy machine."""
+_FURTHER_LONG_SAFETY_FACTOR = 3.0
+"""Replaces `SAFETY_FACTOR` for a long job on a GPU that already has one."""
 _MAX_PACING_DEBT_S = 0.5
 """Without this limit, a stream that is slow for another reason would block every prefill."""
 
@@ -63,15 +65,13 @@ class PrefillScheduler:
         """Queue `job` at its first feasible due time, and return the time to its first token."""
         self._detect_cache_miss(now)
         job.due_at = min(job.target_at, job.deadline_at)
-        wait_s = self._try_insert(job, now)
-        if (
-            wait_s is None
-            and job.due_at < job.deadline_at
-            and not any(map(Job.is_long, self.queue))
-        ):
-            job.due_at = job.deadline_at
-            return self._try_insert(job, now)
-        return wait_s
+        wait_s = self._try_insert(job, parameters.SAFETY_FACTOR, now)
+        if wait_s is not None or job.due_at == job.deadline_at:
+            return wait_s
+        job.due_at = job.deadline_at
+        if any(map(Job.is_long, self.queue)):
+            return self._try_insert(job, _FURTHER_LONG_SAFETY_FACTOR, now)
+        return self._try_insert(job, parameters.SAFETY_FACTOR, now)
 
     def predict_granted_s(self, job: Job, now: float) -> float:
         """Return the time to the first token of a queued job, if no other hold is granted."""
@@ -170,12 +170,12 @@ class PrefillScheduler:
         self.running = None
         self.finished_prefill_s += now - self._started_at
 
-    def _try_insert(self, job: Job, now: float) -> float | None:
+    def _try_insert(self, job: Job, factor: float, now: float) -> float | None:
         if now + job.prefill_s > job.due_at:
             return None
         index = sum(other.due_at <= job.due_at for other in self.queue)
         jobs = [*self.queue[:index], job, *self.queue[index:]]
-        waits_s, factor = self._predict_waits_s(jobs, now), parameters.SAFETY_FACTOR
+        waits_s = self._predict_waits_s(jobs, now)
         if now + waits_s[job] > job.due_at or now + factor * waits_s[job] > job.deadline_at:
             return None
         for other in self.queue[index:]:
