@@ -21,6 +21,7 @@ from hearthline.journal.registry_entries import (
     SHARD_COUNT,
     RegistryCache,
     RegistryEntry,
+    format_entry_id,
     get_entry_key,
     get_shard_prefix,
     list_differences,
@@ -83,7 +84,9 @@ class RegistryClient:
 
     def get_condition(self, kind: str, name: str) -> tuple[bytes, int]:
         """Return a transaction's condition that the entry is as this router last read it."""
-        return get_entry_key(kind, name), self.cache.revisions.get((kind, name), ABSENT)
+        return get_entry_key(kind, name), self.cache.revisions.get(
+            format_entry_id(kind, name), ABSENT
+        )
 
     async def refresh(self) -> None:
         """Apply every change that committed before this call. Concurrent calls share one read."""
@@ -137,7 +140,7 @@ class RegistryClient:
 
     def _check_size(self, entries: Sequence[RegistryEntry]) -> None:
         if self.current.count_grants() >= MAX_GRANT_COUNT and any(
-            each.kind in GRANT_KINDS and not self.cache.get_entry(*each.entry_id)
+            each.kind in GRANT_KINDS and not self.cache.get_entry(each.kind, each.name)
             for each in entries
         ):
             raise RegistryError(f"tenants, keys and tokens would exceed {MAX_GRANT_COUNT} entries")
@@ -222,7 +225,7 @@ class RegistryClient:
                     self._needs_repair = True
             for entry in (each for each in known if each.entry_id not in cache.revisions):
                 if entry.version == FORMAT_1_VERSION and not entry.is_revocation:
-                    cache.remove_entry(*entry.entry_id)
+                    cache.remove_entry(entry.kind, entry.name)
                 else:
                     cache.unwritten[entry.entry_id] = entry
             self._scanned_shard_count = end
@@ -260,9 +263,9 @@ class RegistryClient:
         cache.unwritten = {}
         for kind, name, value in list(list_differences(self.current, registry)):
             known = cache.get_entry(kind, name)
-            is_pending = value is None and (kind, name) in previously_unwritten
+            is_pending = value is None and format_entry_id(kind, name) in previously_unwritten
             if known and (known.is_revocation or is_pending):
-                cache.unwritten[kind, name] = known
+                cache.unwritten[known.entry_id] = known
             elif value is None:
                 cache.remove_entry(kind, name)
             else:

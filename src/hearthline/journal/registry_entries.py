@@ -8,7 +8,7 @@ import hashlib
 import typing
 import zlib
 from collections.abc import Callable, Iterable, Iterator, MutableMapping
-from typing import Any, TypeAlias
+from typing import Any
 
 import msgspec
 
@@ -32,9 +32,6 @@ VALUE_TYPES: dict[str, Any] = {
 }
 """By kind, which is the name of a field of `Registry`. A member of a set has the value True."""
 
-EntryId: TypeAlias = tuple[str, str]
-"""A kind and a name."""
-
 
 class RegistryEntry(msgspec.Struct, array_like=True, frozen=True, gc=False):
     kind: str
@@ -55,8 +52,8 @@ class RegistryEntry(msgspec.Struct, array_like=True, frozen=True, gc=False):
         return cls(kind, name, version, msgspec.msgpack.encode(value), is_revocation)
 
     @property
-    def entry_id(self) -> EntryId:
-        return self.kind, self.name
+    def entry_id(self) -> str:
+        return format_entry_id(self.kind, self.name)
 
     @property
     def rank(self) -> tuple[bool, int, bytes]:
@@ -79,6 +76,11 @@ class RegistryEntry(msgspec.Struct, array_like=True, frozen=True, gc=False):
         return None
 
 
+def format_entry_id(kind: str, name: str) -> str:
+    """Unlike a tuple, a string adds no work for the garbage collector."""
+    return f"{kind}/{name}"
+
+
 def get_shard_index(name: str) -> int:
     return zlib.crc32(name.encode()) % SHARD_COUNT
 
@@ -88,7 +90,7 @@ def get_shard_prefix(index: int) -> bytes:
 
 
 def get_entry_key(kind: str, name: str) -> bytes:
-    return get_shard_prefix(get_shard_index(name)) + f"{kind}/{name}".encode()
+    return get_shard_prefix(get_shard_index(name)) + format_entry_id(kind, name).encode()
 
 
 def set_value(registry: Registry, kind: str, name: str, value: object) -> None:
@@ -118,19 +120,19 @@ class RegistryCache:
 
     def __init__(self) -> None:
         self.registry = Registry()
-        self.shards: list[dict[EntryId, RegistryEntry]] = [{} for _ in range(SHARD_COUNT)]
+        self.shards: list[dict[str, RegistryEntry]] = [{} for _ in range(SHARD_COUNT)]
         self.digests = [0] * SHARD_COUNT
         """For each shard, the XOR of its entries' digests."""
-        self.revisions: dict[EntryId, int] = {}
+        self.revisions: dict[str, int] = {}
         """The store revision of each entry's key."""
-        self.unwritten: dict[EntryId, RegistryEntry] = {}
+        self.unwritten: dict[str, RegistryEntry] = {}
         """The entries that the store lacks, or has with a lower rank."""
         self.changed_kinds: set[str] = set()
         self._key_index: list[list[str]] = [[] for _ in range(_KEY_INDEX_SIZE)]
         """The hashes of API keys, by the checksum of their ID and by that of their tenant."""
 
     def get_entry(self, kind: str, name: str) -> RegistryEntry | None:
-        return self.shards[get_shard_index(name)].get((kind, name))
+        return self.shards[get_shard_index(name)].get(format_entry_id(kind, name))
 
     def merge_stored(self, entry: RegistryEntry, revision: int) -> None:
         """Merge an entry that the store had at `revision`."""
@@ -138,14 +140,14 @@ class RegistryCache:
         if revision <= self.revisions.get(entry_id, ABSENT):
             return
         self.revisions[entry_id] = revision
-        if (known := self.get_entry(*entry_id)) and known.rank > entry.rank:
+        if (known := self.get_entry(entry.kind, entry.name)) and known.rank > entry.rank:
             self.unwritten[entry_id] = known
         else:
             self.set_entry(entry)
 
     def merge_remote(self, entry: RegistryEntry) -> bool:
         """Return whether another metro's `entry` applies here. Initial values replace nothing."""
-        known = self.get_entry(*entry.entry_id)
+        known = self.get_entry(entry.kind, entry.name)
         is_change = entry.version > INITIAL_VERSION or entry.is_revocation
         if is_newer := entry.is_replicated and (
             not known or (is_change and entry.rank > known.rank)
@@ -176,7 +178,7 @@ class RegistryCache:
         """Leave no tombstone, as format 1 has none."""
         self.set_entry(RegistryEntry.create(kind, name, FORMAT_1_VERSION, None))
         index = get_shard_index(name)
-        self.digests[index] ^= self.shards[index].pop((kind, name)).compute_digest()
+        self.digests[index] ^= self.shards[index].pop(format_entry_id(kind, name)).compute_digest()
 
     def plan_changes(
         self, modify: Callable[[Registry], object], wall_time: float

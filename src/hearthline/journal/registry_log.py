@@ -87,7 +87,7 @@ async def switch_to_format_2(store: Store, registry: Registry, revision: int, no
     differences = list_differences(Registry(), registry)
     entries = [RegistryEntry.create(k, name, INITIAL_VERSION, v) for k, name, v in differences]
     conditions = [(keys.FORMAT_1_REGISTRY, revision), (keys.REGISTRY_HEAD, ABSENT)]
-    entry_keys = {get_entry_key(*entry.entry_id) for entry in entries}
+    entry_keys = {get_entry_key(entry.kind, entry.name) for entry in entries}
     async for page in read_pages(store, select_prefix(keys.REGISTRY_ENTRY, PAGE_SIZE)):
         if stale_keys := [entry.key for entry in page if entry.key not in entry_keys]:
             await store.transact(Transaction(conditions, deletes=stale_keys, is_bulk=True))
@@ -102,4 +102,6 @@ async def switch_to_format_2(store: Store, registry: Registry, revision: int, no
 
 
 def _encode_entries(entries: Sequence[RegistryEntry]) -> list[tuple[bytes, bytes]]:
-    return [(get_entry_key(*entry.entry_id), encode_value(entry, version=2)) for entry in entries]
+    return [
+        (get_entry_key(entry.kind, entry.name), encode_value(entry, version=2)) for entry in entries
+    ]
