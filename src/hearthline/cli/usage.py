@@ -15,7 +15,7 @@ from hearthline.cli._usage_file import UsageFile, open_usage_file
 from hearthline.cli._usage_totals import GROUP_FIELDS, TOTAL_NAMES, compute_totals, escape_cell
 from hearthline.router.admin.schema import MAX_USAGE_PAGE_RECORDS, Acknowledgement, UsagePage
 
-_PAGES_PER_ACKNOWLEDGEMENT = 10
+_PAGES_PER_ACKNOWLEDGEMENT = 5
 _RESTORE_WARNING = (
     "its journal was restored or replaced. Records that were neither exported nor in the backup "
     "are lost. This file repeats no record, but may repeat those of earlier files"

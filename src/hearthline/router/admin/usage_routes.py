@@ -5,9 +5,13 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from hearthline.journal.records import UsageRecord
-from hearthline.journal.store import Store
-from hearthline.journal.usage_export import UsageReader, discard_usage
+from hearthline.journal.store import Store, StoreUnavailableError
+from hearthline.journal.usage_export import (
+    CursorDeletedError,
+    CursorMismatchError,
+    UsageReader,
+    discard_usage,
+)
 from hearthline.router.admin.schema import (
     MAX_USAGE_PAGE_RECORDS,
     Acknowledgement,
@@ -16,7 +20,7 @@ from hearthline.router.admin.schema import (
 )
 from hearthline.runtime import Runtime
 
-_MAX_PAGE_DURATION_S = 1.0
+_MAX_PAGE_DURATION_S = 2.0
 
 
 class _UsageQuery(msgspec.Struct):
@@ -26,22 +30,29 @@ class _UsageQuery(msgspec.Struct):
 
 
 def list_usage_routes(store: Store, metro: str, runtime: Runtime) -> list[web.RouteDef]:
-    async def get_usage(request: web.Request) -> web.Response:
+    async def get_usage(request: web.Request) -> web.StreamResponse:
+        """Send a `UsagePage` one read at a time, so that reading and sending overlap."""
         query = msgspec.convert(dict(request.query), _UsageQuery, strict=False)
         timeout_at = runtime.get_time() + _MAX_PAGE_DURATION_S
         reader = await UsageReader.open(store, query.cursor)
-        records: list[UsageRecord] = await reader.read_records()
-        while reader.has_more and len(records) < query.limit and runtime.get_time() < timeout_at:
-            records += await reader.read_records()
-        page = UsagePage(
-            metro,
-            records,
-            await reader.read_cursor(),
-            reader.has_more,
-            reader.corrupt_batch_count,
-            reader.was_restored,
-        )
-        return web.json_response(body=msgspec.json.encode(page))
+        records, record_count = await reader.read_records(), 0
+        response = web.StreamResponse(headers={"Content-Type": "application/json"})
+        await response.prepare(request)
+        try:
+            await response.write(b'{"records":[')
+            while True:
+                separator = b"," if records and record_count else b""
+                await response.write(separator + msgspec.json.encode(records)[1:-1])
+                record_count += len(records)
+                is_full = record_count >= query.limit or runtime.get_time() > timeout_at
+                if is_full or not reader.has_more:
+                    break
+                records = await reader.read_records()
+            await response.write_eof(b"]," + await _encode_page_end(reader, metro))
+        except (StoreUnavailableError, CursorDeletedError, CursorMismatchError, ConnectionError):
+            if request.transport:  # After the status, only a truncated body reports an error.
+                request.transport.abort()
+        return response
 
     async def acknowledge_usage(request: web.Request) -> web.Response:
         acknowledgement = msgspec.json.decode(await request.read(), type=Acknowledgement)
@@ -49,3 +60,14 @@ def list_usage_routes(store: Store, metro: str, runtime: Runtime) -> list[web.Ro
         return web.json_response(None)
 
     return [web.get("/usage", get_usage), web.post("/usage/acknowledge", acknowledge_usage)]
+
+
+async def _encode_page_end(reader: UsageReader, metro: str) -> bytes:
+    """Return the JSON of the fields after `records`, without the opening brace."""
+    cursor = await reader.read_cursor()
+    page = UsagePage(
+        metro, [], cursor, reader.has_more, reader.corrupt_batch_count, reader.was_restored
+    )
+    fields = msgspec.structs.asdict(page)
+    del fields["records"]
+    return msgspec.json.encode(fields)[1:]
