@@ -18,13 +18,24 @@ from hearthline.cli._options import state_directory_option
 from hearthline.config import Config, ConfigError, Name, load_config
 from hearthline.journal.config import Url
 from hearthline.journal.registry import Change
-from hearthline.testbed.cluster.description import read_description
 
 _CALL_TIMEOUT_S = 5.0
 _MAX_THREAD_COUNT = 32
 
 _T = TypeVar("_T")
 _Item = TypeVar("_Item")
+
+
+class _LocalRouter(msgspec.Struct):
+    metro: str
+    admin_url: str
+
+
+class _LocalCluster(msgspec.Struct):
+    """The part of `hearthline up`'s `cluster.json` that an operator's command needs."""
+
+    routers: list[_LocalRouter]
+    admin_token: str
 
 
 class MetroAddresses(Config, frozen=True):
@@ -196,7 +207,11 @@ def print_json(value: object) -> None:
 
 
 def _load_cluster(state_directory: Path) -> list[MetroClient]:
-    description = read_description(state_directory)
+    path = state_directory / "cluster.json"
+    try:
+        description = msgspec.json.decode(path.read_bytes(), type=_LocalCluster)
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigError(f"no cluster is running in {state_directory}: {error}") from error
     urls_by_metro: dict[str, list[str]] = {}
     for router in description.routers:
         urls_by_metro.setdefault(router.metro, []).append(router.admin_url)

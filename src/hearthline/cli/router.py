@@ -9,7 +9,6 @@ from hearthline.config import load_config
 from hearthline.process import run_process
 from hearthline.router.config import RouterConfig
 from hearthline.router.main import serve_router
-from hearthline.testbed.peers.sparrow import PLACERS
 
 
 @click.command()
@@ -18,16 +17,10 @@ from hearthline.testbed.peers.sparrow import PLACERS
 @click.option("--api-address", metavar="HOST:PORT", help="Overrides api_address.")
 @click.option("--admin-address", metavar="HOST:PORT", help="Overrides admin_address.")
 @click.option("--link-address", metavar="HOST:PORT", help="Overrides link_address.")
-@click.option(
-    "--policy",
-    type=click.Choice(list(PLACERS)),
-    default="hearthline",
-    help="sparrow is the baseline for benchmarks, and has no deadlines.",
-)
-def command(config_path: Path, policy: str, **overrides: str | None) -> None:
+def command(config_path: Path, **overrides: str | None) -> None:
     """Run one router.
 
     SIGTERM drains it, SIGINT hands its requests over at once, and SIGHUP reloads the file.
     """
     read_config = functools.partial(load_config, config_path, RouterConfig, overrides)
-    run_process(serve_router(read_config, PLACERS[policy]))
+    run_process(serve_router(read_config))

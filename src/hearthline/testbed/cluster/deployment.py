@@ -4,6 +4,7 @@ Routers and replicas are new programs, so that their measured memory is their ow
 processes, of which there may be thousands, share the fork server's imports.
 """
 
+import sys
 from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
@@ -82,7 +83,15 @@ class Deployment:
         else:
             config = self._configs.build_router_config(metro, router)
             path = self._write_config(member_id, "router", config)
-            command = [*HEARTHLINE_COMMAND, "router", "--config", str(path), "--policy", policy]
+            command = [*HEARTHLINE_COMMAND, "router", "--config", str(path)]
+            if policy == "sparrow":
+                command = [
+                    sys.executable,
+                    "-P",
+                    "-m",
+                    "hearthline.testbed.peers.sparrow_router",
+                    str(path),
+                ]
             identity = Identity(Role.ROUTER, member_id, config.metro)
             self._authority.issue_credentials(config.credentials_directory, identity)
             if directory := config.journal.credentials_directory:
