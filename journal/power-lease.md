@@ -8,7 +8,7 @@ use means more restarted streams. The measured stop times are in [docs/homes.md]
 
 ## One rule
 
-Each answer of the panel leases its watts for 2.5 s from when it was asked for. New work must fit the
+Each answer of the panel leases its watts for 2.75 s from when it was asked for. New work must fit the
 newest lease, and running work any unexpired one.
 
 | Option | Why not |
@@ -18,10 +18,8 @@ newest lease, and running work any unexpired one.
 | Count from when the answer is read | An agent that wakes from a pause would take an old answer for a new lease |
 | Stop everything at the notice | It restarts the streams that would have finished in 2 s |
 
-The agent and the watchdog poll at different instants, up to 0.25 s apart. With equal leases the watchdog
-could act before the agent on an ordinary reclaim. So the agent cancels 0.25 s before the lease ends and
-the watchdog waits 0.2 s beyond it. In the worst phase the engine has 0.2 s to obey, and the signal comes
-2.85 s after the cut, including 0.15 s for the gauge. These are computed bounds.
+At first agent and watchdog both polled. Their skew cost streams 0.25 s of the notice, and a panel that serves one connection
+starved the watchdog, which suspended an engine while the agent saw a full lease. Now the watchdog alone polls, and relays each answer.
 
 ## Knowing that an engine has stopped
 
@@ -68,6 +66,23 @@ A wrong guess: that all 14 duplicates of that run came from the watchdog's `SIGC
 runs after the change, 27 duplicates remained, none on a reachable home and none after that signal. 15 were on
 engines that ignore cancels in a frozen home that thawed with its power on, and 12 ran before the
 suspension in a home whose agent was paused, killed or partitioned.
+
+## A watchdog that hangs or dies
+
+| Option | Verdict |
+|---|---|
+| The agent signals in its place | Both can be paused |
+| A kernel timer kills the watchdog, and `PR_SET_PDEATHSIG` the engine | It misses an engine that is no child, and workers such as Ollama's runner. Every pause of a home would cost a reload |
+| A third process that polls and signals | It can be paused too |
+| **A kernel timer kills a small process, whose pipe then sends `SIGSTOP` (`F_SETSIG`) to the engine's group** | Chosen. It costs 13 MB for each engine. With agent and watchdog paused, a real llama-server stopped after 2.60 s and Ollama with its runner after 2.65 s (one run each, load 52 on 32 cores) |
+
+## A cancelled prefill that no gauge shows
+
+| Option | Verdict |
+|---|---|
+| The engine's CPU time | A starved engine looks idle, and a polling one busy. Not built |
+| Never cancel before the first token | Used for Ollama, which computes the whole prompt anyway. On vLLM it would turn one step into a whole prefill |
+| **Assume one busy slot for 120 s** | Chosen. It matters only when the lease covers no work on that GPU, where a needless `SIGSTOP` costs nothing |
 
 ## What failed
 

@@ -80,7 +80,7 @@ async def test_unusable_usage_is_replaced_by_own_counts(home, usage):
     home.engine.calls[0].finish(usage)
     (finish,) = home.router.get_messages(handle, Finish)
     expected = {"prompt_tokens": 10, "completion_tokens": 3, "total_tokens": 13}
-    assert json.loads(finish.usage) == expected
+    assert json.loads(finish.usage) == expected | {"prompt_tokens_details": {"cached_tokens": 0}}
 
 
 @with_home()

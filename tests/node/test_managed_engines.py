@@ -88,8 +88,14 @@ def test_status_500_for_a_clients_mistake_becomes_400_and_withholds_nothing(home
     assert completions.create(model=f"mock-{kind}", messages=[{"role": "user", "content": "Hi"}])
 
 
+def test_cached_tokens_count_only_what_the_same_tenant_has_sent(homes):
+    home, prompt = homes["llama-server"], "cached " * 500
+    usages = [home.create_chat(prompt, home.create_client(index)).usage for index in (0, 1, 0)]
+    assert [usage.prompt_tokens_details.cached_tokens for usage in usages] == [0, 0, 384]
+
+
 def test_silence_while_a_tool_call_is_buffered_is_no_stall(homes):
-    assert homes["ollama"].create_chat("buffer", tools=TOOLS).choices[0].finish_reason == "stop"
+    assert homes["ollama"].create_chat("buffer", tools=TOOLS).hearthline["attempt"] == 1
 
 
 def test_lease_holds_for_hidden_prefills_and_while_our_processes_are_paused(homes):
@@ -126,13 +132,13 @@ def test_crashed_engine_is_restarted_and_status_names_the_cause_of_a_failed_star
     wait_until(lambda: "CUDA" in (home.read_gpu_status().unavailable_reason or ""))
     result = run_hearthline("node", "status", "--config", home.config_path)
     program.write_text(script)
+    assert result.returncode == 1
     assert "exited with status 3: error: no CUDA device" in result.stdout
     assert all(map(has_exited, processes))
     home.wait_until_available()
     assert home.create_chat("Hello")
 
 
-@pytest.mark.xfail(reason="the router does not limit crashes yet")
 def test_request_that_crashes_engines_runs_at_most_twice(homes):
     home = homes["llama-server"]
     start_count = home.count_engine_starts()

@@ -16,7 +16,6 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 KIND, ARGUMENTS = sys.argv[1], sys.argv[2:]
 MODEL = f"mock-{KIND}"
 CONTEXT_TOKENS = 4096
-USAGE = {"prompt_tokens": 10, "completion_tokens": 1}
 PAGES = {
     "llama-server": {
         "/health": {},
@@ -53,6 +52,8 @@ class Handler(BaseHTTPRequestHandler):
         if self.path in PAGES:
             return self.do_GET()
         prompt = request["messages"][-1]["content"]
+        details = {"prompt_tokens_details": {"cached_tokens": prompt.count("cached")}}
+        self.usage = {"prompt_tokens": len(prompt.split()), "completion_tokens": 1} | details
         if prompt == "crash":
             os.kill(os.getpid(), signal.SIGKILL)
         if prompt == "template error":
@@ -81,7 +82,7 @@ class Handler(BaseHTTPRequestHandler):
             line = json.dumps({"message": {"content": text}} | (end if finish_reason else {}))
         else:
             choice = {"index": 0, "delta": {"content": text}, "finish_reason": finish_reason}
-            line = f"data: {json.dumps({'choices': [choice], 'usage': USAGE})}\n"
+            line = f"data: {json.dumps({'choices': [choice], 'usage': self.usage})}\n"
         self.wfile.write(f"{line}\n".encode())
 
     def log_message(self, *arguments):

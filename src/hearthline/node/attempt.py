@@ -15,7 +15,7 @@ from hearthline.node.interfaces import EngineCall, JsonObject
 from hearthline.node.ledger import Reservation, Route
 from hearthline.node.output import Output, OutputTooLargeError
 from hearthline.node.time_budget import NOTICE_S, STOP_TIMEOUT_S
-from hearthline.node.usage import build_usage, limit_cached_tokens
+from hearthline.node.usage import build_usage
 from hearthline.protocol.link import Link, Message
 from hearthline.protocol.messages import Events, Finish, Grant, Stopped, StopReason
 from hearthline.runtime import Runtime
@@ -190,18 +190,15 @@ class Attempt:
         gpu, job, now = self.gpu, self.job, self._get_time()
         if job.first_output is None:
             gpu.record_output(job, 0, now)
-        counts = build_usage(usage, job.prompt_tokens, job.token_count)
-        self._usage, self._body, self.finished_at = counts.json, b"", now
-        if job.call_count > 1:
-            self._usage = limit_cached_tokens(
-                counts, job.match.cached_tokens / max(1, job.prompt_tokens)
-            )
+        report = build_usage(usage, job.prompt_tokens, job.token_count)
+        self._usage = report.encode_report(job.match.token_count / max(1, job.prompt_tokens))
+        counts, self._body, self.finished_at = report.counts, b"", now
         self._end_job(State.FINISHED)
         self.send_updates()
         gpu.record_success()
         is_buffered = counts.completion_tokens > _MAX_TOKENS_PER_EVENT * (job.token_count + 1)
         job.is_distorted |= is_buffered
-        gpu.learn_prefill(job, counts.prompt_tokens, counts.cached_share)
+        gpu.learn_prefill(job, counts.prompt_tokens, report.cached_share)
         if not is_buffered:
             gpu.learn_decode(job, counts.completion_tokens)
 
