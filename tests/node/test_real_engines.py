@@ -120,7 +120,7 @@ def test_reply_does_not_show_another_tenants_prompt(home):
     client = home.create_client(tenant_index=1)
     replies = [
         home.create_chat(f"{preamble}My account number is {guess}", client, max_tokens=1)
-        for guess in ("7391", "0000", "7300", "7391")
+        for guess in ("7390", "0000", "7300", "7391")
     ]
     cached_counts = [reply.usage.prompt_tokens_details.cached_tokens for reply in replies]
     assert cached_counts[0] == 0
