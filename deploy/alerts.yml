@@ -103,6 +103,16 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Over 15% of the homes in {{ $labels.metro }} are gone or gray"}
 
+      - alert: HomeQuarantined
+        expr: max(hearthline_quarantined_homes) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A home failed an audit; run `hearthline home quarantined`"}
+
+      - alert: AuditsImpaired
+        expr: max by (metro) (hearthline_impaired_audits) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A model's canaries or tokenizer do not work in {{ $labels.metro }}; see the routers' logs"}
+
       - alert: RouterCpuHigh
         expr: rate(hearthline_process_cpu_seconds_total[5m]) > 0.7
         for: 10m

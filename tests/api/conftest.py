@@ -1,11 +1,15 @@
+import asyncio
+
 import aiohttp
 import openai
 import pytest
-from aiohttp import web
 
-from hearthline.router.api import create_application
+from hearthline.journal.state import JournalState
+from hearthline.router.api.server import ApiServer
+from hearthline.router.catalogue import Catalogue
+from hearthline.router.fleet.fleet import Fleet
 from hearthline.runtime import Runtime
-from tests.support.api import API_KEY, ScriptedService
+from tests.support.api import API_KEY, MAX_CONNECTION_COUNT, MAX_HELD_BYTES, ScriptedService
 
 
 @pytest.fixture
@@ -14,14 +18,24 @@ def service():
 
 
 @pytest.fixture
-async def port(service):
-    runner = web.AppRunner(
-        create_application(service, Runtime()), handler_cancellation=True, shutdown_timeout=0.1
-    )
-    await runner.setup()
-    await web.TCPSite(runner, "127.0.0.1", 0).start()
-    yield runner.addresses[0][1]
-    await runner.cleanup()
+async def api_server(service):
+    runtime = Runtime()
+    catalogue = Catalogue(Fleet("metro", runtime, prefix_affinity=True), JournalState())
+    server = ApiServer(service, catalogue, runtime, MAX_CONNECTION_COUNT, MAX_HELD_BYTES)
+    await server.start()
+    yield server
+    await server.stop()
+
+
+@pytest.fixture
+async def port(api_server):
+    loop = asyncio.get_running_loop()
+    listener = await loop.create_server(api_server.create_connection, "127.0.0.1", 0)
+    yield listener.sockets[0].getsockname()[1]
+    listener.close()
+    for connection in api_server.accounts.list_connections():
+        connection.abort()
+    await asyncio.sleep(0)
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ import random
 
 import pytest
 
-from hearthline.router.api import inputs
+from hearthline.router.api import connection
 from hearthline.router.api.inputs import MAX_BODY_BYTES
 from tests.support.api import API_KEY, MESSAGES, MODEL
 
@@ -139,7 +139,7 @@ async def test_malformed_header_is_refused_and_its_key_is_not_logged(port, caplo
 
 
 async def test_body_that_never_arrives_is_a_408(port, monkeypatch):
-    monkeypatch.setattr(inputs, "BODY_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(connection, "INPUT_TIMEOUT_S", 0.05)
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
     headers = f"Host: test\r\nAuthorization: Bearer {API_KEY}\r\nContent-Length: 9"
     writer.write(f"POST {CHAT} HTTP/1.1\r\n{headers}\r\n\r\n{{".encode())

@@ -15,6 +15,9 @@ from hearthline.router.requests.interfaces import Cursor, Sink, Submission
 from hearthline.router.requests.readers import write_new_events
 
 API_KEY = "test-key"
+OTHER_API_KEY = "other-key"
+MAX_CONNECTION_COUNT = 100
+MAX_HELD_BYTES = 128 << 20
 MODEL = "test-model"
 REQUEST_ID = "req_1"
 MESSAGES = [{"role": "user", "content": "Hello"}]
@@ -74,7 +77,9 @@ class ScriptedService:
     """Raised by `follow` and `fetch` in place of the outcome."""
     failure: Failure | None = None
     """The outcome, if it is not a completion."""
+    header_refusal: Failure | None = None
     is_ready: bool = True
+    is_draining: bool = False
     is_finished: asyncio.Event = field(default_factory=asyncio.Event)
     is_waiting: asyncio.Event = field(default_factory=asyncio.Event)
     is_abandoned: asyncio.Event = field(default_factory=asyncio.Event)
@@ -85,12 +90,18 @@ class ScriptedService:
         self.is_finished.set()
 
     def authenticate(self, api_key: str) -> str:
-        if api_key != API_KEY:
+        if api_key not in (API_KEY, OTHER_API_KEY):
             raise RequestError(failures.INVALID_API_KEY)
-        return "tenant"
+        return "tenant" if api_key == API_KEY else "other"
 
-    def list_models(self) -> list[str]:
-        return [MODEL]
+    def check_headers(self, tenant: str, content_length: int, **flags: bool) -> Failure | None:
+        return self.header_refusal
+
+    def count_refusal(self, failure: Failure) -> None:
+        pass
+
+    def get_rate_limit_headers(self, tenant: str) -> dict[str, str]:
+        return {"x-ratelimit-limit-requests": "60"} if tenant == "tenant" else {}
 
     async def submit(self, submission: Submission) -> "ScriptedHandle":
         if self.refusal:

@@ -66,7 +66,7 @@ class _Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        script = self.server.scripts[request["fake_label"]]
+        script = self.server.scripts[request.get("fake_label")]
         reply = script.replies[min(len(script.requests), len(script.replies) - 1)]
         script.requests.append(request)
         self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

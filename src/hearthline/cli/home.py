@@ -1,6 +1,7 @@
 """`hearthline home`."""
 
 import asyncio
+import datetime
 import secrets
 import ssl
 import sys
@@ -11,7 +12,8 @@ import click
 from hearthline.cli import _admin
 from hearthline.cli._admin import MetroClient
 from hearthline.config import load_config
-from hearthline.journal.registry import AddToken, DrainHome, RevokeHome
+from hearthline.journal.models import Quarantine
+from hearthline.journal.registry import AddToken, DrainHome, ReleaseHome, RevokeHome
 from hearthline.node.config import NodeConfig
 from hearthline.node.enrolment import enrol_home
 from hearthline.protocol.credentials import hash_secret
@@ -89,6 +91,37 @@ def undrain_home(metros: list[MetroClient], node_id: str, force: bool) -> None:
     """Send a drained home work again."""
     change = load_config(None, DrainHome, {"node_id": node_id, "is_drained": False})
     _change_home(metros, change, force)
+
+
+@command.command("quarantined")
+@_admin.metro_options
+def list_quarantines(metros: list[MetroClient]) -> None:
+    """Show the homes that failed an audit, and why."""
+    _admin.fetch_from_metros(metros, "/quarantines", dict[str, Quarantine], _print_quarantines)
+
+
+@command.command("release")
+@click.argument("node_id")
+@_admin.metro_options
+def release_home(metros: list[MetroClient], node_id: str) -> None:
+    """End a home's quarantine. It gets work again once it passes an audit."""
+
+    def is_quarantined(metro: MetroClient) -> bool:
+        return node_id in metro.call_any_router("/quarantines", dict[str, Quarantine])
+
+    if not any(result for _, result in _admin.call_concurrently(is_quarantined, metros)):
+        raise _admin.AdminError(f"{node_id} is not quarantined; see `hearthline home quarantined`")
+    _admin.apply_change(metros, load_config(None, ReleaseHome, {"node_id": node_id}))
+
+
+def _print_quarantines(quarantines_by_metro: dict[str, dict[str, Quarantine]]) -> None:
+    """Each home is listed once, although every metro has its entry."""
+    by_home = {key: value for item in quarantines_by_metro.values() for key, value in item.items()}
+    rows: list[tuple[object, ...]] = [("HOME", "SINCE", "REASON")]
+    for node_id, quarantine in sorted(by_home.items()):
+        since = datetime.datetime.fromtimestamp(int(quarantine.quarantined_at), datetime.UTC)
+        rows.append((node_id, since.isoformat(), quarantine.reason))
+    _admin.print_table(rows)
 
 
 def _change_home(metros: list[MetroClient], change: RevokeHome | DrainHome, force: bool) -> None:

@@ -15,8 +15,10 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.config import Name, SecretHash
+from hearthline.journal.models import Model, Quarantine
 from hearthline.journal.records import Stored
 from hearthline.journal.routing import TABLE_ENTRY, ForwardingTable
+from hearthline.protocol.engine_request import ModelName
 from hearthline.protocol.link import Identity
 
 GRANT_KINDS = ("tenants", "api_keys", "tokens")
@@ -71,6 +73,8 @@ class Registry(msgspec.Struct, omit_defaults=True):
     """By hash."""
     revoked_homes: set[str] = set()
     drained_homes: set[str] = set()
+    quarantined_homes: dict[str, Quarantine] = {}
+    models: dict[str, Model] = {}
     homes: dict[str, HomeCertificate] = {}
     forwarding: dict[str, ForwardingTable] = {}
     settled_metros: dict[str, str] = {}
@@ -202,6 +206,7 @@ class RevokeHome(_Change, frozen=True):
 
     def apply(self, registry: Registry, now: float) -> None:
         registry.revoked_homes.add(self.node_id)
+        registry.quarantined_homes.pop(self.node_id, None)
         registry.drained_homes.discard(self.node_id)
 
 
@@ -224,6 +229,25 @@ class MergeForwardingTable(_Change, frozen=True):
         registry.merge_forwarding_table(self.table)
 
 
+class ReleaseHome(_Change, frozen=True):
+    node_id: Name
+
+    def apply(self, registry: Registry, now: float) -> None:
+        registry.quarantined_homes.pop(self.node_id, None)
+
+
+class SetModel(_Change, frozen=True):
+    name: ModelName
+    model: Model
+    claimed_names: tuple[ModelName, ...] = ()
+    """The models that were served without a catalogue, and must stay served."""
+
+    def apply(self, registry: Registry, now: float) -> None:
+        for name in self.claimed_names:
+            registry.models.setdefault(name, Model())
+        registry.models[self.name] = self.model
+
+
 Change: TypeAlias = (
     CreateTenant
     | UpdateTenant
@@ -232,5 +256,7 @@ Change: TypeAlias = (
     | AddToken
     | RevokeHome
     | DrainHome
+    | ReleaseHome
+    | SetModel
     | MergeForwardingTable
 )

@@ -5,9 +5,11 @@ from typing import Annotated
 
 import msgspec
 
-from hearthline.config import Address, Config, Name, PositiveFloat, SecretHash
+from hearthline.config import Address, Config, Name, PositiveFloat, PositiveInt, SecretHash
 from hearthline.journal.config import JournalConfig
+from hearthline.journal.models import Model
 from hearthline.protocol.addresses import check_addresses, split_address
+from hearthline.protocol.engine_request import ModelName
 
 
 class TenantConfig(Config, frozen=True):
@@ -20,6 +22,10 @@ class TenantConfig(Config, frozen=True):
     """Relative share of an overloaded fleet."""
     requests_per_s: PositiveFloat | None = None
     """Rate limit in one metro."""
+
+
+class ModelConfig(Model, frozen=True, forbid_unknown_fields=True):
+    pass
 
 
 class MetroConfig(Config, frozen=True):
@@ -61,6 +67,11 @@ class RouterConfig(Config, frozen=True):
     enrolment: EnrolmentConfig | None = None
     tenants: tuple[TenantConfig, ...] = ()
     metros: tuple[MetroConfig, ...] = ()
+    models: dict[ModelName, ModelConfig] = msgspec.field(default_factory=dict)
+    """Entries of the catalogue. One with the same name in the registry overrides each."""
+    api_connection_limit: PositiveInt = 10_000
+    api_memory_limit_mib: Annotated[int, msgspec.Meta(ge=128)] = 256
+    """For the bodies and outcomes of the calls in progress."""
     drain_timeout_s: PositiveFloat = 3600.0
     """After SIGTERM, how long connected streams may run before other routers adopt them."""
     prefix_affinity: bool = True

@@ -20,6 +20,10 @@ from hearthline.router.admission.readiness import Readiness
 from hearthline.router.admission.saturation import CommitLag
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.admission.tickets import Holdings
+from hearthline.router.audit.auditor import Auditor
+from hearthline.router.audit.examiner import Examiner
+from hearthline.router.audit.quarantines import Quarantines
+from hearthline.router.catalogue import Catalogue
 from hearthline.router.cluster.home_certificates import record_certificates
 from hearthline.router.cluster.journal_maintenance import JournalMaintenance
 from hearthline.router.cluster.load_exchange import send_counters
@@ -84,6 +88,11 @@ class Router:
             runtime.rng,
             sheds_load=self.placer.sheds_load,
         )
+        self.catalogue = Catalogue(fleet, membership.journal_state)
+        examiner = Examiner(config.metro, runtime, self.placer)
+        self.auditor = Auditor(
+            runtime, fleet, membership, self.catalogue, examiner, Quarantines(fleet, self.registry)
+        )
         dependencies = Dependencies(
             runtime,
             self._journal,
@@ -98,6 +107,7 @@ class Router:
             self.metrics,
             functools.partial(transfer_request, runtime, membership, self._peers),
         )
+        dependencies.blame.completion_observers.append(self.auditor.sample_completion)
         self.requests = requests = RequestTable(config.metro, dependencies)
         self._recovery = recovery = Recovery(config.metro, dependencies, requests)
         self._resolver = Resolver(
@@ -114,9 +124,11 @@ class Router:
             self.config,
             tenants=config.tenants,
             metros=config.metros,
+            models=config.models,
             admin_token_hashes=config.admin_token_hashes,
         )
         self.registry.add_seeds(config.tenants)
+        self._update_catalogue()
         self._resolver.metro_addresses = {m.name: m.link_addresses for m in config.metros}
         self._replication.metro_addresses = self._resolver.metro_addresses
         self._publish_directory()
@@ -128,6 +140,7 @@ class Router:
             self._replication.run(),
             self.membership.run(),
             self._recovery.run(),
+            self.auditor.run(),
             JournalMaintenance(
                 self.config.metro,
                 self.runtime,
@@ -225,6 +238,12 @@ class Router:
         self.tenants.apply_registry(self.registry.current)
         if not changed_kinds.issubset(GRANT_KINDS):
             self.homes.apply_registry(self.registry.current)
+            self._update_catalogue()
+
+    def _update_catalogue(self) -> None:
+        self.catalogue.set_entries({**self.config.models, **self.registry.current.models})
+        if self.registry.is_loaded:
+            self.auditor.apply_changes()
 
     def _handle_session_end(self) -> None:
         self.requests.disown_requests()

@@ -20,8 +20,8 @@ from hearthline.protocol.sliced_reader import SlicedReader
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.admin.enrolment import create_enrolment_server
-from hearthline.router.api import create_application
 from hearthline.router.api.errors import is_safe_to_log
+from hearthline.router.api.server import ApiServer
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.memory import manage_garbage
@@ -52,8 +52,7 @@ async def serve_router(
             stack.push_async_callback(store.close)
             router = Router(config, runtime, store, network, create_placer)
             router.metrics.registry.register(create_replica_collector(store))
-            api = create_application(router.service, runtime)
-            await _serve_http(stack, api, config.api_address, _create_api_context(config))
+            await _serve_api(stack, router)
             await _serve_http(stack, create_admin_application(router), config.admin_address, None)
             if config.enrolment:
                 enrolment, ssl_context = create_enrolment_server(router, config.enrolment)
@@ -104,6 +103,17 @@ def _create_api_context(config: RouterConfig) -> ssl.SSLContext | None:
         paths = f"{config.api_certificate_path} and {config.api_key_path}"
         raise ConfigError(f"cannot load the API's certificate from {paths}: {error}") from error
     return context
+
+
+async def _serve_api(stack: contextlib.AsyncExitStack, router: Router) -> None:
+    config = router.config
+    limits = config.api_connection_limit, config.api_memory_limit_mib << 20
+    server = ApiServer(router.service, router.catalogue, router.runtime, *limits)
+    await server.start()
+    listener = Listener(config.api_address, server.create_connection, _create_api_context(config))
+    stack.push_async_callback(abort_transports, listener.transports)
+    stack.push_async_callback(server.stop)
+    stack.callback(listener.close)
 
 
 async def _serve_http(

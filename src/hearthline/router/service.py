@@ -59,8 +59,9 @@ class RouterService:
         except RequestError as error:
             raise failures.create_client_error(error.failure, self._runtime.add_jitter) from None
 
-    def list_models(self) -> list[str]:
-        return self._fleet.list_models()
+    @property
+    def is_draining(self) -> bool:
+        return self._readiness.is_withdrawn
 
     def check_headers(
         self, tenant: str, byte_count: int, *, is_retry: bool = False, is_keyed: bool = False
@@ -74,6 +75,9 @@ class RouterService:
             return None  # It may repeat an accepted request, which only its body can show.
         self._metrics.refusals.labels(failure.code).inc()
         return failure
+
+    def count_refusal(self, failure: Failure) -> None:
+        self._metrics.refusals.labels(failure.code).inc()
 
     def get_rate_limit_headers(self, tenant: str) -> dict[str, str]:
         return self._admission.get_rate_limit_headers(tenant, self._runtime.get_time())

@@ -5,11 +5,24 @@ Real and simulated clusters both start from these, so that their results are com
 
 import random
 import zlib
+from typing import get_args
 
+from hearthline.journal.models import Canary, Capability
 from hearthline.node.config import EngineConfig
+from hearthline.router.config import ModelConfig
 from hearthline.testbed.fake_engine.config import MODEL, EngineModel, FakeEngineConfig
 from hearthline.testbed.plan import Home
 from hearthline.testbed.scenario import GpuClass, Scenario
+
+
+def build_catalogue(scenario: Scenario) -> dict[str, ModelConfig]:
+    canary = Canary("Describe the tides.", pattern=r"^\w+\.0 \w+\.1 ")
+    model = ModelConfig(
+        capabilities=tuple(name for name in get_args(Capability) if name != "reasoning"),
+        allowed_fields=("fake_*",),
+        canaries=(canary,) if scenario.audits else (),
+    )
+    return {MODEL: model}
 
 
 def build_agent_engine_config(scenario: Scenario, gpu: GpuClass, url: str) -> EngineConfig:

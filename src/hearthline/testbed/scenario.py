@@ -216,6 +216,8 @@ class Scenario(Config, frozen=True, kw_only=True):
     engines: Engines = msgspec.field(default_factory=Engines)
     journal: Journal = msgspec.field(default_factory=Journal)
     prefix_affinity: bool = True
+    audits: bool = False
+    """Gives the fake model a canary that checks the form of its random text."""
     coalesce_ms: NonNegative = 50.0
     tenants: tuple[Tenant, ...] = ()
     clients: Clients = msgspec.field(default_factory=Clients)

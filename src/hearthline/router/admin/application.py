@@ -17,9 +17,11 @@ from hearthline.router.admin.access import create_access_middleware
 from hearthline.router.admin.history import read_history
 from hearthline.router.admin.monitor import Monitor
 from hearthline.router.admin.usage_routes import list_usage_routes
+from hearthline.router.audit.collector import AuditCollector
 from hearthline.router.core import Router
 
-_MAX_BODY_BYTES = 4096
+_MAX_BODY_BYTES = 512 << 10
+"""The largest change is a model with its canaries."""
 _DASHBOARD_FILES = {
     "/": ("dashboard.html", "text/html"),
     "/dashboard.css": ("dashboard.css", "text/css"),
@@ -52,6 +54,7 @@ class _Endpoints:
         self._monitor = Monitor(router)
         registry = router.metrics.registry
         registry.register(self._monitor)
+        registry.register(AuditCollector(router.auditor))
         ProcessCollector(namespace="hearthline", registry=registry)
         self._render_metrics = make_aiohttp_handler(registry)
         self._authority_pem = (router.config.credentials_directory / AUTHORITY_FILE).read_text()
@@ -62,6 +65,8 @@ class _Endpoints:
             web.get("/status", self._get_readiness),
             web.get("/metrics", self._get_metrics),
             web.get("/overview", self._get_overview),
+            web.get("/models", self._get_models),
+            web.get("/quarantines", self._get_quarantines),
             web.get("/authority", self._get_authority),
             web.get("/registry", self._get_registry),
             web.post("/registry", self._change_registry),
@@ -80,6 +85,14 @@ class _Endpoints:
     async def _get_overview(self, request: web.Request) -> web.Response:
         await self._monitor.sample_journal()
         return _create_response(self._monitor.describe_router())
+
+    async def _get_models(self, request: web.Request) -> web.Response:
+        await self._router.registry.refresh()
+        return _create_response(self._router.catalogue.list_models())
+
+    async def _get_quarantines(self, request: web.Request) -> web.Response:
+        await self._router.registry.refresh()
+        return _create_response(self._router.auditor.quarantines.by_home)
 
     async def _get_authority(self, request: web.Request) -> web.Response:
         return _create_response(self._authority_pem)

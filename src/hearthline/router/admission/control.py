@@ -24,6 +24,14 @@ _CERTAIN_OVERFLOW_RATIO = 2
 """A prompt estimated at this many contexts is refused at once. Below it, an engine decides."""
 
 
+def check_context(token_count: int, context_tokens: int) -> Failure | None:
+    if token_count <= _CERTAIN_OVERFLOW_RATIO * context_tokens:
+        return None
+    return failures.describe_context_overflow(
+        f"The prompt has about {token_count} tokens, and the largest context is {context_tokens}."
+    )
+
+
 class AdmissionControl:
     def __init__(
         self,
@@ -140,12 +148,7 @@ class AdmissionControl:
             if models and model not in models:
                 return failures.describe_unknown_model(model, models)
             return failures.FLEET_BUSY
-        if token_count > _CERTAIN_OVERFLOW_RATIO * pool.max_context_tokens:
-            return failures.describe_context_overflow(
-                f"The prompt has about {token_count} tokens, and the largest context is "
-                f"{pool.max_context_tokens}."
-            )
-        return pool
+        return check_context(token_count, pool.max_context_tokens) or pool
 
     def _check_interactive_load(
         self, pool: Pool, demand: Demand, byte_count: int, now: float

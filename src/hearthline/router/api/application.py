@@ -9,92 +9,108 @@ from aiohttp.typedefs import Handler
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.api.chat import ChatEndpoints
+from hearthline.router.api.connection import get_connection
 from hearthline.router.api.endpoints import authenticate
 from hearthline.router.api.errors import INTERNAL_ERROR, create_error_response, is_safe_to_log
-from hearthline.router.api.event_stream import WRITE_BUFFER_BYTES, write_body_end
-from hearthline.router.api.inputs import MAX_BODY_BYTES
+from hearthline.router.api.event_stream import write_body_end
+from hearthline.router.api.gate import Gate
 from hearthline.router.api.responses.endpoints import ResponsesEndpoints
+from hearthline.router.catalogue import Catalogue
 from hearthline.router.requests.interfaces import RequestService
 from hearthline.runtime import Runtime
 
 _logger = logging.getLogger(__name__)
 
 
-def create_application(service: RequestService, runtime: Runtime) -> web.Application:
-    """Return the public API. Run it with `handler_cancellation=True`, to detect disconnects."""
+def create_application(gate: Gate, catalogue: Catalogue, runtime: Runtime) -> web.Application:
+    """Return the handlers behind `ClientConnection`. They need `handler_cancellation=True`."""
+
+    async def add_headers(request: web.Request, response: web.StreamResponse) -> None:
+        if request.transport and (call := get_connection(request).call):
+            response.headers.update(gate.service.get_rate_limit_headers(call.tenant))
+        if gate.service.is_draining:
+            response.headers["Connection"] = "close"
+            response.force_close()
+
     _logger.addFilter(is_safe_to_log)
     application = web.Application(
-        middlewares=[_send_response],
-        client_max_size=MAX_BODY_BYTES,
-        # aiohttp would also inflate the bodies that it discards after a 401 or a 413.
-        handler_args={"auto_decompress": False, "logger": _logger},
+        middlewares=[_send_response], handler_args={"auto_decompress": False, "logger": _logger}
     )
-    application.add_routes(ChatEndpoints(service, runtime).get_routes())
-    application.add_routes(ResponsesEndpoints(service, runtime).get_routes())
-    application.add_routes(_StatusEndpoints(service, runtime).get_routes())
+    application.on_response_prepare.append(add_headers)
+    application.add_routes(ChatEndpoints(gate.service, catalogue, runtime).get_routes())
+    application.add_routes(ResponsesEndpoints(gate.service, catalogue, runtime).get_routes())
+    application.add_routes(_ModelEndpoints(gate.service, catalogue, runtime).get_routes())
     return application
 
 
-class _StatusEndpoints:
-    def __init__(self, service: RequestService, runtime: Runtime) -> None:
+class _ModelEndpoints:
+    def __init__(self, service: RequestService, catalogue: Catalogue, runtime: Runtime) -> None:
         self._service = service
+        self._catalogue = catalogue
         self._started_at = int(runtime.get_wall_time())
 
     def get_routes(self) -> list[web.RouteDef]:
         return [
             web.get("/v1/models", self._handle_list_models),
             web.get("/v1/models/{model:.+}", self._handle_retrieve_model),
-            web.get("/healthz", self._handle_liveness),
-            web.get("/readyz", self._handle_readiness),
         ]
 
     async def _handle_list_models(self, request: web.Request) -> web.Response:
         authenticate(self._service, request)
-        models = [self._render_model(model) for model in self._service.list_models()]
+        models = [self._render_model(name) for name in self._catalogue.list_names()]
         return web.json_response({"object": "list", "data": models})
 
     async def _handle_retrieve_model(self, request: web.Request) -> web.Response:
         authenticate(self._service, request)
-        model = request.match_info["model"]
-        models = self._service.list_models()
-        if model not in models:
-            raise RequestError(failures.describe_unknown_model(model, models))
-        return web.json_response(self._render_model(model))
+        name, names = request.match_info["model"], self._catalogue.list_names()
+        if name not in names:
+            raise RequestError(failures.describe_unknown_model(name, names))
+        return web.json_response(self._render_model(name))
 
-    async def _handle_liveness(self, request: web.Request) -> web.Response:
-        return web.json_response({"status": "ok"})
-
-    async def _handle_readiness(self, request: web.Request) -> web.Response:
-        if not self._service.is_ready:
-            raise RequestError(failures.NOT_READY)
-        return web.json_response({"status": "ready"})
-
-    def _render_model(self, model: str) -> dict[str, Any]:
-        return {"id": model, "object": "model", "created": self._started_at, "owned_by": "system"}
+    def _render_model(self, name: str) -> dict[str, Any]:
+        return {
+            "id": name,
+            "object": "model",
+            "created": self._started_at,
+            "owned_by": "system",
+            "context_length": self._catalogue.get_context_tokens(name),
+            "capabilities": self._catalogue.get_model(name).capabilities,
+        }
 
 
 @web.middleware
 async def _send_response(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Turn every exception into a JSON error, and bound the time to send a large body."""
+    """Write the whole response within a bounded time, and then free the call's resources."""
     try:
-        response = await handler(request)
-        if not response.prepared and (response.content_length or 0) > WRITE_BUFFER_BYTES:
+        connection = get_connection(request)
+        try:
+            response = await handler(request)
+        except ConnectionError:
+            raise
+        except Exception as error:
+            response = _convert_error(request, error)
+        if not response.prepared:
             await response.prepare(request)
             await write_body_end(request, response, b"")
-        return response
-    except RequestError as error:
+    except ConnectionError:
+        if request.transport:
+            request.transport.abort()
+        # The client is gone. aiohttp logs an exception, but silently drops a response.
+        return web.Response(status=499)
+    connection.finish_call(response.status, is_keep_alive=bool(response.keep_alive))
+    return response
+
+
+def _convert_error(request: web.Request, error: Exception) -> web.Response:
+    if isinstance(error, RequestError):
         return create_error_response(error.failure)
-    except web.HTTPNotFound:
+    if isinstance(error, web.HTTPNotFound):
         message = f"There is no resource at {request.path[:200]!r}."
         return create_error_response(Failure(404, "not_found", message))
-    except web.HTTPMethodNotAllowed as error:
+    if isinstance(error, web.HTTPMethodNotAllowed):
         message = f"{request.method} is not allowed here. Use {error.headers['Allow']}."
         response = create_error_response(Failure(405, "method_not_allowed", message))
         response.headers["Allow"] = error.headers["Allow"]
         return response
-    except ConnectionError:
-        # The client is gone. aiohttp logs an exception, but silently drops a response.
-        return web.Response(status=499)
-    except Exception:
-        _logger.exception("request handler failed")
-        return create_error_response(INTERNAL_ERROR, may_retry=request.method != "POST")
+    _logger.error("request handler failed", exc_info=error)
+    return create_error_response(INTERNAL_ERROR, may_retry=request.method != "POST")

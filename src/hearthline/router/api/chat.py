@@ -120,7 +120,10 @@ class ChatEndpoints(Endpoints):
             status = get_failure_status(state.failure.code) if state.failure else "completed"
         return _encode_json({"id": request_id, "object": "chat.completion.state", "status": status})
 
-    async def _fetch(self, tenant: str, request_id: str, wait_s: float | None) -> web.Response:
+    async def _fetch_state(self, tenant: str, request_id: str, wait_s: float | None) -> Outcome:
         wait_s = DEFAULT_WAIT_S if wait_s is None else wait_s
-        outcome = await self._service.fetch(tenant, request_id, wait_s)
-        return await self._create_outcome_response(outcome)
+        return await self._service.fetch(tenant, request_id, wait_s)
+
+    async def _create_fetch_response(self, state: RequestInfo | Outcome) -> web.Response:
+        assert isinstance(state, Outcome)
+        return await self._create_outcome_response(state)

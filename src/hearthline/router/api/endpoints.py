@@ -10,10 +10,15 @@ import msgspec
 from aiohttp import web
 
 from hearthline.journal.records import Mode, Outcome, RequestInfo
+from hearthline.journal.registry import KEY_ID_LENGTH
+from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.errors import RequestError
+from hearthline.protocol.events import get_event_size
 from hearthline.protocol.validation import create_invalid_request_error, decode_object
 from hearthline.router import failures
+from hearthline.router.admission.control import check_context
 from hearthline.router.api import inputs
+from hearthline.router.api.connection import get_connection
 from hearthline.router.api.errors import (
     INTERNAL_ERROR,
     attribute_failure,
@@ -22,6 +27,7 @@ from hearthline.router.api.errors import (
 from hearthline.router.api.event_stream import EventStream, Renderer
 from hearthline.router.api.parsing import ParsedRequest, build_engine_request
 from hearthline.router.api.socket_wait import measure_socket_wait_s
+from hearthline.router.catalogue import Catalogue
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.interfaces import (
     Cursor,
@@ -34,6 +40,8 @@ from hearthline.router.requests.readers import write_new_events
 from hearthline.runtime import Runtime
 
 _REQUEST_ID_PATTERN = "{request_id:[A-Za-z0-9._~-]{1,200}}"
+_EVENT_BYTES = 100
+"""The memory and the rendering time of an event, as that of so many bytes of text."""
 _logger = logging.getLogger(__name__)
 
 
@@ -43,7 +51,8 @@ class Endpoints(abc.ABC):
     path: str
     deleted_object: str
 
-    def __init__(self, service: RequestService, runtime: Runtime) -> None:
+    def __init__(self, service: RequestService, catalogue: Catalogue, runtime: Runtime) -> None:
+        self._catalogue = catalogue
         self._service = service
         self._runtime = runtime
 
@@ -73,20 +82,29 @@ class Endpoints(abc.ABC):
         """Describe an unfinished request or any outcome, as the body of a 200."""
 
     @abc.abstractmethod
-    async def _fetch(self, tenant: str, request_id: str, wait_s: float | None) -> web.Response:
-        """Answer a retrieval that is not streamed. `wait_s` is None if the client set none."""
+    async def _fetch_state(
+        self, tenant: str, request_id: str, wait_s: float | None
+    ) -> RequestInfo | Outcome:
+        """Read for a retrieval that is not streamed. `wait_s` is None if the client set none."""
+
+    @abc.abstractmethod
+    async def _create_fetch_response(self, state: RequestInfo | Outcome) -> web.Response: ...
 
     async def _handle_create(self, request: web.Request) -> web.StreamResponse:
         tenant = authenticate(self._service, request)
         headers = inputs.parse_create_headers(request)
-        body = await inputs.read_body(request)
         waited_s = measure_socket_wait_s(request.transport)
         try:
-            submission, is_streaming = self._build_submission(tenant, headers, body, waited_s)
+            submission, is_streaming = self._build_submission(request, tenant, headers, waited_s)
+        except RequestError as error:
+            self._service.count_refusal(error.failure)
+            raise
         except RecursionError:
             message = "The request body is nested too deeply."
             raise create_invalid_request_error(message, code="invalid_json") from None
         handle = await self._service.submit(submission)
+        if isinstance(handle.state, Outcome):
+            _hold_state(request, handle.state)
         if is_streaming:
             return await self._serve_stream(request, handle.info, Cursor(is_fresh=True), -1, handle)
         if handle.info.mode is Mode.BACKGROUND:
@@ -98,14 +116,18 @@ class Endpoints(abc.ABC):
         request_id = request.match_info["request_id"]
         query = inputs.parse_retrieve_query(request)
         if not query.stream:
-            return await self._fetch(tenant, request_id, query.wait)
+            state = await self._fetch_state(tenant, request_id, query.wait)
+            _hold_state(request, state)
+            return await self._create_fetch_response(state)
         cursor = self._create_cursor(query)
         state = await self._service.describe(tenant, request_id, cursor)
+        _hold_state(request, state)
         return await self._serve_stream(request, state, cursor, query.starting_after)
 
     async def _handle_cancel(self, request: web.Request) -> web.Response:
         tenant = authenticate(self._service, request)
         outcome = await self._service.cancel(tenant, request.match_info["request_id"])
+        _hold_state(request, outcome)
         return await self._create_state_response(outcome)
 
     async def _handle_delete(self, request: web.Request) -> web.Response:
@@ -115,17 +137,23 @@ class Endpoints(abc.ABC):
         return web.json_response({"id": request_id, "object": self.deleted_object, "deleted": True})
 
     def _build_submission(
-        self, tenant: str, headers: inputs.CreateHeaders, body: bytes, waited_s: float
+        self, request: web.Request, tenant: str, headers: inputs.CreateHeaders, waited_s: float
     ) -> tuple[Submission, bool]:
         """Return the submission, and whether the client asked for a stream."""
         received_at = self._runtime.get_time()
-        fields = decode_object(body)
+        fields = decode_object(get_connection(request).take_body())
         parsed = self._parse_request(fields)
-        engine_request = build_engine_request(parsed.chat_fields)
+        model = self._catalogue.get_model(parsed.options.model)
+        engine_request = build_engine_request(parsed.chat_fields, model)
+        prompt = build_prompt(tenant, engine_request, msgspec.json.encode(engine_request))
+        if model.context_tokens and (
+            failure := check_context(prompt.token_count, model.context_tokens)
+        ):
+            raise RequestError(failure)
         submission = Submission(
             tenant=tenant,
             model=parsed.options.model,
-            prompt=build_prompt(tenant, engine_request, msgspec.json.encode(engine_request)),
+            prompt=prompt,
             mode=parsed.mode,
             received_at=received_at,
             waited_s=waited_s,
@@ -134,6 +162,7 @@ class Endpoints(abc.ABC):
             api_context=parsed.api_context,
             idempotency_key=headers.idempotency_key,
             body_hash=self._hash_request(fields) if headers.idempotency_key else b"",
+            key_id=hash_secret(_get_api_key(request))[:KEY_ID_LENGTH],
             is_flex=parsed.options.service_tier == "flex",
             is_stored=parsed.options.store is not False,
         )
@@ -216,7 +245,17 @@ class Endpoints(abc.ABC):
 
 
 def authenticate(service: RequestService, request: web.Request) -> str:
-    return service.authenticate(inputs.parse_api_key(request))
+    return service.authenticate(_get_api_key(request))
+
+
+def _get_api_key(request: web.Request) -> str:
+    return inputs.parse_api_key(request.headers.get("Authorization", ""))
+
+
+def _hold_state(request: web.Request, state: RequestInfo | Outcome) -> None:
+    if isinstance(state, Outcome):
+        byte_count = sum(map(get_event_size, state.events)) + _EVENT_BYTES * len(state.events)
+        get_connection(request).hold_outcome(byte_count)
 
 
 def get_failure_status(code: str) -> str:

@@ -19,14 +19,17 @@ _TRANSIENT_CODES = frozenset(
     for failure in (
         BODY_TIMED_OUT,
         INTERNAL_ERROR,
+        failures.CRASH_LIMIT_EXCEEDED,
         failures.DRAINING,
         failures.FLEET_BUSY,
         failures.JOURNAL_UNAVAILABLE,
         failures.METRO_UNAVAILABLE,
         failures.NOT_READY,
+        failures.OWNER_UNREACHABLE,
         failures.PENDING,
         failures.RATE_LIMITED,
         failures.ROUTER_STALLED,
+        failures.TABLE_CHANGED,
     )
 )
 _ERROR_TYPES = {401: "authentication_error", 429: "rate_limit_error"}
@@ -56,11 +59,8 @@ def render_error(failure: Failure) -> dict[str, Any]:
     return error
 
 
-def create_error_response(failure: Failure, *, may_retry: bool = True) -> web.Response:
-    """Return the HTTP response for `failure`.
-
-    With `may_retry` false the SDKs are told not to repeat the call even if the cause is transient.
-    """
+def build_error_headers(failure: Failure, *, may_retry: bool = True) -> dict[str, str]:
+    """With `may_retry` false the SDKs do not repeat the call, even if the cause is transient."""
     should_retry = may_retry and failure.code in _TRANSIENT_CODES
     headers = {"x-should-retry": "true" if should_retry else "false"}
     if should_retry and failure.retry_after_ms is not None:
@@ -70,10 +70,14 @@ def create_error_response(failure: Failure, *, may_retry: bool = True) -> web.Re
         headers["x-request-id"] = failure.request_id
     if failure.status == 401:
         headers["WWW-Authenticate"] = "Bearer"
+    return headers
+
+
+def create_error_response(failure: Failure, *, may_retry: bool = True) -> web.Response:
     return web.Response(
         status=failure.status,
         body=msgspec.json.encode({"error": render_error(failure)}),
-        headers=headers,
+        headers=build_error_headers(failure, may_retry=may_retry),
         content_type="application/json",
     )
 

@@ -1,25 +1,21 @@
-"""Bounded reading and validation of a request's body, headers and query string."""
+"""Validation of a request's body, headers and query string."""
 
-import asyncio
 import zlib
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
 
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.validation import create_invalid_request_error, validate_fields
-from hearthline.router.api.errors import BODY_TIMED_OUT
 
 MAX_BODY_BYTES = 1 << 20
 """Applies before and after decompression."""
-BODY_TIMEOUT_S = 30.0
 MAX_DEADLINE_MS = 600_000
 MAX_WAIT_S = 600
 
 _DETECT_ZLIB_OR_GZIP = 32 + zlib.MAX_WBITS
-_BODY_TOO_LARGE = Failure(
+BODY_TOO_LARGE = Failure(
     413, "request_too_large", f"The request body exceeds the limit of {MAX_BODY_BYTES} bytes."
 )
 _UNSUPPORTED_ENCODING = Failure(
@@ -45,8 +41,8 @@ class RetrieveQuery(msgspec.Struct):
     wait: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_S)] | None = None
 
 
-def parse_api_key(request: web.Request) -> str:
-    scheme, _, api_key = request.headers.get("Authorization", "").partition(" ")
+def parse_api_key(authorization: str) -> str:
+    scheme, _, api_key = authorization.partition(" ")
     if scheme.lower() != "bearer" or not api_key or not api_key.isascii():
         raise RequestError(_MISSING_API_KEY)
     return api_key.strip()
@@ -66,26 +62,7 @@ def parse_retrieve_query(request: web.Request) -> RetrieveQuery:
     return validate_fields(dict(request.query), RetrieveQuery, strict=False)
 
 
-async def read_body(request: web.Request) -> bytes:
-    if (request.content_length or 0) > MAX_BODY_BYTES:
-        raise RequestError(_BODY_TOO_LARGE)
-    try:
-        if request.content.is_eof():
-            body = await request.read()
-        else:
-            async with asyncio.timeout(BODY_TIMEOUT_S):
-                body = await request.read()
-    except web.HTTPRequestEntityTooLarge:
-        raise RequestError(_BODY_TOO_LARGE) from None
-    except TimeoutError:
-        raise RequestError(BODY_TIMED_OUT) from None
-    except (web.RequestPayloadError, HttpProcessingError):
-        raise create_invalid_request_error("The request body has invalid HTTP framing.") from None
-    encoding = request.headers.get("Content-Encoding", "identity").lower()
-    return body if encoding == "identity" else _decompress_body(body, encoding)
-
-
-def _decompress_body(body: bytes, encoding: str) -> bytes:
+def decompress_body(body: bytes, encoding: str) -> bytes:
     if encoding not in ("gzip", "deflate"):
         raise RequestError(_UNSUPPORTED_ENCODING)
     try:
@@ -94,5 +71,5 @@ def _decompress_body(body: bytes, encoding: str) -> bytes:
         message = f"The request body does not match its Content-Encoding: {error}"
         raise create_invalid_request_error(message) from None
     if len(body) > MAX_BODY_BYTES:
-        raise RequestError(_BODY_TOO_LARGE)
+        raise RequestError(BODY_TOO_LARGE)
     return body

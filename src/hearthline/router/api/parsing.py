@@ -1,18 +1,27 @@
 """The parts of a creation request that Chat Completions and Responses share."""
 
+from collections.abc import Iterator
 from typing import Annotated, Any, Literal, TypeAlias
 
 import msgspec
 from msgspec import Meta
 
+from hearthline.journal.models import Capability, Model
 from hearthline.journal.records import Mode
 from hearthline.protocol.engine_request import ModelName, rebuild_request
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
-from hearthline.protocol.validation import create_invalid_request_error
+from hearthline.protocol.validation import create_invalid_request_error, create_unsupported_error
 
 _LOGPROB_CHUNK_BYTES = 350
 _TOP_LOGPROB_BYTES = 120
 """With `_LOGPROB_CHUNK_BYTES`, an upper estimate of one token's chunk with log probabilities."""
+
+_PART_CAPABILITIES: dict[str, Capability] = {
+    "image_url": "image",
+    "audio_url": "audio",
+    "input_audio": "audio",
+    "video_url": "video",
+}
 
 Label: TypeAlias = Annotated[str, Meta(max_length=512)]
 Metadata: TypeAlias = Annotated[
@@ -47,12 +56,32 @@ class ParsedRequest(msgspec.Struct, gc=False):
         return Mode.STREAMING if self.options.stream else Mode.BLOCKING
 
 
-def build_engine_request(chat_fields: dict[str, Any]) -> dict[str, Any]:
+def build_engine_request(chat_fields: dict[str, Any], model: Model) -> dict[str, Any]:
     """Return the request for the engine, or raise a 400 that names what no home could serve."""
-    request = rebuild_request(chat_fields, ("fake_*",))
+    request = rebuild_request(chat_fields, model.allowed_fields)
+    if model.capabilities is not None:
+        for capability, param in _list_required_capabilities(request):
+            if capability not in model.capabilities:
+                advice = f"The model {request['model']!r} lacks the capability `{capability}`."
+                raise create_unsupported_error(param, advice)
     if request.get("logprobs"):
         _limit_logprob_output(request)
     return request
+
+
+def _list_required_capabilities(request: dict[str, Any]) -> Iterator[tuple[Capability, str]]:
+    """Yield each capability that `request` needs, with the field that needs it."""
+    if request.get("tools") and request.get("tool_choice") != "none":
+        yield "tools", "tools"
+    if "response_format" in request and request["response_format"]["type"] != "text":
+        yield "structured_output", "response_format"
+    if request.get("logprobs"):
+        yield "logprobs", "logprobs"
+    for index, message in enumerate(request["messages"]):
+        if isinstance(parts := message.get("content"), list):
+            for part in parts:
+                if capability := _PART_CAPABILITIES.get(part["type"]):
+                    yield capability, f"messages[{index}].content"
 
 
 def _limit_logprob_output(request: dict[str, Any]) -> None:

@@ -12,6 +12,8 @@ class HomeState(enum.StrEnum):
 
     GONE = "gone"
     """It had a link since this router started, and now has none that answers."""
+    QUARANTINED = "quarantined"
+    """It failed an audit."""
     DRAINED = "drained"
     CAPPED = "capped"
     """Its power lease, or a failed engine, allows fewer slots than it has."""
@@ -53,6 +55,8 @@ class Homes:
         node = self._fleet.nodes.get(node_id)
         if not node or node.health.is_unresponsive:
             return HomeState.GONE
+        if HomeState.QUARANTINED in self._fleet.withholding_reasons.get(node_id, ()):
+            return HomeState.QUARANTINED
         if node_id in self._drained_ids:
             return HomeState.DRAINED
         if any(gpu.state.allowed_slots < gpu.info.slots for gpu in node.gpus):

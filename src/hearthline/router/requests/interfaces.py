@@ -98,12 +98,17 @@ class RequestService(Protocol):
     def authenticate(self, api_key: str) -> str:
         """Return the tenant of `api_key`."""
 
-    def list_models(self) -> list[str]: ...
+    @property
+    def is_draining(self) -> bool:
+        """Whether clients should leave this router after their current calls."""
 
     def check_headers(
         self, tenant: str, byte_count: int, *, is_retry: bool = False, is_keyed: bool = False
     ) -> Failure | None:
         """Return the refusal of a submission whose body need not be read, if there is one."""
+
+    def count_refusal(self, failure: Failure) -> None:
+        """Add a refusal that the API itself decided to the metrics."""
 
     def get_rate_limit_headers(self, tenant: str) -> dict[str, str]: ...
 

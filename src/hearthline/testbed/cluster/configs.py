@@ -23,7 +23,11 @@ from hearthline.testbed.cluster.layout import (
 )
 from hearthline.testbed.cluster.settings import ClusterSettings
 from hearthline.testbed.cluster.state import StateDirectory
-from hearthline.testbed.engine_configs import build_agent_engine_config, build_fake_engine_config
+from hearthline.testbed.engine_configs import (
+    build_agent_engine_config,
+    build_catalogue,
+    build_fake_engine_config,
+)
 from hearthline.testbed.fake_engine.config import FakeEngineConfig
 from hearthline.testbed.fake_panel import FakePanelConfig, get_panel_url
 from hearthline.testbed.peers.config import Backend, ProxyConfig, select_backends
@@ -70,6 +74,7 @@ class ConfigBuilder:
                 for name, other in self.layout.metros.items()
                 if other is not metro
             ),
+            models=build_catalogue(self.layout.plan.scenario),
             prefix_affinity=self.layout.plan.scenario.prefix_affinity,
         )
         return self._adjust_config(router.router_id, config)

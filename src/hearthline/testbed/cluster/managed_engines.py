@@ -15,6 +15,7 @@ from hearthline.node.config import EngineConfig, EngineKind, NodeConfig
 from hearthline.node.state_files import map_engine_record
 from hearthline.node.status import read_status
 from hearthline.node.watchdog.managed_engine import WAITING_FOR_POWER
+from hearthline.router.config import ModelConfig, RouterConfig
 
 _POLL_INTERVAL_S = 0.05
 _CPU_BATCH_ARGUMENTS = ("--batch-size", "128", "--ubatch-size", "128")
@@ -43,6 +44,8 @@ def build_model_engine(kind: EngineKind, model_path: Path, argument_text: str) -
 
 def substitute_engine(engine: EngineConfig, member_id: str, config: Any) -> Any:
     """An `adjust_config` that puts `engine` on each GPU, with the GPU's address and power."""
+    if isinstance(config, RouterConfig):
+        return replace(config, models={engine.model: ModelConfig()})
     if not isinstance(config, NodeConfig):
         return config
     engines = tuple(

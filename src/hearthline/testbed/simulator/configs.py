@@ -8,7 +8,7 @@ import msgspec
 from hearthline.journal.config import JournalConfig
 from hearthline.node.config import NodeConfig
 from hearthline.router.config import MetroConfig, RouterConfig, TenantConfig
-from hearthline.testbed.engine_configs import build_agent_engine_config
+from hearthline.testbed.engine_configs import build_agent_engine_config, build_catalogue
 from hearthline.testbed.plan import Home, MetroPlan, Plan
 
 _UNUSED_PATH = Path("/nonexistent")
@@ -44,6 +44,7 @@ def build_router_config(
         ),
         tenants=tuple(TenantConfig(each.name, (), each.weight) for each in plan.scenario.tenants),
         drain_timeout_s=settings.drain_timeout_s,
+        models=build_catalogue(plan.scenario),
         prefix_affinity=plan.scenario.prefix_affinity,
     )
 

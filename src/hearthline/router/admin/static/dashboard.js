@@ -6,7 +6,7 @@ const FETCH_TIMEOUT_MS = 5000;
 const CHART_WINDOW_S = 120;
 const FIGURE_WINDOW_S = 60;
 const SMOOTHING_WINDOW_S = 5;
-const HOME_STATES = ["idle", "busy", "capped", "gray", "gone", "drained"];
+const HOME_STATES = ["idle", "busy", "capped", "gray", "gone", "drained", "quarantined"];
 const PLOT = { left: 40, right: 432, top: 8, bottom: 148 };
 const NO_VALUE = "–";
 

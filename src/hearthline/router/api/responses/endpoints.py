@@ -41,14 +41,16 @@ class ResponsesEndpoints(Endpoints):
             return await self._encode_completion(state)
         return msgspec.json.encode(render_response(state))
 
-    async def _fetch(self, tenant: str, request_id: str, wait_s: float | None) -> web.Response:
+    async def _fetch_state(
+        self, tenant: str, request_id: str, wait_s: float | None
+    ) -> RequestInfo | Outcome:
         """Clients poll this until `status` is final, so it answers 200 in every state."""
         try:
-            outcome = await self._service.fetch(tenant, request_id, wait_s or 0)
+            return await self._service.fetch(tenant, request_id, wait_s or 0)
         except RequestError as error:
             if error.failure.code != failures.PENDING.code:
                 raise
-            return await self._create_state_response(
-                await self._service.describe(tenant, request_id)
-            )
-        return await self._create_state_response(outcome)
+        return await self._service.describe(tenant, request_id)
+
+    async def _create_fetch_response(self, state: RequestInfo | Outcome) -> web.Response:
+        return await self._create_state_response(state)

@@ -1,0 +1,1 @@
+"""The clients of scripts/isolation-benchmark."""

@@ -1,0 +1,177 @@
+"""`hearthline model`."""
+
+import functools
+import http.client
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, get_args
+
+import click
+import msgspec
+
+from hearthline.cli import _admin
+from hearthline.cli._admin import MetroClient
+from hearthline.config import ConfigError, load_config
+from hearthline.journal.models import MAX_CANARY_COUNT, Canary, Capability, Model
+from hearthline.journal.registry import SetModel
+from hearthline.router.audit.evidence import CANARY_TOKENS, get_message_text
+from hearthline.router.catalogue import ModelList
+
+_VARIANT_COUNT = 12
+_VARIANT_TEMPERATURE = 0.15
+"""Sampling at this temperature takes the branches that rounding errors take at temperature 0."""
+_RECORDING_THREAD_COUNT = 4
+_RECORDING_TIMEOUT_S = 120.0
+
+
+@click.group()
+def command() -> None:
+    """Manage the model catalogue, with no restart."""
+
+
+@command.command("add")
+@click.argument("name")
+@click.option(
+    "--allow-field",
+    "allowed_fields",
+    metavar="PATTERN",
+    multiple=True,
+    help="A further request field that may reach the engine, such as 'dry_*'. Repeatable.",
+)
+@click.option("--context-tokens", type=int, help="[default: the largest among the homes]")
+@click.option(
+    "--capabilities",
+    metavar="LIST",
+    help=f"'none', or some of {','.join(get_args(Capability))}.  [default: the engine decides]",
+)
+@click.option("--canaries", type=Path, help="The file from `model record`. It turns audits on.")
+@click.option(
+    "--tokenizer", "tokenizer_path", metavar="PATH", help="tokenizer.json, on the routers."
+)
+@click.option("--max-tokens-per-s", type=float, help="The highest possible rate.  [default: 2000]")
+@click.option("--replace", is_flag=True, help="Reset the settings that have no flag.")
+@_admin.metro_options
+def add_model(metros: list[MetroClient], name: str, replace: bool, **flags: Any) -> None:
+    """Catalogue the model NAME, or change those of its settings that have a flag."""
+    if flags["canaries"]:
+        flags["canaries"] = _read_canaries(flags["canaries"])
+    if (names := flags["capabilities"]) is not None:
+        flags["capabilities"] = [] if names == "none" else names.replace(",", " ").split()
+    flags["allowed_fields"] = flags["allowed_fields"] or None
+    flags = {key: value for key, value in flags.items() if value is not None}
+    load_config(None, Model, flags)
+    lists = _fetch_lists(metros)
+    current = next((item.models[name] for item in lists if name in item.models), Model())
+    settings = {} if replace else msgspec.to_builtins(current)
+    _set_model(metros, lists, name, load_config(None, Model, settings | flags))
+
+
+@command.command("remove")
+@click.argument("name")
+@_admin.metro_options
+def remove_model(metros: list[MetroClient], name: str) -> None:
+    """Refuse new requests for the model NAME. Accepted requests finish."""
+    lists = _fetch_lists(metros)
+    if len(lists) == len(metros) and not any(name in item.models for item in lists):
+        raise _admin.AdminError(f"no metro serves a model {name!r}; see `hearthline model list`")
+    _set_model(metros, lists, name, Model(is_removed=True))
+
+
+@command.command("list")
+@_admin.json_option
+@_admin.metro_options
+def list_models(metros: list[MetroClient], as_json: bool) -> None:
+    """Show the models that each metro serves."""
+    _admin.fetch_from_metros(
+        metros, "/models", ModelList, _admin.print_json if as_json else _print_models
+    )
+
+
+@command.command("record")
+@click.argument("name")
+@click.argument("prompts_path", metavar="PROMPTS", type=Path)
+@click.option(
+    "--engine-url", required=True, help="A trusted engine, set up like those of the homes."
+)
+def record_canaries(name: str, prompts_path: Path, engine_url: str) -> None:
+    """Print canaries for the model NAME. The text file PROMPTS has one prompt on each line."""
+    prompts = list(
+        dict.fromkeys(filter(None, map(str.strip, _read_text(prompts_path).splitlines())))
+    )
+    if not 1 <= len(prompts) <= MAX_CANARY_COUNT:
+        raise ConfigError(
+            f"{prompts_path} has {len(prompts)} prompts, expected 1 to {MAX_CANARY_COUNT}"
+        )
+    url = f"{engine_url.rstrip('/').removesuffix('/v1')}/v1/chat/completions"
+    with ThreadPoolExecutor(_RECORDING_THREAD_COUNT) as executor:
+        _admin.print_json(list(executor.map(functools.partial(_record_canary, url, name), prompts)))
+
+
+def _record_canary(url: str, name: str, prompt: str) -> Canary:
+    fields = {"model": name, "messages": [{"role": "user", "content": prompt}]}
+    answers = []
+    try:
+        for seed, temperature in enumerate([0.0, *[_VARIANT_TEMPERATURE] * _VARIANT_COUNT]):
+            options = {"max_tokens": CANARY_TOKENS, "temperature": temperature, "seed": seed}
+            body = msgspec.json.encode({**fields, **options})
+            request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
+            with urllib.request.urlopen(request, timeout=_RECORDING_TIMEOUT_S) as response:
+                completion = msgspec.json.decode(response.read())
+            answers.append(get_message_text(completion["choices"][0]["message"]))
+        prompt_tokens = completion["usage"]["prompt_tokens"]
+        return Canary(prompt, tuple(dict.fromkeys(answers)), prompt_tokens=prompt_tokens)
+    except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as error:
+        raise click.ClickException(
+            f"{url} failed for the prompt {prompt[:60]!r}: {error}"
+        ) from error
+
+
+def _read_text(path: Path) -> str:
+    try:
+        return path.read_text(encoding="utf-8-sig")
+    except (OSError, ValueError) as error:
+        raise ConfigError(f"{path}: {error}") from error
+
+
+def _read_canaries(path: Path) -> list[Canary]:
+    try:
+        return msgspec.json.decode(_read_text(path), type=list[Canary])
+    except msgspec.DecodeError as error:
+        raise ConfigError(f"{path} is not a JSON array of canaries: {error}") from error
+
+
+def _fetch_lists(metros: list[MetroClient]) -> list[ModelList]:
+    """Skip the metros that do not answer. The change that follows reports them."""
+    results = _admin.call_concurrently(
+        lambda metro: metro.call_any_router("/models", ModelList), metros
+    )
+    return [result for _, result in results if isinstance(result, ModelList)]
+
+
+def _set_model(metros: list[MetroClient], lists: list[ModelList], name: str, model: Model) -> None:
+    claimed = sorted(
+        {key for item in lists if not item.has_entries for key in item.models} - {name}
+    )
+    fields = {"name": name, "model": model, "claimed_names": claimed}
+    _admin.apply_change(metros, load_config(None, SetModel, fields))
+    if claimed:
+        click.echo(f"Also catalogued the models that homes served until now: {claimed}", err=True)
+
+
+def _print_models(lists: dict[str, ModelList]) -> None:
+    rows: list[tuple[object, ...]] = [
+        ("METRO", "MODEL", "SOURCE", "CONTEXT", "CAPABILITIES", "CANARIES", "ALLOWED FIELDS")
+    ]
+    for metro, item in lists.items():
+        source = "catalogue" if item.has_entries else "homes"
+        for name, model in item.models.items():
+            names = ("unknown",) if model.capabilities is None else model.capabilities
+            settings = (
+                model.context_tokens or "homes'",
+                ",".join(names) or "none",
+                len(model.canaries),
+            )
+            label = name if name.isprintable() else ascii(name)
+            rows.append((metro, label, source, *settings, " ".join(model.allowed_fields)))
+    _admin.print_table(rows)

@@ -1,0 +1,190 @@
+"""What each tenant uses of this router's connections, memory and CPU time."""
+
+import asyncio
+import itertools
+import math
+from collections import OrderedDict
+from collections.abc import Callable
+from typing import Protocol
+
+CPU_FRACTION = 0.25
+"""Of one core, for each kind of work: refusals, queries, and large or invalid request bodies."""
+MAX_CONCURRENT_QUERIES = 16
+"""Of one tenant, while the size of their outcomes is unknown."""
+
+_TIMER_INTERVAL_S = 0.004
+_EVICTION_BATCH_SIZE = 32
+
+
+class Connection(Protocol):
+    timeout_at: float
+
+    def handle_timeout(self) -> None: ...
+
+    @property
+    def is_serving(self) -> bool:
+        """Whether a handler is running for this connection."""
+
+    def abort(self) -> None:
+        """Close the connection at once, and remove it from its account."""
+
+
+class CpuBudget:
+    """One tenant's token bucket of CPU seconds, with a FIFO queue of the actions that wait for it.
+
+    The budgets in `backlogged`, which have waiting actions, divide `CPU_FRACTION` equally.
+    """
+
+    __slots__ = (
+        "_backlogged",
+        "_burst_s",
+        "_get_time",
+        "_timer",
+        "_waiting",
+        "available_at",
+        "free_slots",
+    )
+
+    def __init__(
+        self, get_time: Callable[[], float], backlogged: set["CpuBudget"], burst_s: float
+    ) -> None:
+        """An unused budget accumulates for at most `burst_s`."""
+        self.available_at = -math.inf
+        self.free_slots = math.inf
+        """Actions also wait while this is below 1. The owner changes it."""
+        self._get_time = get_time
+        self._backlogged = backlogged
+        self._burst_s = burst_s
+        self._waiting = OrderedDict[Callable[[], None], float]()
+        """The time at which each action runs even without budget."""
+        self._timer: asyncio.TimerHandle | None = None
+
+    @property
+    def has_waiting_actions(self) -> bool:
+        return bool(self._waiting)
+
+    def charge_time(self, cost_s: float, now: float) -> None:
+        delay_s = cost_s * (len(self._backlogged) or 1) / CPU_FRACTION
+        self.available_at = max(self.available_at, now - self._burst_s) + delay_s
+
+    def is_available(self, now: float) -> bool:
+        return self.available_at <= now and self.free_slots > 0 and not self._waiting
+
+    def enqueue_action(self, action: Callable[[], None], overdue_at: float = math.inf) -> None:
+        self._waiting[action] = overdue_at
+        self._backlogged.add(self)
+        self.schedule_actions()
+
+    def remove_action(self, action: Callable[[], None]) -> None:
+        self._waiting.pop(action, None)
+        if not self._waiting:
+            self._backlogged.discard(self)
+
+    def schedule_actions(self) -> None:
+        """Call this after raising `free_slots`."""
+        if self._waiting and self.free_slots > 0 and not self._timer:
+            delay_s = _TIMER_INTERVAL_S if self.available_at > self._get_time() else 0
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self._run_actions)
+
+    def _run_actions(self) -> None:
+        now, self._timer = self._get_time(), None
+        while self._waiting and self.free_slots > 0:
+            action, overdue_at = next(iter(self._waiting.items()))
+            if now < min(self.available_at, overdue_at):
+                break
+            # Overdue actions leave no debt, so the delays end when a flood ends.
+            self.available_at = min(self.available_at, now)
+            self.remove_action(action)
+            action()
+        self.schedule_actions()
+
+
+class Account:
+    """One tenant's use of this router. Clients without a valid key share one account."""
+
+    __slots__ = (
+        "_query_window",
+        "bodies",
+        "call_counts",
+        "connections",
+        "held_bytes",
+        "queries",
+        "refusals",
+    )
+
+    def __init__(self, refusals: CpuBudget, queries: CpuBudget, bodies: CpuBudget) -> None:
+        self.refusals = refusals
+        self.queries = queries
+        self.bodies = bodies
+        self.connections: dict[Connection, None] = {}
+        """Those whose latest call was this tenant's, least recently used first."""
+        self.held_bytes = 0
+        self.call_counts: dict[bytes, int] = {}
+        """The running handlers, by the request ID or idempotency key that their calls name."""
+        queries.free_slots = self._query_window = 1
+
+    def release_query_slot(self, *, is_large: bool) -> None:
+        """Slow start: queries run one at a time after an idle period and after a large outcome."""
+        queries = self.queries
+        running_count = self._query_window - queries.free_slots - 1
+        is_growing = not is_large and (running_count or queries.has_waiting_actions)
+        self._query_window = (
+            min(self._query_window + 1, MAX_CONCURRENT_QUERIES) if is_growing else 1
+        )
+        queries.free_slots = self._query_window - running_count
+        queries.schedule_actions()
+
+
+class Accounts:
+    def __init__(
+        self, get_time: Callable[[], float], max_connection_count: int, max_held_bytes: int
+    ) -> None:
+        self.connection_count = 0
+        self.held_bytes = 0
+        self._get_time = get_time
+        self._max_connection_count = max_connection_count
+        self._max_held_bytes = max_held_bytes
+        self._accounts: dict[str, Account] = {}
+        self._backlogged_refusals: set[CpuBudget] = set()
+        self._backlogged_queries: set[CpuBudget] = set()
+
+    def get_account(self, tenant: str) -> Account:
+        account = self._accounts.get(tenant)
+        if account is None:
+            account = self._accounts[tenant] = Account(
+                CpuBudget(self._get_time, self._backlogged_refusals, burst_s=0.1),
+                CpuBudget(self._get_time, self._backlogged_queries, burst_s=1.0),
+                CpuBudget(self._get_time, set(), burst_s=1.0),
+            )
+        return account
+
+    def can_hold_bytes(self, account: Account, byte_count: int) -> bool:
+        """A tenant may hold as much as remains free. So n large tenants leave 1 / (n + 1) free."""
+        free_bytes = self._max_held_bytes - self.held_bytes - byte_count
+        return account.held_bytes + byte_count <= free_bytes
+
+    def add_held_bytes(self, account: Account, byte_count: int) -> None:
+        account.held_bytes += byte_count
+        self.held_bytes += byte_count
+
+    def add_connection(self) -> None:
+        """At the limit, close connections of the tenant that has the most, idle ones first."""
+        if self.connection_count >= self._max_connection_count:
+            largest = max((account.connections for account in self._accounts.values()), key=len)
+            idle = (connection for connection in largest if not connection.is_serving)
+            batch_size = min(_EVICTION_BATCH_SIZE, 1 + len(largest) // 8)
+            victims = list(itertools.islice(idle, batch_size))
+            for connection in victims or list(itertools.islice(reversed(largest), batch_size)):
+                connection.abort()
+        self.connection_count += 1
+
+    def list_connections(self) -> list[Connection]:
+        return [item for account in self._accounts.values() for item in account.connections]
+
+    def remove_unused_accounts(self, now: float) -> None:
+        self._accounts = {
+            tenant: account
+            for tenant, account in self._accounts.items()
+            if account.connections
+            or max(account.queries.available_at, account.bodies.available_at) > now
+        }

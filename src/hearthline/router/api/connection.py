@@ -1,0 +1,341 @@
+"""A client's connection. It passes a call to aiohttp once that is admitted and its body is here.
+
+Until then a connection has no task, and holds at most `MAX_HEAD_BYTES` besides a body that its
+tenant's account pays for. Calls on one connection run one at a time.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+from typing import cast
+
+import httptools
+from aiohttp import web
+
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.router.api.errors import BODY_TIMED_OUT
+from hearthline.router.api.gate import (
+    ANONYMOUS,
+    BYTE_COST_S,
+    CALL_COST_S,
+    QUERY_TIMED_OUT,
+    REFUSAL_COST_S,
+    SMALL_BYTES,
+    Call,
+    Gate,
+)
+from hearthline.router.api.inputs import BODY_TOO_LARGE, MAX_BODY_BYTES
+from hearthline.router.api.messages import ChunkedDecoder, RequestHead
+
+MAX_HEAD_BYTES = 16 << 10
+"""Also the limit on pipelined input. Beyond it, the connection closes after the current call."""
+INPUT_TIMEOUT_S = 30.0
+"""For a new connection's first headers, for a body, and for a query's wait in its queue."""
+KEEP_ALIVE_TIMEOUT_S = 650.0
+"""Above the 600 s for which cloud load balancers reuse an idle connection."""
+
+_MAX_REFUSAL_DELAY_S = 1.0
+_QUERY_SLOT_TIMEOUT_S = 0.1
+"""A query that runs longer is waiting for an outcome, not reading one."""
+_MAX_DISCARDED_BYTES = 64 << 20
+"""Most clients read a refusal only after they have sent the whole body."""
+_MAX_CHUNKED_BYTES = 2 * MAX_BODY_BYTES
+_INVALID_FRAMING = Failure(400, "invalid_request", "The request body has invalid HTTP framing.")
+_INVALID_HTTP = (
+    b"HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain\r\nConnection: close\r\n\r\n"
+    b"The request is not valid HTTP/1, or its headers exceed %d bytes.\n" % MAX_HEAD_BYTES
+)
+
+
+class ClientConnection(asyncio.Protocol):
+    __slots__ = (
+        "_account",
+        "_buffer",
+        "_chunked_decoder",
+        "_create_handler",
+        "_gate",
+        "_handler",
+        "_is_closed",
+        "_is_keep_alive",
+        "_queued_action",
+        "_remaining_bytes",
+        "_slot_timer",
+        "_transport",
+        "call",
+        "is_serving",
+        "timeout_at",
+    )
+
+    def __init__(self, gate: Gate, create_handler: Callable[[], asyncio.Protocol]) -> None:
+        self.call: Call | None = None
+        """From its headers until its reply has been written."""
+        self.is_serving = False
+        self.timeout_at = math.inf
+        self._gate = gate
+        self._create_handler = create_handler
+        self._handler: asyncio.Protocol | None = None
+        self._buffer = b""
+        self._remaining_bytes = 0
+        """Of the latest body. They are discarded unless its call is waiting for them."""
+        self._chunked_decoder: ChunkedDecoder | None = None
+        self._is_keep_alive = True
+        self._is_closed = False
+        self._queued_action: Callable[[], None] | None = None
+        self._slot_timer: asyncio.TimerHandle | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._gate.accounts.add_connection()
+        self._account = self._gate.accounts.get_account(ANONYMOUS)
+        self._account.connections[self] = None
+        self.timeout_at = self._gate.get_time() + INPUT_TIMEOUT_S
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._release_resources()
+        if handler := self._handler:
+            self._handler = None
+            handler.connection_lost(exc)
+
+    def pause_writing(self) -> None:
+        if self._handler and self.is_serving:
+            self._handler.pause_writing()
+        else:
+            self.abort()  # The client does not read its refusals.
+
+    def resume_writing(self) -> None:
+        if self._handler:
+            self._handler.resume_writing()
+
+    def data_received(self, data: bytes) -> None:
+        is_new_input = not self._buffer
+        data, self._buffer, offset = self._buffer + data, b"", 0
+        while offset < len(data) and not self._is_closed:
+            if self._remaining_bytes:
+                offset = self._read_body(data, offset)
+            elif self.call or not self._is_keep_alive:
+                self._is_keep_alive &= len(data) - offset <= MAX_HEAD_BYTES
+                self._buffer = data[offset:] if self._is_keep_alive else b""
+                return
+            elif (end := data.find(b"\r\n\r\n", offset, offset + MAX_HEAD_BYTES) + 4) >= 4:
+                if head := self._parse_head(data[offset:end]):
+                    self._begin_call(head)
+                offset = end
+            else:
+                self._buffer_partial_head(data[offset:], is_new=is_new_input or offset > 0)
+                return
+
+    def abort(self) -> None:
+        self._release_resources()
+        self._transport.abort()
+
+    def handle_timeout(self) -> None:
+        if not self.call or self.call.reply:
+            self.abort()
+        elif self._remaining_bytes:
+            self._is_keep_alive, self._remaining_bytes, self._chunked_decoder = False, 0, None
+            self._refuse_call(self.call, BODY_TIMED_OUT)
+        else:
+            self._refuse_call(self.call, QUERY_TIMED_OUT)
+
+    def hold_outcome(self, byte_count: int) -> None:
+        """Account for the outcome that a query or a repeat has read, or raise a 429."""
+        if not (call := self.call):
+            return
+        now = self._gate.get_time()
+        if not call.is_query:
+            call.account.bodies.charge_time(CALL_COST_S + byte_count * BYTE_COST_S, now)
+        if byte_count > SMALL_BYTES:
+            call.account.queries.charge_time(byte_count * BYTE_COST_S, now)
+            self._release_query_slot(is_large=True)
+            if failure := call.hold_bytes(byte_count):
+                raise RequestError(failure)
+
+    def take_body(self) -> bytes:
+        if not (call := self.call):
+            raise ConnectionResetError("the client's connection was closed")
+        body = bytes(call.body)
+        call.body.clear()
+        return body
+
+    def finish_call(self, status: int, *, is_keep_alive: bool) -> None:
+        """The handler calls this after it has written its whole response."""
+        if not (call := self.call):
+            return
+        if not call.is_query and 400 <= status < 429:
+            call.account.bodies.charge_time(CALL_COST_S, self._gate.get_time())
+        self._release_call(call)
+        self._is_keep_alive &= is_keep_alive
+        self._await_next_call()
+
+    def _parse_head(self, data: bytes) -> RequestHead | None:
+        try:
+            head = RequestHead(data)
+        except (httptools.HttpParserError, ValueError):
+            self._reject_input()
+            return None
+        return head if head.target else None  # Empty lines may precede a request.
+
+    def _buffer_partial_head(self, data: bytes, *, is_new: bool) -> None:
+        if len(data) >= MAX_HEAD_BYTES:
+            self._reject_input()
+            return
+        self._buffer = data
+        if is_new and self._parse_head(data):
+            self.timeout_at = min(self.timeout_at, self._gate.get_time() + INPUT_TIMEOUT_S)
+
+    def _reject_input(self) -> None:
+        self._is_keep_alive = False
+        self._transport.write(_INVALID_HTTP)
+        self._transport.close()
+
+    def _begin_call(self, head: RequestHead) -> None:
+        now = self._gate.get_time()
+        call = self.call = self._gate.check_head(head, now)
+        del self._account.connections[self]
+        self._account = call.account
+        self._account.connections[self] = None
+        self.timeout_at = now + INPUT_TIMEOUT_S
+        self._is_keep_alive = head.is_keep_alive
+        self._remaining_bytes = _MAX_CHUNKED_BYTES if head.body_bytes is None else head.body_bytes
+        if head.body_bytes is None:
+            self._chunked_decoder = ChunkedDecoder(call.body)
+        if call.reply:
+            self._refuse_call(call, call.reply)
+        elif not self._remaining_bytes:
+            self._admit_call(call)
+        elif b"expect" in head.headers and head.version != "1.0":
+            self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+
+    def _read_body(self, data: bytes, offset: int) -> int:
+        """Consume the body's part of `data`, and return the offset that follows it."""
+        end = min(len(data), offset + self._remaining_bytes)
+        self._remaining_bytes -= end - offset
+        call = self.call
+        if not call:
+            self._await_next_call()
+        elif self._chunked_decoder:
+            self._read_chunks(call, self._chunked_decoder, data[offset:end])
+        elif not call.reply:
+            call.body += memoryview(data)[offset:end]
+            if not self._remaining_bytes:
+                self._admit_call(call)
+        return end
+
+    def _read_chunks(self, call: Call, decoder: ChunkedDecoder, data: bytes) -> None:
+        try:
+            is_complete = decoder.feed_data(data)
+        except httptools.HttpParserError:
+            self._refuse_call(call, _INVALID_FRAMING)
+            return
+        if len(call.body) > MAX_BODY_BYTES or not self._remaining_bytes:
+            self._refuse_call(call, BODY_TOO_LARGE)
+        elif failure := call.hold_bytes(len(data)):
+            self._refuse_call(call, failure)
+        elif is_complete:
+            self._is_keep_alive &= not decoder.has_consumed_next_request
+            self._remaining_bytes, self._chunked_decoder = 0, None
+            self._admit_call(call)
+
+    def _admit_call(self, call: Call) -> None:
+        now = self._gate.get_time()
+        call.is_query |= call.subject in call.account.call_counts  # A repeat of a running call.
+        if failure := self._gate.check_body(call, now):
+            self._refuse_call(call, failure)
+        elif call.is_query and not call.account.queries.is_available(now):
+            self._queued_action = self._start_handler
+            call.account.queries.enqueue_action(self._queued_action)
+        else:
+            self._start_handler()
+
+    def _start_handler(self) -> None:
+        call, self._queued_action = self.call, None
+        assert call
+        if failure := call.add_reader():
+            self._refuse_call(call, failure)
+            return
+        self.is_serving, self.timeout_at = True, math.inf
+        if call.is_query:
+            call.account.queries.charge_time(CALL_COST_S, self._gate.get_time())
+            call.account.queries.free_slots -= 1
+            loop = asyncio.get_running_loop()
+            self._slot_timer = loop.call_later(_QUERY_SLOT_TIMEOUT_S, self._release_query_slot)
+        if not self._handler:
+            self._handler = self._create_handler()
+            self._handler.connection_made(self._transport)
+        self._handler.data_received(call.head.encode_without_body())
+        call.head.headers.clear()
+
+    def _refuse_call(self, call: Call, reply: Failure | str) -> None:
+        """A tenant's refusals beyond its budget are late, which slows a client without backoff."""
+        call.reply = reply
+        if call.held_bytes:
+            call.release_bytes()
+        if self._queued_action:
+            call.account.queries.remove_action(self._queued_action)
+        if self._remaining_bytes and (
+            self._chunked_decoder or reply is BODY_TOO_LARGE or b"expect" in call.head.headers
+        ):
+            self._is_keep_alive, self._chunked_decoder = False, None
+            self._remaining_bytes = min(
+                call.head.body_bytes or _MAX_DISCARDED_BYTES, _MAX_DISCARDED_BYTES
+            )
+        now = self._gate.get_time()
+        if call.account.refusals.is_available(now):
+            self._send_reply()
+        else:
+            self._queued_action = self._send_reply
+            call.account.refusals.enqueue_action(self._queued_action, now + _MAX_REFUSAL_DELAY_S)
+
+    def _send_reply(self) -> None:
+        call, self.call, self._queued_action = self.call, None, None
+        assert call
+        read_count = 1 + min(call.head.body_bytes or 0, _MAX_DISCARDED_BYTES) // SMALL_BYTES
+        call.account.refusals.charge_time(read_count * REFUSAL_COST_S, self._gate.get_time())
+        self._is_keep_alive &= not self._gate.service.is_draining
+        self._transport.write(self._gate.render_reply(call, is_keep_alive=self._is_keep_alive))
+        self._await_next_call()
+
+    def _await_next_call(self) -> None:
+        if self._remaining_bytes:
+            return
+        if not self._is_keep_alive:
+            self.timeout_at = self._gate.get_time() + INPUT_TIMEOUT_S
+            self._transport.close()
+            return
+        self.timeout_at = self._gate.get_time() + KEEP_ALIVE_TIMEOUT_S
+        if pipelined := self._buffer:
+            self._buffer = b""
+            self.data_received(pipelined)
+
+    def _release_query_slot(self, is_large: bool = False) -> None:
+        if self._slot_timer:
+            self._slot_timer.cancel()
+            self._slot_timer = None
+            self._account.release_query_slot(is_large=is_large)
+
+    def _release_call(self, call: Call) -> None:
+        call.release_bytes()
+        if self.is_serving:
+            call.remove_reader()
+            self._release_query_slot()
+        self.call, self.is_serving = None, False
+
+    def _release_resources(self) -> None:
+        if self._is_closed:
+            return
+        self._is_closed = True
+        if self._queued_action:
+            self._account.queries.remove_action(self._queued_action)
+            self._account.refusals.remove_action(self._queued_action)
+            self._queued_action = None
+        if self.call:
+            self._release_call(self.call)
+        del self._account.connections[self]
+        self._gate.accounts.connection_count -= 1
+
+
+def get_connection(request: web.BaseRequest) -> ClientConnection:
+    protocol = request.transport.get_protocol() if request.transport else None
+    if not isinstance(protocol, ClientConnection):
+        raise ConnectionResetError("the client closed the connection")
+    return protocol

@@ -1,0 +1,60 @@
+"""The public port: the protocol factory for its listener, and the timeouts of its connections."""
+
+import asyncio
+import resource
+
+from aiohttp import web
+
+from hearthline.router.api.accounts import Accounts
+from hearthline.router.api.application import create_application
+from hearthline.router.api.connection import ClientConnection
+from hearthline.router.api.gate import Gate
+from hearthline.router.catalogue import Catalogue
+from hearthline.router.requests.interfaces import RequestService
+from hearthline.runtime import Runtime
+
+SWEEP_INTERVAL_S = 1.0
+
+_SHUTDOWN_TIMEOUT_S = 1.5
+
+
+class ApiServer:
+    def __init__(
+        self,
+        service: RequestService,
+        catalogue: Catalogue,
+        runtime: Runtime,
+        max_connection_count: int,
+        max_held_bytes: int,
+    ) -> None:
+        # Homes and the journal need descriptors too.
+        descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        max_connection_count = min(max_connection_count, descriptor_limit // 2)
+        self.accounts = Accounts(runtime.get_time, max_connection_count, max_held_bytes)
+        self._gate = Gate(service, runtime, self.accounts)
+        self._runner = web.AppRunner(
+            create_application(self._gate, catalogue, runtime),
+            access_log=None,
+            handler_cancellation=True,
+            shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
+        )
+
+    async def start(self) -> None:
+        await self._runner.setup()
+        self._sweep_connections()
+
+    async def stop(self) -> None:
+        self._sweep_timer.cancel()
+        await self._runner.cleanup()
+
+    def create_connection(self) -> ClientConnection:
+        assert self._runner.server, "create_connection before start"
+        return ClientConnection(self._gate, self._runner.server)
+
+    def _sweep_connections(self) -> None:
+        loop, now = asyncio.get_running_loop(), self._gate.get_time()
+        self._sweep_timer = loop.call_later(SWEEP_INTERVAL_S, self._sweep_connections)
+        for connection in self.accounts.list_connections():
+            if connection.timeout_at <= now:
+                connection.handle_timeout()
+        self.accounts.remove_unused_accounts(now)

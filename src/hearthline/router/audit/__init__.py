@@ -1,0 +1,1 @@
+"""Audits of homes: canaries, possible rates and token counts. docs/models.md has the rules."""

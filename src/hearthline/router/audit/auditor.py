@@ -1,0 +1,274 @@
+"""When a router examines a GPU, and what follows from the result.
+
+An examination is a sequence of canaries. A new agent's GPU gets no customer's request until it has
+passed one. A failure quarantines the home only if other homes pass, so a wrong catalogue entry
+raises an alert instead of stopping the fleet.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+import zlib
+from dataclasses import dataclass
+
+import msgspec
+
+from hearthline.journal.models import Model, Quarantine
+from hearthline.journal.records import Work
+from hearthline.journal.sessions import Membership
+from hearthline.protocol.events import get_event_size
+from hearthline.router.audit import evidence
+from hearthline.router.audit.examiner import Examiner, InconclusiveError
+from hearthline.router.audit.quarantines import Quarantines
+from hearthline.router.catalogue import Catalogue
+from hearthline.router.fleet.fleet import Fleet
+from hearthline.router.fleet.node_link import Gpu, NodeLink
+from hearthline.router.requests.attempt import Attempt
+from hearthline.router.requests.events import Completed
+from hearthline.runtime import Runtime
+
+EXAMINATION_INTERVAL_S = 30.0
+"""The mean, for the one router that is assigned to a home. It varies by half of that."""
+
+_TICK_INTERVAL_S = 1.0
+_RETRY_DELAY_S = 2.0
+_SAMPLE_INTERVAL_S = 4.0
+"""The mean time between two recounts for one GPU."""
+_MAX_SAMPLE_BYTES = 64 << 10
+_MAX_CONCURRENT_SAMPLES = 4
+_SAMPLE_WINDOW = 8
+_ANOMALY_LIMIT = 6
+"""This many anomalies among the last `_SAMPLE_WINDOW` samples count as a failure."""
+_CONTROL_HOME_COUNT = 8
+_MIN_FAILED_CONTROLS = 2
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _GpuAudit:
+    gpu: Gpu
+    model: Model
+    due_at: float = -math.inf
+    examined_at: float = -math.inf
+    sample_at: float = -math.inf
+    is_running: bool = False
+    is_routine: bool = False
+    """Whether the next examination is left to the home's assigned router."""
+    failure: str | None = None
+    """Of the latest conclusive examination."""
+    anomalous_tenants: tuple[str | None, ...] = ()
+    """For each recent sample, its tenant if it had an anomaly."""
+
+
+class Auditor:
+    def __init__(
+        self,
+        runtime: Runtime,
+        fleet: Fleet,
+        membership: Membership,
+        catalogue: Catalogue,
+        examiner: Examiner,
+        quarantines: Quarantines,
+    ) -> None:
+        self.suspended_models: set[str] = set()
+        """Models whose canaries no home passes. Their homes serve without a passed examination."""
+        self.examiner = examiner
+        self.quarantines = quarantines
+        self._runtime = runtime
+        self._fleet = fleet
+        self._membership = membership
+        self._catalogue = catalogue
+        self._audits: dict[tuple[str, int], _GpuAudit] = {}
+        self._models: dict[str, Model] | None = None
+        """The catalogue's entries at the last change. None until the registry has been read."""
+        self._sample_count = 0
+        fleet.node_listeners.append(self._admit_node)
+
+    async def run(self) -> None:
+        with contextlib.closing(self.examiner.token_counter):
+            while True:
+                await asyncio.sleep(_TICK_INTERVAL_S)
+                self._start_due_examinations(self._runtime.get_time())
+                await self.quarantines.commit_pending()
+
+    def list_audited_gpus(self) -> list[Gpu]:
+        return [audit.gpu for audit in self._audits.values()]
+
+    def apply_changes(self) -> None:
+        """Call this after each change of the catalogue or of the quarantines."""
+        released_ids = self.quarantines.apply_registry()
+        previous, self._models = self._models, self._catalogue.entries
+        if previous != self._models:
+            self.examiner.token_counter.failed_paths.clear()
+            self.suspended_models.clear()
+        for node in self._fleet.nodes.values():
+            is_unverified = previous is None or node.node_id in released_ids
+            for gpu in node.gpus:
+                audit = self._audits.get((node.node_id, gpu.index))
+                if is_unverified or not audit or audit.model != self._models.get(gpu.info.model):
+                    self._reset_audit(gpu, is_withheld=is_unverified or gpu.is_withheld)
+
+    def sample_completion(self, attempt: Attempt, work: Work, completion: Completed) -> None:
+        """Consider a customer's completion, with the counts that its home claimed."""
+        if not self._audits or attempt.gpu_index is None:
+            return
+        events, counts = completion.events, completion.counts
+        audit = self._audits.get((attempt.node.node_id, attempt.gpu_index))
+        if not audit or (now := self._runtime.get_time()) < audit.sample_at:
+            return
+        # This covers a neighbour's home, and one that has no link to its assigned router.
+        if now - audit.examined_at > EXAMINATION_INTERVAL_S * len(self._membership.members):
+            audit.is_routine = False
+        byte_count = len(work.prompt.body) + sum(map(get_event_size, events))
+        if byte_count > _MAX_SAMPLE_BYTES or self._sample_count >= _MAX_CONCURRENT_SAMPLES:
+            return
+        request = msgspec.json.decode(work.prompt.body)
+        if evidence.is_plain_request(request):
+            audit.sample_at = now + self._runtime.add_jitter(_SAMPLE_INTERVAL_S)
+            duration_s = attempt.ended_at - attempt.started_at
+            answer = evidence.Answer(request, evidence.extract_text(events), counts, duration_s)
+            self._sample_count += 1
+            self._runtime.spawn_task(self._check_sample(audit, work.info.tenant, answer))
+
+    def _admit_node(self, node: NodeLink) -> None:
+        for gpu in node.gpus:
+            audit = self._audits.get((node.node_id, gpu.index))
+            if audit and not audit.is_running and _is_same_agent(audit.gpu, gpu):
+                gpu.is_withheld, audit.gpu = audit.gpu.is_withheld, gpu
+            else:
+                self._reset_audit(gpu, is_withheld=gpu.info.model not in self.suspended_models)
+
+    def _reset_audit(self, gpu: Gpu, *, is_withheld: bool) -> None:
+        key, model = (gpu.node.node_id, gpu.index), self._catalogue.entries.get(gpu.info.model)
+        if model and model.canaries:
+            audit = self._audits[key] = _GpuAudit(gpu, model)
+            self._set_withheld(gpu, is_withheld)
+            if is_withheld:
+                self._start_examination(audit)
+            else:
+                audit.due_at = self._runtime.get_time() + self._runtime.rng.uniform(
+                    0, EXAMINATION_INTERVAL_S / 2
+                )
+        elif self._audits.pop(key, None):
+            self._set_withheld(gpu, False)
+
+    def _set_withheld(self, gpu: Gpu, is_withheld: bool) -> None:
+        if gpu.is_withheld != is_withheld:
+            gpu.is_withheld = is_withheld
+            self._fleet.update_node(gpu.node)
+
+    def _start_due_examinations(self, now: float) -> None:
+        sessions = sorted(self._membership.members)
+        for key, audit in list(self._audits.items()):
+            node = audit.gpu.node
+            if now < audit.due_at:
+                continue
+            if not node.is_open:
+                del self._audits[key]
+            elif not audit.is_routine or (
+                node.is_local
+                and sessions
+                and sessions[zlib.crc32(key[0].encode()) % len(sessions)]
+                == self._membership.session_id
+            ):
+                self._start_examination(audit)
+            else:
+                audit.due_at = now + self._runtime.add_jitter(EXAMINATION_INTERVAL_S)
+
+    def _can_examine(self, audit: _GpuAudit) -> bool:
+        node = audit.gpu.node
+        return (
+            node.is_open
+            and audit.gpu.state.allowed_slots > 0
+            and node.node_id not in self.quarantines.by_home
+        )
+
+    def _start_examination(self, audit: _GpuAudit, failure: str | None = None) -> None:
+        if not audit.is_running and self._can_examine(audit):
+            audit.is_running = True
+            self._runtime.spawn_task(self._run_examination(audit, failure))
+
+    async def _run_examination(self, audit: _GpuAudit, failure: str | None) -> None:
+        """With the `failure` of samples, only the control homes are examined."""
+        started_at = self._runtime.get_time()
+        try:
+            failure = failure or await self._examine_gpu(audit)
+            if failure and await self._confirm_with_controls(audit, started_at):
+                if audit.model == self._catalogue.entries.get(audit.gpu.info.model):
+                    reason = f"GPU {audit.gpu.index} with {audit.gpu.info.model}: {failure}"
+                    quarantine = Quarantine(reason, self._runtime.get_wall_time())
+                    await self.quarantines.add_home(audit.gpu.node.node_id, quarantine)
+            elif self._audits.get((audit.gpu.node.node_id, audit.gpu.index)) is audit:
+                self._set_withheld(audit.gpu, False)
+            audit.is_routine, delay_s = True, EXAMINATION_INTERVAL_S
+        except InconclusiveError:
+            audit.is_routine, delay_s = False, _RETRY_DELAY_S
+        finally:
+            audit.is_running = False
+        audit.due_at = self._runtime.get_time() + self._runtime.add_jitter(delay_s)
+
+    async def _examine_gpu(self, audit: _GpuAudit) -> str | None:
+        audit.failure = await self.examiner.examine_gpu(audit.gpu, audit.model)
+        audit.examined_at = self._runtime.get_time()
+        if not audit.failure:
+            self.suspended_models.discard(audit.gpu.info.model)
+        return audit.failure
+
+    async def _confirm_with_controls(self, audit: _GpuAudit, started_at: float) -> bool:
+        """Return whether the home is at fault, and not the catalogue's entry."""
+        name, node_id = audit.gpu.info.model, audit.gpu.node.node_id
+        if name in self.suspended_models:
+            return False
+        controls_by_home = {
+            key[0]: other
+            for key, other in self._audits.items()
+            if other.gpu.info.model == name and key[0] != node_id and self._can_examine(other)
+        }
+        # Homes that have passed come first, so that many bad homes cannot suspend the audit.
+        controls = sorted(
+            controls_by_home.values(), key=lambda other: (bool(other.failure), -other.examined_at)
+        )
+        failure_count = 0
+        for control in controls[:_CONTROL_HOME_COUNT]:
+            with contextlib.suppress(InconclusiveError):
+                if control.examined_at < started_at:
+                    await self._examine_gpu(control)
+                if not control.failure:
+                    return True
+                failure_count += 1
+        if len(controls) < _MIN_FAILED_CONTROLS:
+            return True
+        if failure_count < _MIN_FAILED_CONTROLS:
+            raise InconclusiveError
+        if name not in self.suspended_models:
+            self.suspended_models.add(name)
+            details = {"model": name, "reason": controls[0].failure}
+            _logger.warning("audits are suspended, because no home passes them", extra=details)
+        return False
+
+    async def _check_sample(self, audit: _GpuAudit, tenant: str, answer: evidence.Answer) -> None:
+        try:
+            anomaly = await self.examiner.find_anomaly(audit.model, answer)
+        finally:
+            self._sample_count -= 1
+        recent_tenants = audit.anomalous_tenants[1 - _SAMPLE_WINDOW :]
+        audit.anomalous_tenants = (*recent_tenants, tenant if anomaly else None)
+        if anomaly:
+            tenants = [name for name in audit.anomalous_tenants if name]
+            # One tenant can provoke anomalies from an honest home, so its samples never suffice.
+            is_conclusive = len(tenants) >= _ANOMALY_LIMIT and len(set(tenants)) > 1
+            sample_count = len(audit.anomalous_tenants)
+            failure = f"{len(tenants)} of {sample_count} samples failed; the last {anomaly}"
+            details = {"node": audit.gpu.node.node_id, "tenant": tenant, "reason": failure}
+            _logger.warning("a sampled completion failed its audit", extra=details)
+            self._start_examination(audit, failure if is_conclusive else None)
+
+
+def _is_same_agent(previous: Gpu, gpu: Gpu) -> bool:
+    """A protocol 1 agent has no `instance_id`, so each of its links counts as a new agent."""
+    instance_ids = {
+        item.node.hello.instance_id if item.node.hello else b"" for item in (previous, gpu)
+    }
+    return len(instance_ids) == 1 and all(instance_ids) and previous.info == gpu.info

@@ -1,0 +1,113 @@
+"""What one answer shows about the home that gave it. journal/audits.md derives the limits."""
+
+import os.path
+import re
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from hearthline.journal.models import Canary, Model
+from hearthline.protocol.events import Event, TokenCounts
+
+ENTRY_SCORE = 3
+ROUTINE_SCORE = 2
+FAIL_SCORE = -12
+"""An examination adds canaries' scores until the sum reaches this, or one of the passing scores."""
+CANARY_TOKENS = 32
+
+_LONG_MATCH_LENGTH = 100
+_MATCH_LENGTH = 50
+"""Characters. Two honest engines diverge at the first token whose best candidates nearly tie."""
+_MAX_SCORED_LENGTH = 1000
+_COUNT_TOLERANCE = 1.15
+_SPECIAL_TOKENS = 8
+"""Allowance for the tokens without text around one message."""
+_TEMPLATE_TOKENS = 300
+"""Allowance for the system message that a chat template may add."""
+_MIN_TIMED_TOKENS = 16
+_PLAIN_FIELDS = frozenset(
+    {"model", "messages", "cache_salt", "max_tokens", "max_completion_tokens", "seed"}
+    | {"temperature", "top_p", "top_k", "min_p", "frequency_penalty", "presence_penalty"}
+)
+"""Other fields, such as `logit_bias` and `tools`, add tokens that a recount cannot see."""
+
+
+class Answer(msgspec.Struct, frozen=True):
+    request: dict[str, Any]
+    text: str
+    claimed_counts: TokenCounts
+    duration_s: float
+    """From the grant to the end, at the router. Delays can only make a home look slower."""
+
+
+def extract_text(events: Sequence[Event]) -> str:
+    """Return the reasoning and the content of sanitized `events`, in order."""
+    texts = []
+    for event in events:
+        if isinstance(event, str):
+            texts.append(event)
+        else:
+            choices = msgspec.json.decode(event.json)["choices"]
+            texts += [get_message_text(choice["delta"]) for choice in choices]
+    return "".join(texts)
+
+
+def get_message_text(message: dict[str, Any]) -> str:
+    reasoning = message.get("reasoning") or message.get("reasoning_content") or ""
+    return f"{reasoning}{message.get('content') or ''}{message.get('refusal') or ''}"
+
+
+def is_plain_request(request: dict[str, Any]) -> bool:
+    """Return whether the token counts of `request` and its answer follow from their texts."""
+    return request.keys() <= _PLAIN_FIELDS and all(
+        len(message) == 2 and isinstance(message.get("content"), str)
+        for message in request["messages"]
+    )
+
+
+def score_text(canary: Canary, text: str) -> int:
+    if canary.pattern:
+        return ENTRY_SCORE if re.search(canary.pattern, text[:_MAX_SCORED_LENGTH]) else -1
+    return max(_score_match(answer, text[:_MAX_SCORED_LENGTH]) for answer in canary.answers)
+
+
+def _score_match(expected: str, actual: str) -> int:
+    # Engines differ in the white space that they keep around reasoning.
+    expected, actual = "".join(expected.split()), "".join(actual.split())
+    match_length = len(os.path.commonprefix([expected, actual]))  # noqa: RUF071
+    if match_length >= _LONG_MATCH_LENGTH:
+        return 2
+    return 1 if match_length >= min(len(expected), _MATCH_LENGTH) else -1
+
+
+def find_anomaly(
+    model: Model, answer: Answer, recount: TokenCounts, known_prompt_tokens: int | None = None
+) -> str | None:
+    """Return what is impossible about the counts or the speed of the `answer` to a plain request.
+
+    `recount` has the tokens of the texts alone, or upper bounds on them.
+    """
+    request, claimed = answer.request, answer.claimed_counts
+    overhead = _TEMPLATE_TOKENS + _SPECIAL_TOKENS * len(request["messages"])
+    prompt_limit = _add_tolerance(known_prompt_tokens or recount.prompt_tokens + overhead)
+    if claimed.prompt_tokens > prompt_limit:
+        return f"claimed {claimed.prompt_tokens} prompt tokens, expected at most {prompt_limit}"
+    limits = []
+    if max_tokens := max(request.get("max_tokens", 0), request.get("max_completion_tokens", 0)):
+        limits.append(max_tokens + _SPECIAL_TOKENS)
+    if "reasoning" not in (model.capabilities or ()):  # An engine may count unsent reasoning.
+        limits.append(_add_tolerance(recount.completion_tokens))
+    token_count = claimed.completion_tokens
+    if limits and token_count > min(limits):
+        return f"claimed {token_count} completion tokens, expected at most {min(limits)}"
+    if token_count > max(_MIN_TIMED_TOKENS, model.max_tokens_per_s * answer.duration_s):
+        return (
+            f"sent {token_count} tokens in {1000 * answer.duration_s:.1f} ms, "
+            f"above max_tokens_per_s of {model.max_tokens_per_s:g}"
+        )
+    return None
+
+
+def _add_tolerance(token_count: int) -> int:
+    return int(_COUNT_TOLERANCE * token_count) + _SPECIAL_TOKENS

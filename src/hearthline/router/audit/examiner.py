@@ -1,0 +1,150 @@
+"""Runs canaries on one GPU. They take the path of customers' requests, without the journal."""
+
+import asyncio
+
+import msgspec
+
+from hearthline.journal.models import Canary, Model
+from hearthline.journal.records import Mode, Prompt
+from hearthline.protocol.engine_request import rebuild_request
+from hearthline.protocol.messages import Cancel, Confirm, Grant, Priority, StopReason
+from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
+from hearthline.router.audit import evidence
+from hearthline.router.audit.evidence import Answer
+from hearthline.router.audit.token_counter import TokenCounter
+from hearthline.router.fleet.node_link import Gpu
+from hearthline.router.placement.demand import Demand, compute_deadline_s
+from hearthline.router.placement.placer import Placer
+from hearthline.router.placement.prompts import build_prompt
+from hearthline.router.placement.reservations import Reservation
+from hearthline.router.requests.attempt import Attempt
+from hearthline.router.requests.events import AttemptLost, Completed
+from hearthline.runtime import Runtime
+
+_CANARY_TIMEOUT_S = 60.0
+_MAX_CANARY_COUNT = 60
+"""An examination that has reached neither score by then is inconclusive."""
+_TOKEN_LIMITS = (evidence.CANARY_TOKENS, 40, 48, 50)
+_REFUSALS = (StopReason.INVALID_REQUEST, StopReason.CONTEXT_OVERFLOW, StopReason.OUTPUT_TOO_LARGE)
+_QUOTE_LENGTH = 80
+
+
+class InconclusiveError(Exception):
+    """The GPU was busy, or lost its power, engine or link. That shows nothing about its answers."""
+
+
+class _Listener:
+    def __init__(self) -> None:
+        self.result = asyncio.Future[Completed | AttemptLost]()
+
+    def handle_first_event(self, now: float) -> None:
+        pass
+
+    def handle_attempt_end(self, attempt: Attempt, result: Completed | AttemptLost) -> None:
+        if not self.result.done():
+            self.result.set_result(result)
+
+
+class Examiner:
+    def __init__(self, metro: str, runtime: Runtime, placer: Placer) -> None:
+        self.token_counter = TokenCounter()
+        self.canary_counts = {"passed": 0, "failed": 0}
+        self._metro = metro
+        self._runtime = runtime
+        self._placer = placer
+
+    async def examine_gpu(self, gpu: Gpu, model: Model) -> str | None:
+        """Return why `gpu` failed, or None if it passed. This is a sequential test."""
+        canaries = self._runtime.rng.sample(model.canaries, len(model.canaries))
+        # A home sees only a hash of the tenant, so it must not be able to guess the name.
+        tenant = self._runtime.generate_secret(SECRET_BYTES).hex()
+        total_score = failure_count = 0
+        for index in range(_MAX_CANARY_COUNT):
+            score, failure = await self._score_canary(
+                gpu, model, canaries[index % len(canaries)], tenant
+            )
+            self.canary_counts["failed" if failure else "passed"] += 1
+            total_score += score
+            failure_count += bool(failure)
+            if total_score >= (evidence.ENTRY_SCORE if gpu.is_withheld else evidence.ROUTINE_SCORE):
+                return None
+            if total_score <= evidence.FAIL_SCORE:
+                return f"{failure_count} of {index + 1} canaries failed; the last {failure}"
+        raise InconclusiveError
+
+    async def find_anomaly(
+        self, model: Model, answer: Answer, known_prompt_tokens: int | None = None
+    ) -> str | None:
+        recount = await self.token_counter.count_tokens(model.tokenizer_path, answer)
+        return evidence.find_anomaly(model, answer, recount, known_prompt_tokens)
+
+    async def _score_canary(
+        self, gpu: Gpu, model: Model, canary: Canary, tenant: str
+    ) -> tuple[int, str | None]:
+        fields = {
+            "model": gpu.info.model,
+            "messages": [{"role": "user", "content": canary.prompt}],
+            "temperature": 0,
+            "max_tokens": self._runtime.rng.choice(_TOKEN_LIMITS),
+        }
+        request = rebuild_request(fields, ())
+        prompt = build_prompt(tenant, request, msgspec.json.encode(request))
+        offer = await self._reserve_slot(gpu, tenant, prompt)
+        result, duration_s = await self._run_attempt(offer, tenant, prompt)
+        if isinstance(result, AttemptLost):
+            if result.stop_reason not in _REFUSALS:
+                raise InconclusiveError
+            return -1, f"was refused with {result.message[:_QUOTE_LENGTH]!a}"
+        answer = Answer(request, evidence.extract_text(result.events), result.counts, duration_s)
+        if (score := evidence.score_text(canary, answer.text)) < 0:
+            expected = canary.pattern or canary.answers[0]
+            return (
+                score,
+                f"began {answer.text[:_QUOTE_LENGTH]!a}, expected {expected[:_QUOTE_LENGTH]!a}",
+            )
+        anomaly = await self.find_anomaly(model, answer, canary.prompt_tokens)
+        return -1 if anomaly else score, anomaly
+
+    async def _reserve_slot(self, gpu: Gpu, tenant: str, prompt: Prompt) -> Reservation:
+        """A GPU that is too slow or busy for a stream's deadline gets a background request's."""
+        for mode in (Mode.STREAMING, Mode.BACKGROUND):
+            now = self._runtime.get_time()
+            deadline_at = now + compute_deadline_s(None, prompt.token_count, mode)
+            demand = Demand(
+                tenant,
+                gpu.info.model,
+                prompt,
+                now,
+                deadline_at,
+                Priority.NEW,
+                is_interactive=mode is Mode.STREAMING,
+                required_gpu=gpu,
+            )
+            results = asyncio.Queue[Reservation | None]()
+            self._placer.start_search(demand, results.put_nowait)
+            if offer := await results.get():
+                return offer
+        raise InconclusiveError
+
+    async def _run_attempt(
+        self, offer: Reservation, tenant: str, prompt: Prompt
+    ) -> tuple[Completed | AttemptLost, float]:
+        """Return the attempt's result and its duration in seconds."""
+        runtime, node, listener = self._runtime, offer.gpu.node, _Listener()
+        if not node.is_open:
+            raise InconclusiveError
+        secret = runtime.generate_secret(SECRET_BYTES)
+        request_id = format_request_id(self._metro, runtime.get_wall_time(), secret, tenant)
+        now = runtime.get_time()
+        attempt = Attempt(
+            node, offer.handle, listener, runtime.get_time, now, offer.predict_first_token(now)
+        )
+        node.send_grant(Grant(offer.handle, request_id, 1, prompt.body, True, max_overrun_ms=0))
+        try:
+            result = await asyncio.wait_for(listener.result, _CANARY_TIMEOUT_S)
+        except TimeoutError:
+            attempt.end(None)
+            node.link.send(Cancel(node.allocate_handle(), request_id, 1, 0))
+            raise InconclusiveError from None
+        node.link.defer(Confirm(request_id, 1))
+        return result, attempt.ended_at - now

@@ -1,0 +1,62 @@
+"""The models that this router serves."""
+
+from collections.abc import Mapping
+
+import msgspec
+
+from hearthline.journal.models import Model
+from hearthline.journal.state import JournalState
+from hearthline.protocol.errors import RequestError
+from hearthline.router import failures
+from hearthline.router.fleet.fleet import Fleet
+
+_CLAIMED_MODEL = Model()
+_CLAIMED_MODEL_IN_FORMAT_1 = Model(allowed_fields=("*",))
+"""The operator cannot allow a field in the registry before the journal has format 2."""
+
+
+class ModelList(msgspec.Struct, frozen=True):
+    """The reply of the admin port's `/models`."""
+
+    models: dict[str, Model]
+    has_entries: bool
+    """False if `models` are the claims of homes."""
+
+
+class Catalogue:
+    """The registry's entries, over those of the router's file.
+
+    Until there is any entry, the models are those that homes claim.
+    """
+
+    def __init__(self, fleet: Fleet, journal_state: JournalState) -> None:
+        self.entries: dict[str, Model] = {}
+        """Without the removed models."""
+        self.has_entries = False
+        self._fleet = fleet
+        self._journal_state = journal_state
+
+    def set_entries(self, entries: Mapping[str, Model]) -> None:
+        self.has_entries = bool(entries)
+        self.entries = {name: model for name, model in entries.items() if not model.is_removed}
+        self._fleet.add_known_models(self.entries)
+
+    def list_names(self) -> list[str]:
+        return sorted(self.entries) if self.has_entries else self._fleet.list_models()
+
+    def list_models(self) -> ModelList:
+        models = {name: self.entries.get(name, _CLAIMED_MODEL) for name in self.list_names()}
+        return ModelList(models, self.has_entries)
+
+    def get_model(self, name: str) -> Model:
+        """Return the entry of `name`, or raise a 404."""
+        if not self.has_entries:
+            has_format_1 = self._journal_state.format_version == 1
+            return _CLAIMED_MODEL_IN_FORMAT_1 if has_format_1 else _CLAIMED_MODEL
+        if name not in self.entries:
+            raise RequestError(failures.describe_unknown_model(name, self.list_names()))
+        return self.entries[name]
+
+    def get_context_tokens(self, name: str) -> int | None:
+        pool = self._fleet.get_pool(name)
+        return self.get_model(name).context_tokens or (pool.max_context_tokens if pool else None)

@@ -1,0 +1,219 @@
+"""One tenant's connections, bodies and queries leave the router to the others."""
+
+import asyncio
+import json
+import random
+
+import pytest
+
+from hearthline.router import failures
+from hearthline.router.api import accounts, connection, server
+from hearthline.router.api.gate import MAX_READER_COUNT
+from tests.support.api import (
+    API_KEY,
+    MAX_CONNECTION_COUNT,
+    MAX_HELD_BYTES,
+    MESSAGES,
+    MODEL,
+    OTHER_API_KEY,
+    REQUEST_ID,
+    build_text_events,
+)
+
+CHAT = "/v1/chat/completions"
+REQUEST = {"model": MODEL, "messages": MESSAGES}
+BODY = json.dumps(REQUEST).encode()
+OTHER_TENANT = {"Authorization": f"Bearer {OTHER_API_KEY}"}
+
+
+def encode_head(*headers, line=f"POST {CHAT}", key=API_KEY):
+    lines = [f"{line} HTTP/1.1", "Host: test", f"Authorization: Bearer {key}", *headers, "", ""]
+    return "\r\n".join(lines).encode()
+
+
+def encode_post(*headers, key=API_KEY):
+    return encode_head(f"Content-Length: {len(BODY)}", *headers, key=key) + BODY
+
+
+FETCH = encode_head(line=f"GET {CHAT}/{REQUEST_ID}")
+
+
+@pytest.fixture(autouse=True)
+def shorten_sweep_interval(monkeypatch):
+    monkeypatch.setattr(server, "SWEEP_INTERVAL_S", 0.02)
+
+
+@pytest.fixture
+async def send_bytes(port):
+    writers = []
+
+    async def send_on_new_connection(data):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        writers.append(writer)
+        writer.write(data)
+        return reader, writer
+
+    yield send_on_new_connection
+    for writer in writers:
+        writer.transport.abort()
+
+
+async def read_status(reader):
+    head = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), 20)
+    await reader.readexactly(int(head.partition(b"Content-Length: ")[2].partition(b"\r")[0] or 0))
+    return int(head[9:12])
+
+
+async def wait_until(is_true):
+    async with asyncio.timeout(20):
+        while not is_true():
+            await asyncio.sleep(0.005)
+
+
+@pytest.mark.parametrize(("key", "status"), [("wrong", 401), (API_KEY, 429)])
+async def test_refusal_precedes_the_body_and_keeps_the_connection(send_bytes, service, key, status):
+    service.header_refusal = failures.FLEET_BUSY
+    reader, writer = await send_bytes(encode_post(key=key)[: -len(BODY)])
+    assert await read_status(reader) == status
+    service.header_refusal = None
+    writer.write(BODY + encode_post())
+    assert await read_status(reader) == 200
+    assert len(service.submissions) == 1
+
+
+async def test_pipelined_calls_are_answered_in_order_however_they_are_split(send_bytes, api_server):
+    smuggled = encode_head(f"Content-Length: {len(encode_post())}", key="wrong") + encode_post()
+    calls = [
+        (encode_post(), 200),
+        (encode_post("Connection: Upgrade", "Upgrade: h2c"), 200),
+        (b"\r\n" + encode_head(line="GET /healthz"), 200),
+        (encode_head(line="GET /v1/unknown"), 404),
+        (smuggled, 401),
+    ]
+    rng = random.Random(1)
+    for _ in range(40):
+        chosen = rng.choices(calls, k=5)
+        data = b"".join(call for call, _ in chosen)
+        cuts = sorted(rng.sample(range(len(data)), rng.choice([0, 3, 30])))
+        reader, writer = await send_bytes(b"")
+        for start, end in zip([0, *cuts], [*cuts, None], strict=True):
+            writer.write(data[start:end])
+            await asyncio.sleep(0)
+        assert [await read_status(reader) for _ in chosen] == [status for _, status in chosen]
+        writer.close()
+    await wait_until(lambda: api_server.accounts.connection_count == 0)
+    assert api_server.accounts.held_bytes == 0
+
+
+async def test_mutated_bytes_raise_nothing_and_leak_nothing(send_bytes, api_server, caplog):
+    chunked = encode_head("Transfer-Encoding: chunked") + b"%x\r\n%b\r\n0\r\n\r\n" % (
+        len(BODY),
+        BODY,
+    )
+    rng = random.Random(1)
+    for _ in range(300):
+        data = bytearray(b"".join(rng.choices([encode_post("Expect: 100-continue"), chunked], k=2)))
+        for _ in range(rng.randint(1, 3)):
+            start = rng.randrange(len(data))
+            data[start : start + rng.randrange(3)] = rng.choice(
+                [b"", b"\r\n", b"\xff", b"9", b" ", b":"]
+            )
+        reader, writer = await send_bytes(data)
+        writer.write_eof()
+        await reader.read()
+    await wait_until(lambda: api_server.accounts.connection_count == 0)
+    assert (api_server.accounts.held_bytes, caplog.text) == (0, "")
+
+
+async def test_expect_header_gets_100_only_if_the_call_is_admitted(send_bytes):
+    reader, writer = await send_bytes(encode_post("Expect: 100-continue")[: -len(BODY)])
+    assert await read_status(reader) == 100
+    writer.write(BODY)
+    assert await read_status(reader) == 200
+    writer.write(encode_post("Expect: 100-continue", key="wrong")[: -len(BODY)])
+    assert await read_status(reader) == 401
+
+
+@pytest.mark.parametrize("data", [b"", b"GET / HT", encode_post(key="wrong")[:-1]])
+async def test_silent_connection_is_closed(send_bytes, monkeypatch, data):
+    monkeypatch.setattr(connection, "INPUT_TIMEOUT_S", 0.02)
+    reader, _ = await send_bytes(data)
+    assert b" 200 " not in await asyncio.wait_for(reader.read(), 20)
+
+
+async def test_connection_limit_closes_only_those_of_the_largest_account(send_bytes, api_server):
+    reader, writer = await send_bytes(encode_post())
+    assert await read_status(reader) == 200
+    silent = [await send_bytes(b"") for _ in range(MAX_CONNECTION_COUNT + 20)]
+    assert await silent[0][0].read() == b""
+    assert api_server.accounts.connection_count <= MAX_CONNECTION_COUNT
+    writer.write(encode_post())
+    assert await read_status(reader) == 200
+
+
+async def test_stalled_uploads_leave_memory_for_another_tenant(send_bytes, api_server, http):
+    readers = [(await send_bytes(encode_head("Content-Length: 1000000")))[0] for _ in range(60)]
+    assert await read_status(readers[-1]) == 429
+    assert MAX_HELD_BYTES / 3 < api_server.accounts.held_bytes <= MAX_HELD_BYTES / 2
+    assert (await http.post(CHAT, data=BODY.ljust(1_000_000), headers=OTHER_TENANT)).status == 200
+
+
+async def test_unread_fetches_leave_memory_for_another_tenant(
+    send_bytes, api_server, http, service, monkeypatch
+):
+    monkeypatch.setattr(accounts, "CPU_FRACTION", 1000)
+    await http.post(CHAT, json=REQUEST)
+    service.events = build_text_events("a", "x" * 13_000_000)
+    readers = [(await send_bytes(FETCH))[0] for _ in range(4)]
+    assert await read_status(readers[-1]) == 429
+    assert 0 < api_server.accounts.held_bytes <= MAX_HELD_BYTES / 2
+    assert (await http.get(f"{CHAT}/{REQUEST_ID}", headers=OTHER_TENANT)).status == 200
+
+
+async def test_readers_of_one_request_are_limited_until_they_leave(send_bytes, http, service):
+    await http.post(CHAT, json=REQUEST)
+    service.is_finished.clear()
+    *readers, excess = [(await send_bytes(FETCH))[0] for _ in range(MAX_READER_COUNT + 1)]
+    assert await read_status(excess) == 429
+    service.is_finished.set()
+    assert {await read_status(reader) for reader in readers} == {200}
+    readers = [(await send_bytes(FETCH))[0] for _ in range(MAX_READER_COUNT + 10)]
+    assert {await read_status(reader) for reader in readers} == {200}
+
+
+async def test_queries_beyond_a_budget_delay_no_creation_and_no_other_tenant(
+    send_bytes, http, monkeypatch
+):
+    monkeypatch.setattr(accounts, "CPU_FRACTION", 1e-6)
+    await http.post(CHAT, json=REQUEST)
+    reader, _ = await send_bytes(FETCH * 2)
+    assert await read_status(reader) == 200
+    second_fetch = asyncio.create_task(read_status(reader))
+    assert (await http.post(CHAT, json=REQUEST)).status == 200
+    assert (await http.get(f"{CHAT}/{REQUEST_ID}", headers=OTHER_TENANT)).status == 200
+    assert second_fetch.cancel()
+
+
+async def test_refusals_beyond_a_budget_are_late_but_arrive(send_bytes, monkeypatch):
+    monkeypatch.setattr(accounts, "CPU_FRACTION", 1e-6)
+    started_at = asyncio.get_running_loop().time()
+    reader, _ = await send_bytes(encode_post(key="wrong") * 2)
+    assert [await read_status(reader) for _ in range(2)] == [401, 401]
+    assert asyncio.get_running_loop().time() - started_at > 0.9
+
+
+@pytest.mark.parametrize("refusal", [None, failures.DRAINING])
+@pytest.mark.parametrize("is_streaming", [False, True])
+async def test_draining_router_closes_each_connection(http, service, refusal, is_streaming):
+    service.is_draining, service.header_refusal = True, refusal
+    response = await http.post(CHAT, json=REQUEST | {"stream": is_streaming})
+    assert response.headers["Connection"] == "close"
+
+
+@pytest.mark.parametrize("refusal", [None, failures.RATE_LIMITED])
+@pytest.mark.parametrize("is_streaming", [False, True])
+async def test_every_reply_has_the_rate_limit_headers(http, service, refusal, is_streaming):
+    service.header_refusal = refusal
+    response = await http.post(CHAT, json=REQUEST | {"stream": is_streaming})
+    assert response.headers["x-ratelimit-limit-requests"] == "60"
+    assert ("retry-after-ms" in response.headers) == bool(refusal)
