@@ -22,7 +22,7 @@ def test_line_breaks_between_json_tokens_are_removed():
 
 
 def test_only_known_fields_of_a_chunk_remain():
-    extras = {"timings": {"cache_n": 31}, "error": {}, "hearthline": {"attempt": 9}, "id": "x"}
+    extras = {"timings": {"cache_n": 31}, "prompt_progress": {"cache": 31}}
     fields = {"choices": [{"delta": {"content": "a", **extras}, **extras}], **extras}
     chunk = ChunkSanitizer().sanitize_chunk(Chunk(json.dumps(fields).encode()), is_last=False)
     delta = {"role": "assistant", "content": "a"}
@@ -39,6 +39,8 @@ def test_only_known_fields_of_a_chunk_remain():
         (b"[" * 100_000, False, "invalid chunk"),
         (b'{"x":' + b"[" * 100_000, False, "invalid chunk"),
         (b'{"choices":[{"delta":[]}]}', False, "invalid chunk"),
+        (b'{"choices":[],"error":{}}', False, "reserved keys"),
+        (b'{"choices":[],"hearthline":{"attempt":9}}', False, "reserved keys"),
         (b'{"choices":[{},{}]}', False, "length <= 1"),
         (b'{"choices":[{"index":1}]}', False, "index"),
         (b'{"choices":[{"finish_reason":"stop"}]}', False, "finish_reason"),

@@ -130,6 +130,7 @@ class _ToolCall(msgspec.Struct, gc=False):
 
 
 _decode_chunk = msgspec.json.Decoder(_ChunkFields).decode
+_decode_members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 _decode_usage = msgspec.json.Decoder(_Usage).decode
 _encode_json = msgspec.json.Encoder().encode
 
@@ -164,8 +165,11 @@ class ChunkSanitizer:
         """Return `chunk` with only known fields and no line break, or raise `ProtocolError`."""
         try:
             fields = _decode_chunk(chunk.json)
+            reserved_keys = ENVELOPE_KEYS.intersection(_decode_members(chunk.json))
         except (ValueError, RecursionError) as error:
             raise ProtocolError(f"invalid chunk: {error}") from error
+        if reserved_keys:
+            raise ProtocolError(f"chunk has the reserved keys {sorted(reserved_keys)}")
         if bool(fields.choices and fields.choices[0].finish_reason) != is_last:
             raise ProtocolError("finish_reason must be on the last event and on no other")
         for choice in fields.choices:
