@@ -84,7 +84,7 @@ def test_retries_take_no_slots_from_first_attempts():
         simulate_tenants(tenant, clients=Clients(max_retries=count))["tenant"]["clean_800_share"]
         for count in (0, 2)
     )
-    assert without_retries - 0.04 < with_retries < 0.8
+    assert without_retries - 0.02 < with_retries < 0.9
 
 
 def test_moved_work_of_a_full_fleet_completes_and_leaves_the_reserve():

@@ -13,8 +13,6 @@ TARGET_FIRST_TOKEN_S = 0.8
 
 PREDICTION_ERROR = 0.08
 """Scale of the logistic error of a predicted engine time, as a fraction of that time."""
-LINK_ERROR = 0.25
-"""The same for a link, as a fraction of its round-trip time."""
 INFLOW_WEIGHT = 0.5
 """Weight of new tokens x the GPU's cache inflow / the square of the mean prefill rate."""
 MIN_INFLOW_FRACTION = 0.15
@@ -25,9 +23,8 @@ LATENCY_WEIGHT = 0.1
 """Cost of each second until the first token."""
 DURATION_WEIGHT = 0.1
 """Cost of each second of streaming during a reclaim, and for each recent cut of the home."""
-METRO_CUT_TIME_CONSTANT_S = 5.0
-HOME_CUT_TIME_CONSTANT_S = 20.0
-"""How long a power cut raises the risk of every home of the metro, and that of its own home."""
+CUT_TIME_CONSTANT_S = 10.0
+"""How long a power cut raises the risk of its own home, and that of all others in the metro."""
 PREEMPTION_WEIGHT = 1.0
 """Cost of interrupting flex work."""
 LOAD_TIME_CONSTANT_S = 60.0
@@ -43,8 +40,7 @@ ROUND_FAILURE_PROBABILITY = 0.02
 """A first round reserves until the probability of no good offer is below this."""
 ROUND_COUNT = 3
 ROUND_RTT_COUNT = 1.5
-ROUND_SLACK_S = 0.01
-"""A round waits for this many median round trips, plus this slack."""
+"""A round waits for this many median round trips."""
 MIN_ROUND_SAVING = 0.15
 """With an offer in hand, another round must promise to lower the cost by this much."""
 REPORT_TIME_CONSTANT_S = 0.5
@@ -65,12 +61,14 @@ PROBE_TIMEOUT_S = 0.5
 
 # Fairness.
 
-TARGET_OCCUPANCY = 0.83
+TARGET_OCCUPANCY = 0.87
 """Fraction of the slots that admission divides among tenants by weighted max-min fairness."""
+RETRY_OCCUPANCY_FACTOR = 0.85
+"""Multiplies that fraction for a client's retry."""
 MAX_RESERVE_FRACTION = 0.15
-"""A tenant leaves free the fraction of the slots that it holds, up to this."""
-NEIGHBOUR_RESERVE_FRACTION = 0.3
-"""The same for work that spills to another metro, so that the tenants there come first."""
+"""A tenant with a fraction of the slots spares that fraction of the GPUs, up to this."""
+MAX_SLOT_RESERVE_FRACTION = 0.11
+"""The same limit for the slots that it leaves free. Keep it below 1 - `TARGET_OCCUPANCY`."""
 RESERVED_BACKLOG_S = 0.2
 """The most prefill backlog that a tenant may cause on a GPU in its reserve."""
 FAILURES_PER_SUCCESS = 0.25
@@ -82,9 +80,7 @@ TARGET_LOOP_LAG_S = 0.03
 TARGET_COMMIT_LAG_S = 0.25
 """Admission limits the rate of work so that neither lag stays above its target."""
 LAG_GAIN_PER_S = 0.5
-"""Relative change of that limit per second, for each unit of 1 - lag / target."""
-MAX_LAG_ERROR = 3.0
-"""Limit on lag / target - 1, so that a stall does not empty the router."""
+"""Relative change of that limit per second, for each unit of ln(target / lag), up to 1."""
 MIN_WORK_RATE = 100
 """Work per second that no lag limits."""
 PARSING_WORK = 0.2

@@ -18,6 +18,7 @@ from hearthline.router.admission.saturation import CommitLag, WorkLimiter
 from hearthline.router.admission.tickets import MIN_REQUEST_MEMORY_BYTES, Holdings, Ticket
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.pools import Pool
+from hearthline.router.placement.cost import get_spill_reserve_fraction
 from hearthline.router.placement.demand import Demand, compute_deadline_s, get_flex_deadline_s
 
 _CERTAIN_OVERFLOW_RATIO = 2
@@ -55,6 +56,8 @@ class AdmissionControl:
         self._rng = rng
         self._sheds_load = sheds_load
         self._limiter = WorkLimiter(self._get_lag_ratio)
+        self._full_models: dict[str, str] = {}
+        """The model for which each tenant was last above its share. Headers do not name one."""
 
     def check_headers(
         self, tenant: str, byte_count: int, now: float, *, is_retry: bool = False
@@ -65,8 +68,7 @@ class AdmissionControl:
         holdings = self._holdings
         if tenant in holdings.flex_memory.amounts:
             return None  # Only the body shows whether this is more flex work, which waits instead.
-        # A retry has missed the target already, and would take the slot of a request that has not.
-        if is_retry and holdings.refusals.is_overloaded(tenant, now):
+        if is_retry and not self._has_room_for_retry(tenant, now):
             return self._add_retry_delay(failures.RETRY_REFUSED, tenant, now)
         byte_work, weight = byte_count / parameters.BYTES_PER_WORK_UNIT, self._get_weight(tenant)
         is_limited = self._limiter.is_limited(tenant, weight, now)
@@ -164,14 +166,31 @@ class AdmissionControl:
             return failures.ROUTER_BUSY
         if holdings.search_throttle.is_throttled(demand, now):
             return failures.FLEET_BUSY
-        slot_limit = parameters.TARGET_OCCUPANCY * pool.local.slot_count
-        shares = self._counters.shares_by_model[demand.model]
-        demand.is_above_share = shares.is_above_share(tenant, slot_limit, self._get_weight, now)
-        max_occupancy = 1 - parameters.NEIGHBOUR_RESERVE_FRACTION
-        if demand.is_above_share and pool.neighbours.get_occupancy(now) >= max_occupancy:
+        demand.is_above_share = self._is_above_share(tenant, demand.model, pool, 1.0, now)
+        if demand.is_above_share and not _can_spill(pool, now):
+            self._full_models[tenant] = demand.model
             return failures.FLEET_BUSY
         limiter.record_work(tenant, 1 - parameters.PARSING_WORK + byte_work, weight, now)
         return None
+
+    def _is_above_share(
+        self, tenant: str, model: str, pool: Pool, factor: float, now: float
+    ) -> bool:
+        slot_limit = factor * parameters.TARGET_OCCUPANCY * pool.local.slot_count
+        shares = self._counters.shares_by_model[model]
+        return shares.is_above_share(tenant, slot_limit, self._get_weight, now)
+
+    def _has_room_for_retry(self, tenant: str, now: float) -> bool:
+        """A retry has missed the target, and must not take the slot of a request that has not."""
+        if self._holdings.refusals.is_overloaded(tenant, now):
+            return False
+        pool = self._fleet.get_pool(model := self._full_models.get(tenant, ""))
+        factor = parameters.RETRY_OCCUPANCY_FACTOR
+        return (
+            not pool
+            or _can_spill(pool, now)
+            or not self._is_above_share(tenant, model, pool, factor, now)
+        )
 
     def _check_flex_load(
         self, pool: Pool, demand: Demand, byte_count: int, now: float
@@ -206,3 +225,7 @@ class AdmissionControl:
     def _describe_rate_limit(self, wait_s: float) -> Failure:
         delay_s = max(wait_s, MIN_RETRY_AFTER_S / 2) + MIN_RETRY_AFTER_S * self._rng.random()
         return replace(failures.RATE_LIMITED, retry_after_ms=round(1000 * delay_s))
+
+
+def _can_spill(pool: Pool, now: float) -> bool:
+    return pool.neighbours.get_occupancy(now) < 1 - get_spill_reserve_fraction()

@@ -83,7 +83,7 @@ class WorkLimiter:
 
     def _update_limit(self, now: float) -> None:
         step_s, self._updated_at = min(now - self._updated_at, _MAX_STEP_S), now
-        error = max(1 - self._get_lag_ratio(now), -parameters.MAX_LAG_ERROR)
+        error = -math.log(max(self._get_lag_ratio(now), 1 / math.e))
         if error >= 0 and self._limit == math.inf:
             return
         # The limit that would just admit the present rate, if one tenant sent all of it.

@@ -35,7 +35,7 @@ class Fleet:
         """By the ID of each node that keeps its attempts and gets no new ones."""
         self.loop_lag = LoopLag()
         """The router's own delay, which no link must be blamed for."""
-        self.recent_cuts = DecayingSum(parameters.METRO_CUT_TIME_CONSTANT_S)
+        self.recent_cuts = DecayingSum(parameters.CUT_TIME_CONSTANT_S)
         """Power cuts of this metro's homes."""
         self._metro = metro
         self._runtime = runtime

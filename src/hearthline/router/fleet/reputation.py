@@ -6,7 +6,7 @@ from hearthline.protocol import parameters
 from hearthline.router.decay import DecayingSum
 
 _PENALTY_HALF_LIFE_S = 10.0
-_LIFETIME_S = 180.0
+_LIFETIME_S = 100.0
 _FAULT_PENALTY_S = 0.5
 _MAX_PENALTY_S = 8.0
 _TOLERATED_LATENESS_S = 0.15
@@ -24,7 +24,7 @@ class Reputation:
     __slots__ = ("_banned_until", "_lost_at", "_penalty", "expires_at", "recent_cuts")
 
     def __init__(self) -> None:
-        self.recent_cuts = DecayingSum(parameters.HOME_CUT_TIME_CONSTANT_S)
+        self.recent_cuts = DecayingSum(parameters.CUT_TIME_CONSTANT_S)
         """Power cuts, which are no fault but predict further ones."""
         self.expires_at = -math.inf
         """After this time, the penalty and `recent_cuts` are negligible."""

@@ -19,6 +19,11 @@ _MAX_EXPONENT = 50.0
 _get_rank = operator.itemgetter(0)
 
 
+def get_spill_reserve_fraction() -> float:
+    """Return the reserve that work leaves in another metro, whose own tenants come first."""
+    return 2 * parameters.MAX_RESERVE_FRACTION
+
+
 class CostModel:
     """The prices of one request."""
 
@@ -79,17 +84,19 @@ class CostModel:
             step_s = (1 + state.decode_slowdown * used_slots) / state.decode_tokens_per_s
             cost -= math.expm1(-risk * self._duration_weight * step_s)
         if self.demand.is_interactive:
-            error_s = parameters.PREDICTION_ERROR * engine_s + parameters.LINK_ERROR * rtt_s
+            # The round trips are those of the reservation, the upload and the first token.
+            error_s = parameters.PREDICTION_ERROR * (engine_s + 3 * rtt_s)
             cost += 1 / (1 + math.exp(min(slack_s / (error_s + 1e-6), _MAX_EXPONENT)))
         return cost
 
     def compute_reserve(self, gpu: Gpu) -> tuple[int, bool]:
         """Return the slots to leave free on `gpu`, and whether its prefill time is reserved."""
-        fraction = self._reserve_fraction
-        if not gpu.node.is_local:
-            fraction = parameters.NEIGHBOUR_RESERVE_FRACTION
-        rank = gpu.reserve_rank
-        return max(0, math.ceil(fraction * gpu.state.allowed_slots - rank)), rank < fraction
+        gpu_fraction = slot_fraction = get_spill_reserve_fraction()
+        if gpu.node.is_local:
+            gpu_fraction = self._reserve_fraction
+            slot_fraction = min(gpu_fraction, parameters.MAX_SLOT_RESERVE_FRACTION)
+        kept_slots = math.ceil(slot_fraction * gpu.state.allowed_slots - gpu.reserve_rank)
+        return max(0, kept_slots), gpu.reserve_rank < gpu_fraction
 
     def has_ample_room(self, gpu: Gpu, now: float) -> bool:
         """Return whether the granted work that `gpu` reports cannot explain a decline."""

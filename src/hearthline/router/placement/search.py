@@ -20,6 +20,9 @@ from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.placement.cost import CostModel
 from hearthline.router.placement.reservations import HOLD_S, Reservation
 
+_SCHEDULING_DELAY_S = 0.01
+"""A few time slices of the operating system, for which any reply may wait."""
+
 ResultHandler: TypeAlias = Callable[[Reservation | None], None]
 """Gets an offer that it must grant or release, or None if no GPU meets the deadline."""
 
@@ -60,11 +63,11 @@ class Search:
         refuse_at = min(demand.deadline_at, demand.started_at + TARGET_FIRST_TOKEN_S)
         self._refuse_at = refuse_at + queue_s
         response_s = costs.pool.reference.typical_rtt_s + lag_s
-        self._round_s = parameters.ROUND_RTT_COUNT * response_s + parameters.ROUND_SLACK_S
+        self._round_s = parameters.ROUND_RTT_COUNT * response_s + _SCHEDULING_DELAY_S
         self._round_count = self._sent_count = self._answered_count = 0
         self._is_advance_scheduled = False
-        self._is_contended = False
-        """Whether other requests' holds, which soon end, have caused a decline in this round."""
+        self._contention = 0
+        """This round's declines that are due to holds, which soon end, minus its other declines."""
         self._pending: dict[Gpu, Reservation] = {}
         """Reservations that are unanswered, or queued at their node."""
         self._offer: Reservation | None = None
@@ -117,7 +120,7 @@ class Search:
             if reservation is self._offer and not is_queued:
                 self._offer = None
             now = self._environment.get_time()
-            self._is_contended |= self._costs.has_ample_room(reservation.gpu, now)
+            self._contention += 1 if self._costs.has_ample_room(reservation.gpu, now) else -1
 
     def _record_answer(self, reservation: Reservation, *, is_pending: bool) -> bool:
         """Return whether the search is still running."""
@@ -156,13 +159,13 @@ class Search:
     def _start_round(self, max_cost: float, now: float) -> bool:
         """Reserve on GPUs that may cost less than `max_cost`, and return whether there are any."""
         has_time = now + self._costs.pool.reference.typical_rtt_s < self._refuse_at
-        has_round = self._round_count < parameters.ROUND_COUNT or self._is_contended
+        has_round = self._round_count < parameters.ROUND_COUNT or self._contention > 0
         if not has_round or max_cost <= 0 or not has_time:
             return False
         excluded = {*self._pending, self._offer.gpu} if self._offer else self._pending
         sent_count, rng = self._sent_count, self._environment.rng
         self._round_count = min(self._round_count + 1, parameters.ROUND_COUNT)
-        self._is_contended = False
+        self._contention = 0
         costs = self._costs.choose_gpus(excluded, self._round_count, now, rng)
         for gpu, cost in costs.items():
             if cost < max_cost:
