@@ -14,6 +14,7 @@ from pathlib import Path
 import openai
 
 POLL_INTERVAL_S = 1.0
+POLL_BATCH_SIZE = 20
 
 
 async def summarize_in_foreground(
@@ -56,7 +57,11 @@ async def summarize_in_background(
         return response.output_text
 
     response_ids = await asyncio.gather(*map(submit_document, documents))
-    return [await fetch_summary(response_id) for response_id in response_ids]
+    summaries: list[str] = []
+    for start in range(0, len(response_ids), POLL_BATCH_SIZE):
+        batch = response_ids[start : start + POLL_BATCH_SIZE]
+        summaries += await asyncio.gather(*map(fetch_summary, batch))
+    return summaries
 
 
 async def main() -> None:

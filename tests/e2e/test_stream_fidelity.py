@@ -235,7 +235,9 @@ def test_broken_engine_streams_fail_explicitly_and_leak_no_slot(cluster, engine,
     all_started = threading.Barrier(slot_count, timeout=30)
     head, first, *rest = build_text_stream("a")
     script = engine.add_script([head, first, all_started.wait, *rest])
-    streams = [create_chat(client, script, stream=True) for _ in range(slot_count)]
+    # The last slot is reserved for other tenants.
+    clients = [client] * (slot_count - 1) + [cluster.create_client(tenant_index=1)]
+    streams = [create_chat(each, script, stream=True) for each in clients]
     assert [join_text(stream) for stream in streams] == ["a"] * slot_count
 
 

@@ -100,5 +100,3 @@ LEARNING_RATE = 0.05
 """Weight of one sample in a GPU's learned errors and delays, and the drift of its learned rates."""
 CACHE_SIZE_DRIFT = 0.02
 """The bounds on a cache's learned size widen by this fraction of the tokens added to it."""
-READER_TOKENS_PER_S = 20
-"""A stream that is ahead of a reader with this speed is sent in larger frames."""

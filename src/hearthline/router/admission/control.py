@@ -115,6 +115,7 @@ class AdmissionControl:
             received_at + deadline_s,
             Priority.FLEX if is_flex else Priority.NEW,
             is_interactive=mode is Mode.STREAMING,
+            is_tenant_overloaded=self._holdings.refusals.is_overloaded(tenant, now),
             waited_s=waited_s,
             backlog_wait_s=backlog_wait_s,
         )

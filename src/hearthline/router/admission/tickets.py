@@ -76,9 +76,8 @@ class Ticket:
     def record_offer(self, offer: Reservation | None, now: float) -> None:
         """Note the result of a search. A slot in another metro is not part of this one's share."""
         self._holdings.search_throttle.record_search(self.demand, now, is_placed=bool(offer))
-        if not offer:
-            self._holdings.refusals.record_refusal(self.demand.tenant, now)
-        elif self._has_slot != offer.gpu.node.is_local and self.demand.priority != Priority.FLEX:
+        is_flex = self.demand.priority is Priority.FLEX
+        if offer and offer.gpu.node.is_local != self._has_slot and not is_flex:
             self._has_slot = not self._has_slot
             self._shares.add_local_slots(self.demand.tenant, 1 if self._has_slot else -1)
 

@@ -11,9 +11,9 @@ class LinkHealth:
     """A probe is a ping or a reservation. One is timed at a time."""
 
     __slots__ = (
-        "_last_sample_s",
         "is_gray",
         "is_unresponsive",
+        "last_sample_s",
         "probe_handle",
         "probe_sent_at",
         "rtt_s",
@@ -30,7 +30,7 @@ class LinkHealth:
         self.probe_sent_at = math.inf
         """Infinite while no probe is on its way."""
         self.sampled_at = -math.inf
-        self._last_sample_s = math.inf
+        self.last_sample_s = math.inf
 
     def check_probe(self, now: float) -> bool:
         """Return whether the unanswered probe has just made the link unresponsive."""
@@ -48,12 +48,12 @@ class LinkHealth:
         """
         elapsed_s, rtt_s, healthy_s = now - self.probe_sent_at, self.rtt_s, parameters.HEALTHY_RTT_S
         sample_s = min(elapsed_s, max(elapsed_s - input_wait_s, rtt_s, healthy_s))
-        is_first = self._last_sample_s == math.inf
+        is_first = self.last_sample_s == math.inf
         # The lower of two samples ignores a single retransmission or scheduling delay.
-        filtered_s = min(sample_s, self._last_sample_s)
+        filtered_s = min(sample_s, self.last_sample_s)
         is_jitter = rtt_s / 2 < filtered_s < 2 * rtt_s
         self.rtt_s = rtt_s = (rtt_s + filtered_s) / 2 if is_jitter else filtered_s
         self.is_gray, self.is_unresponsive = rtt_s > GRAY_RTT_S, False
         self.probe_handle, self.probe_sent_at = None, math.inf
-        self._last_sample_s, self.sampled_at = sample_s, now
+        self.last_sample_s, self.sampled_at = sample_s, now
         return is_first or sample_s > rtt_s + healthy_s

@@ -161,13 +161,14 @@ class CostModel:
         state, health, demand = gpu.state, gpu.node.health, self.demand
         prompt_tokens, cached_tokens = demand.prompt.token_count, self.cached_tokens.get(gpu, 0)
         prefill_s = predict_prefill_s(state, prompt_tokens, cached_tokens)
-        # An unanswered probe shows a lost segment or a slowing link before any sample does.
-        granted_at = now + max(health.rtt_s, now - health.probe_sent_at)
+        # A slow or unanswered probe shows a lost segment or a slowing link before the mean does.
+        rtt_s = max(health.last_sample_s, now - health.probe_sent_at)
+        granted_at = now + 2 * rtt_s - health.rtt_s
         kept_slots, is_reserved = self.compute_reserve(gpu)
         open_slots = state.allowed_slots - kept_slots
         if (
             open_slots < 1
-            or granted_at + health.rtt_s + prefill_s > demand.deadline_at
+            or now + 2 * health.rtt_s + prefill_s > demand.deadline_at
             or (is_reserved and prefill_s > parameters.RESERVED_BACKLOG_S)
         ):
             return None
@@ -186,5 +187,11 @@ class CostModel:
         if is_flex_victim:
             cost += parameters.PREEMPTION_WEIGHT
         # The longer its own prefill, the less of another's a request can wait for.
-        load = max((used_slots / open_slots) ** 2, engine_s / TARGET_FIRST_TOKEN_S)
-        return cost, full_probability, min(1.0, load)
+        utilization = state.inflow_tokens_per_s / state.prefill_tokens_per_s
+        busy_probability = min(1.0, 2 * max(utilization, parameters.MIN_INFLOW_FRACTION))
+        late_probability = busy_probability * engine_s / TARGET_FIRST_TOKEN_S
+        return (
+            cost,
+            full_probability,
+            min(1.0, max((used_slots / open_slots) ** 2, late_probability)),
+        )

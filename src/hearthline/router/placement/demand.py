@@ -33,6 +33,8 @@ class Demand:
     """Whether a client waits for the first token, so that missing the target has a cost."""
     is_above_share: bool = False
     """The tenant holds its fair share of this metro's slots, so only neighbours are asked."""
+    is_tenant_overloaded: bool = False
+    """Admission is refusing this tenant, so a round without an offer ends the search."""
     min_context_tokens: int = 0
     """The least context that is worth trying, if an engine has already found its own too small."""
     waited_s: float = 0.0

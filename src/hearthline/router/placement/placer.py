@@ -110,6 +110,7 @@ class Placer:
             started_at=now,
             deadline_at=now + deadline_s + _MOVE_QUEUE_S,
             is_above_share=False,
+            is_tenant_overloaded=False,
             waited_s=0.0,
         )
         handle_result = functools.partial(self._handle_move_result, waiter)

@@ -147,7 +147,8 @@ class Search:
         return self._start_round(offer.cost - delay_cost - parameters.MIN_ROUND_SAVING, now)
 
     def _wait_for_any_offer(self, now: float) -> bool:
-        if self._start_round(math.inf, now):
+        is_final = self._sent_count and self._demand.is_tenant_overloaded
+        if not is_final and self._start_round(math.inf, now):
             return True
         # Busy means load, so a refusal needs the answers of most nodes.
         is_undecided = self._queue_s or 2 * self._answered_count < self._sent_count
