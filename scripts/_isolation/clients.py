@@ -102,7 +102,7 @@ class HeavyClient:
             writer.write(data)
             head = await reader.readuntil(b"\r\n\r\n")
             if length := head.partition(b"Content-Length: ")[2].partition(b"\r")[0]:
-                await reader.readexactly(int(length))
+                body = await reader.readexactly(int(length))
             else:
                 while len(await reader.readexactly(int(await reader.readuntil(), 16) + 2)) > 2:
                     pass
@@ -110,8 +110,10 @@ class HeavyClient:
             self.statuses["closed"] += 1
             return
         idle.append((reader, writer))
-        self.statuses[status := head[9:12].decode()] += 1
-        if status != "200":
+        if head[9:12] == b"200":
+            self.statuses["ok"] += 1
+        else:
+            self.statuses[body.split(b'"', 6)[5].decode()] += 1  # The error's `code`.
             self.refusal_times_s.append(time.monotonic() - started_at)
 
 

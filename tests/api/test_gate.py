@@ -217,3 +217,19 @@ async def test_every_reply_has_the_rate_limit_headers(http, service, refusal, is
     response = await http.post(CHAT, json=REQUEST | {"stream": is_streaming})
     assert response.headers["x-ratelimit-limit-requests"] == "60"
     assert ("retry-after-ms" in response.headers) == bool(refusal)
+
+
+@pytest.mark.parametrize("is_limited", [False, True])
+async def test_burst_is_served_whole_or_refused_as_soon_as_admission_has_seen_it(
+    send_bytes, service, monkeypatch, is_limited
+):
+    monkeypatch.setattr(accounts, "MAX_STARTING_CREATIONS", 4)
+    if is_limited:
+        service.check_headers = lambda *_, **__: (
+            failures.RATE_LIMITED if service.submissions else None
+        )
+    connections = [await send_bytes(b"") for _ in range(40)]
+    for _, writer in connections:
+        writer.write(encode_post())
+    statuses = [await read_status(reader) for reader, _ in connections]
+    assert statuses.count(200) == (4 if is_limited else 40)

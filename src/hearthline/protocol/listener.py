@@ -23,6 +23,8 @@ _BACKLOG = 4096
 _ERROR_PAUSE_S = 0.1
 _LOG_INTERVAL_S = 1.0
 _HANDSHAKE_TIMEOUT_S = 10.0
+MAX_HANDSHAKE_COUNT = 2048
+"""Beyond this many unfinished TLS handshakes, a new connection replaces the oldest."""
 TLS_BUFFER_BYTES = 17 << 10
 """One TLS record. The default of 257 KiB in each direction is far more than a link needs."""
 
@@ -51,7 +53,7 @@ class Listener:
         self._ssl_context = ssl_context
         self._loop = asyncio.get_running_loop()
         self._reader = reader or self._loop
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: dict[asyncio.Task[None], None] = {}
         family, *_, socket_address = socket.getaddrinfo(*split_address(address))[0]
         self._socket = socket.create_server(
             socket_address,
@@ -92,9 +94,11 @@ class Listener:
             if self._ssl_context and _has_peer_closed(connection):
                 connection.close()  # It gave up in the backlog, so its handshake would be wasted.
                 continue
+            if self._ssl_context and len(self._tasks) >= MAX_HANDSHAKE_COUNT:
+                next(task for task in self._tasks if not task.cancelling()).cancel()
             task = self._loop.create_task(self._open_transport(connection, host))
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+            self._tasks[task] = None
+            task.add_done_callback(self._tasks.pop)
             accepted_count += 1
             if accepted_count == self._accept_limit:
                 return

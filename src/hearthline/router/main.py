@@ -29,6 +29,8 @@ from hearthline.router.placement.placer import Placer
 from hearthline.runtime import Runtime
 
 _HTTP_SHUTDOWN_TIMEOUT_S = 1.5
+_API_ACCEPT_LIMIT = 256
+"""Connections in each iteration of the loop, so that a flood of them cannot stall it."""
 
 _logger = logging.getLogger(__name__)
 
@@ -110,7 +112,9 @@ async def _serve_api(stack: contextlib.AsyncExitStack, router: Router) -> None:
     limits = config.api_connection_limit, config.api_memory_limit_mib << 20
     server = ApiServer(router.service, router.catalogue, router.runtime, *limits)
     await server.start()
-    listener = Listener(config.api_address, server.create_connection, _create_api_context(config))
+    listener = Listener(
+        config.api_address, server.create_connection, _create_api_context(config), _API_ACCEPT_LIMIT
+    )
     stack.push_async_callback(abort_transports, listener.transports)
     stack.push_async_callback(server.stop)
     stack.callback(listener.close)

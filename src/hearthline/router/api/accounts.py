@@ -12,6 +12,9 @@ CPU_FRACTION = 0.25
 MAX_CONCURRENT_QUERIES = 16
 """Of one tenant, while the size of their outcomes is unknown."""
 
+MAX_STARTING_CREATIONS = 64
+"""Of one tenant, between the check of their headers and the parsing of their bodies."""
+
 _TIMER_INTERVAL_S = 0.004
 _EVICTION_BATCH_SIZE = 32
 
@@ -107,15 +110,21 @@ class Account:
         "bodies",
         "call_counts",
         "connections",
+        "creations",
         "held_bytes",
         "queries",
         "refusals",
     )
 
-    def __init__(self, refusals: CpuBudget, queries: CpuBudget, bodies: CpuBudget) -> None:
+    def __init__(
+        self, refusals: CpuBudget, queries: CpuBudget, bodies: CpuBudget, creations: CpuBudget
+    ) -> None:
         self.refusals = refusals
         self.queries = queries
         self.bodies = bodies
+        self.creations = creations
+        """Never charged: only its slots apply."""
+        creations.free_slots = MAX_STARTING_CREATIONS
         self.connections: dict[Connection, None] = {}
         """Those whose latest call was this tenant's, least recently used first."""
         self.held_bytes = 0
@@ -155,6 +164,7 @@ class Accounts:
                 CpuBudget(self._get_time, self._backlogged_refusals, burst_s=0.1),
                 CpuBudget(self._get_time, self._backlogged_queries, burst_s=1.0),
                 CpuBudget(self._get_time, set(), burst_s=1.0),
+                CpuBudget(self._get_time, set(), burst_s=0.0),
             )
         return account
 

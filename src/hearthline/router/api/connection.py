@@ -55,6 +55,7 @@ class ClientConnection(asyncio.Protocol):
         "_create_handler",
         "_gate",
         "_handler",
+        "_has_creation_slot",
         "_is_closed",
         "_is_keep_alive",
         "_queued_action",
@@ -79,7 +80,7 @@ class ClientConnection(asyncio.Protocol):
         """Of the latest body. They are discarded unless its call is waiting for them."""
         self._chunked_decoder: ChunkedDecoder | None = None
         self._is_keep_alive = True
-        self._is_closed = False
+        self._is_closed = self._has_creation_slot = False
         self._queued_action: Callable[[], None] | None = None
         self._slot_timer: asyncio.TimerHandle | None = None
 
@@ -153,6 +154,7 @@ class ClientConnection(asyncio.Protocol):
     def take_body(self) -> bytes:
         if not (call := self.call):
             raise ConnectionResetError("the client's connection was closed")
+        self._release_creation_slot()
         body = bytes(call.body)
         call.body.clear()
         return body
@@ -244,6 +246,17 @@ class ClientConnection(asyncio.Protocol):
         elif call.is_query and not call.account.queries.is_available(now):
             self._queued_action = self._start_handler
             call.account.queries.enqueue_action(self._queued_action)
+        elif not call.is_query and not call.account.creations.is_available(now):
+            self._queued_action = self._check_creation_again
+            call.account.creations.enqueue_action(self._queued_action)
+        else:
+            self._start_handler()
+
+    def _check_creation_again(self) -> None:
+        """A whole burst passes the first check, because none of it has been submitted by then."""
+        assert self.call
+        if failure := self._gate.check_creation(self.call, self._gate.get_time()):
+            self._refuse_call(self.call, failure)
         else:
             self._start_handler()
 
@@ -259,6 +272,9 @@ class ClientConnection(asyncio.Protocol):
             call.account.queries.free_slots -= 1
             loop = asyncio.get_running_loop()
             self._slot_timer = loop.call_later(_QUERY_SLOT_TIMEOUT_S, self._release_query_slot)
+        else:
+            call.account.creations.free_slots -= 1
+            self._has_creation_slot = True
         if not self._handler:
             self._handler = self._create_handler()
             self._handler.connection_made(self._transport)
@@ -271,7 +287,7 @@ class ClientConnection(asyncio.Protocol):
         if call.held_bytes:
             call.release_bytes()
         if self._queued_action:
-            call.account.queries.remove_action(self._queued_action)
+            self._remove_queued_action(self._queued_action)
         if self._remaining_bytes and (
             self._chunked_decoder or reply is BODY_TOO_LARGE or b"expect" in call.head.headers
         ):
@@ -313,11 +329,23 @@ class ClientConnection(asyncio.Protocol):
             self._slot_timer = None
             self._account.release_query_slot(is_large=is_large)
 
+    def _release_creation_slot(self) -> None:
+        if self._has_creation_slot:
+            self._has_creation_slot = False
+            self._account.creations.free_slots += 1
+            self._account.creations.schedule_actions()
+
+    def _remove_queued_action(self, action: Callable[[], None]) -> None:
+        account, self._queued_action = self._account, None
+        for budget in (account.queries, account.creations, account.refusals):
+            budget.remove_action(action)
+
     def _release_call(self, call: Call) -> None:
         call.release_bytes()
         if self.is_serving:
             call.remove_reader()
             self._release_query_slot()
+            self._release_creation_slot()
         self.call, self.is_serving = None, False
 
     def _release_resources(self) -> None:
@@ -325,9 +353,7 @@ class ClientConnection(asyncio.Protocol):
             return
         self._is_closed = True
         if self._queued_action:
-            self._account.queries.remove_action(self._queued_action)
-            self._account.refusals.remove_action(self._queued_action)
-            self._queued_action = None
+            self._remove_queued_action(self._queued_action)
         if self.call:
             self._release_call(self.call)
         del self._account.connections[self]

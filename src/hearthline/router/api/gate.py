@@ -139,14 +139,14 @@ class Gate:
         if (head.body_bytes or 0) > MAX_BODY_BYTES:
             call.reply = BODY_TOO_LARGE
         elif head.method == b"POST" and path in _CREATION_PATHS:
-            call.reply = self._check_creation(call, now)
+            call.reply = self.check_creation(call, now)
         elif head.method == b"GET" and path.startswith(_CREATION_PATHS):
             call.subject = path.rpartition(b"/")[2]
         if head.body_bytes and not call.reply:
             call.reply = call.hold_bytes(head.body_bytes)
         return call
 
-    def _check_creation(self, call: Call, now: float) -> Failure | None:
+    def check_creation(self, call: Call, now: float) -> Failure | None:
         headers = call.head.headers
         call.subject = headers.get(b"idempotency-key")
         call.is_query = False
