@@ -86,9 +86,11 @@ class Outage:
         self.cut_at = {}
 
     def start_streams(self, stack):
-        client = self.cluster.create_client().with_options(max_retries=10)
-        for _ in range(SLOTS * len(CASES)):
-            stream = client.chat.completions.create(
+        slot_count = SLOTS * len(CASES)
+        for index in range(slot_count):
+            # The last slots are reserved for tenants that hold few.
+            client = self.cluster.create_client(tenant_index=int(index >= 0.8 * slot_count))
+            stream = client.with_options(max_retries=10).chat.completions.create(
                 model=self.cluster.description.model,
                 messages=[{"role": "user", "content": "Hello"}],
                 stream=True,
