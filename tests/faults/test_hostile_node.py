@@ -49,7 +49,7 @@ def start_node(cluster):
     for router in cluster.description.routers:
         log = (cluster.state_directory / router.id / "router.log").read_text()
         assert "Traceback" not in log
-        assert "most homes are silent" not in log
+        assert "other routers take over" not in log
 
 
 def open_stream(cluster, token_count=TOKEN_COUNT, tenant_index=0):
@@ -127,16 +127,17 @@ async def test_faulty_attempts_move_and_their_node_loses_rank(cluster, start_nod
         assert len(node.list_received(Grant)) <= MAX_HARMED_COUNT
 
 
-@pytest.mark.parametrize("tenant_count", [1, 2])
-async def test_node_that_calls_every_request_invalid_loses_rank(cluster, start_node, tenant_count):
-    failure_count = 0
-    async with start_node(send_stop(StopReason.INVALID_REQUEST)) as node:
+@pytest.mark.parametrize("reason", [StopReason.INVALID_REQUEST, StopReason.ENGINE_CRASHED])
+async def test_node_that_blames_every_request_fails_none_and_loses_rank(
+    cluster, start_node, reason
+):
+    async with start_node(send_stop(reason)) as node:
+        await complete_on_node(cluster, node)
         for index in range(3 * MAX_HARMED_COUNT):
-            try:
-                await asyncio.to_thread(complete_request, cluster, index % tenant_count)
-            except openai.APIError:
-                failure_count += 1
-        assert 0 < failure_count == len(node.list_received(Grant)) <= MAX_HARMED_COUNT
+            assert_single_run(
+                await asyncio.to_thread(complete_request, cluster, index % 2), TOKEN_COUNT
+            )
+        assert len(node.list_received(Grant)) <= MAX_HARMED_COUNT
 
 
 async def test_sse_syntax_in_a_nodes_text_stays_text(cluster, start_node):

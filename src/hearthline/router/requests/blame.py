@@ -58,7 +58,7 @@ class Blame:
             reputation.record_fault(now)
         elif loss.stop_reason in (StopReason.REJECTED, StopReason.OUTPUT_TOO_LARGE):
             reputation.record_rejection(now)
-        elif loss.stop_reason not in (StopReason.PREEMPTED, StopReason.SUPERSEDED):
+        elif loss.stop_reason is not StopReason.PREEMPTED:
             reputation.record_loss(attempt.started_at, now)
         is_blocked = self._admission.get_crash_count(info.tenant, now) > MAX_TENANT_CRASH_COUNT
         return replace(loss, is_tenant_blocked=is_blocked)
