@@ -5,12 +5,20 @@ import asyncio
 import pytest
 
 from hearthline.journal import keys
+from hearthline.journal.requests import RequestJournal
+from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.messages import Cancel, Directory, Hello, Ping, Report, Welcome
 from hearthline.router.requests.events import ClientLeft
 from hearthline.testbed.history import FaultRecord
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.scenario import Event, Metro
-from tests.support.simulator import METRO, create_cluster, create_request, run_requests
+from tests.support.simulator import (
+    METRO,
+    create_cluster,
+    create_request,
+    run_requests,
+    submit_request,
+)
 
 FAULT_DURATION_S = 8.0
 MAX_ADOPTION_DELAY_S = 4.0
@@ -180,3 +188,44 @@ def test_rolling_restart_loses_no_stream(drain_timeout_s):
     assert {trace.outcome.attempt for trace in run.audit.traces.values()} == {1}
     statuses = [get_status(record) for record in run.history.requests]
     assert statuses == ["completed"] * len(requests)
+
+
+def test_draining_router_turns_unready_first_and_waits_only_for_connected_clients():
+    cluster, observations = create_cluster(drain_timeout_s=3600), []
+    router_id, program = next(iter(cluster.routers.items()))
+
+    async def drain_under_load():
+        await submit_request(cluster, router_id, output_tokens=6000, is_background=True)
+        program.drain()
+        await asyncio.sleep(2)
+        observations.append(program.router.service.is_ready)
+        stream = asyncio.create_task(submit_request(cluster, router_id, output_tokens=2400))
+        await asyncio.sleep(4)
+        observations.append((await submit_request(cluster, router_id)).calls[0].error_code)
+        observations.append((await stream).calls[0].result)
+        await asyncio.sleep(1)
+        observations.append(program.process.has_exited)
+        program.start()
+
+    run = run_requests(cluster, [], drain_under_load)
+    assert observations == [False, "router_draining", "completed", True]
+    outcomes = [trace.outcome for trace in run.audit.traces.values()]
+    assert [(outcome.failure, outcome.attempt) for outcome in outcomes] == [(None, 1)] * 2
+
+
+def test_acknowledged_stream_needs_no_read_of_the_journal(monkeypatch):
+    async def fail_read(*arguments):
+        raise StoreUnavailableError("the read is too slow")
+
+    monkeypatch.setattr(RequestJournal, "read_request", fail_read)
+    cluster, records = create_cluster(), []
+
+    async def submit_requests():
+        for output_tokens in (1, 90):
+            router_id = next(iter(cluster.routers))
+            records.append(await submit_request(cluster, router_id, output_tokens=output_tokens))
+
+    for replica in cluster.journals[METRO].replicas.values():
+        replica.host.rtt_s = 0.1
+    run_requests(cluster, [], submit_requests)
+    assert [record.calls[0].result for record in records] == ["completed"] * 2

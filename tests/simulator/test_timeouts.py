@@ -106,3 +106,38 @@ def test_router_that_starts_during_an_outage_leaves_one_session():
     )
     assert run_requests(cluster, [], lambda: asyncio.sleep(30)).leaks == {}
     assert len(session_keys) == len(cluster.routers) + 1
+
+
+def test_moved_request_waits_for_a_slot_beyond_a_minute():
+    cluster = create_cluster(events=(Event(1, "reclaim", share=1, for_s=100),))
+    run = run_requests(cluster, [create_request(output_tokens=600)])
+    (trace,) = run.audit.traces.values()
+    assert (run.violations, run.leaks, trace.outcome.failure) == ([], {}, None)
+    assert trace.finished_at - trace.records[0][0] > 100
+
+
+@pytest.mark.parametrize("killed_index", [0, 1], ids=["owner", "relaying router"])
+def test_departed_client_s_request_is_cancelled_although_a_router_dies(killed_index):
+    cluster = create_cluster(engines=Engines(context_tokens=16_384))
+    router_ids, get_wall_time = list(cluster.routers), cluster.runtime.get_wall_time
+    record = RequestRecord("r0", METRO, "tenant", 500, LONG_OUTPUT_TOKENS, True, 0, 0)
+    request = create_request(output_tokens=LONG_OUTPUT_TOKENS)
+
+    async def read_and_leave():
+        recorder = CallRecorder(record, Call("submit", router_ids[0], 0), get_wall_time)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(
+                cluster.transport.submit(router_ids[0], request, "r0", recorder), 1
+            )
+        router = cluster.routers[router_ids[killed_index]]
+        asyncio.get_running_loop().call_later(1, router.kill)
+        with contextlib.suppress(ConnectionError):
+            await cluster.transport.resume(
+                router.host.name, "tenant", record.request_id, 1, 0, recorder
+            )
+        router.start()
+
+    run = run_requests(cluster, [], read_and_leave)
+    (trace,) = run.audit.traces.values()
+    assert (trace.outcome.failure.code, run.leaks) == ("request_cancelled", {})
+    assert READER_TIMEOUT_S < trace.finished_at - run.history.started_at - 2 < READER_TIMEOUT_S + 5

@@ -45,14 +45,18 @@ def create_request(
     return Request(f"r{index}", row, text_key=str(index))
 
 
-async def submit_request(cluster: SimulatedCluster, router_id: str, **options) -> RequestRecord:
+async def submit_request(
+    cluster: SimulatedCluster, router_id: str, output_tokens: int = 90, **options
+) -> RequestRecord:
     """Make one call, without the retries of the load generator's client."""
     get_wall_time = cluster.runtime.get_wall_time
     call = Call("submit", router_id, get_wall_time())
-    record = RequestRecord("r0", METRO, "tenant", 500, 90, True, 0, 0, calls=[call])
+    record = RequestRecord("r0", METRO, "tenant", 500, output_tokens, True, 0, 0, calls=[call])
     recorder = CallRecorder(record, call, get_wall_time)
     with contextlib.suppress(ConnectionError):
-        await cluster.transport.submit(router_id, create_request(), "r0", recorder, **options)
+        await cluster.transport.submit(
+            router_id, create_request(output_tokens=output_tokens), "r0", recorder, **options
+        )
     call.ended_at = get_wall_time()
     return record
 
