@@ -146,3 +146,17 @@ async def test_accepted_request_finishes_in_a_store_that_is_above_its_quota(jour
     for prefix in (keys.WORK, keys.OUTCOME, keys.PACK):
         assert await list_keys(full_store, prefix) == []
     await full_store.close()
+
+
+@pytest.mark.parametrize("text", ["answer", "answer " * 200], ids=["plain", "compressed"])
+def test_damaged_value_decodes_or_raises_only_corrupt_value_error(text):
+    rng, outcome = random.Random(1), build_ending(build_work(), text)[0]
+    value, error_count = encode_value(outcome), 0
+    for _ in range(3000):
+        index = rng.randrange(len(value))
+        damaged = value[:index] + rng.randbytes(rng.randrange(3)) + value[index + 1 :]
+        try:
+            assert decode_value(damaged, Outcome) == outcome or text == "answer"
+        except CorruptValueError:
+            error_count += 1
+    assert error_count > 1500

@@ -104,3 +104,16 @@ def test_format_1_ends_and_its_data_ages_only_after_the_last_older_router(monkey
             assert ({s.format_version for s in states}, outcome_key in database.entries) == expected
 
     run_script(cluster, check_formats)
+
+
+def test_request_of_a_router_with_a_slow_clock_does_not_time_out_at_its_adopter():
+    cluster = create_cluster()
+    survivor_id, owner_id, _ = cluster.routers
+
+    async def check_adoption():
+        set_clock_offset(cluster, owner_id, -7200)
+        request_id = (await submit_request(cluster, owner_id, is_background=True)).request_id
+        cluster.routers[owner_id].kill()
+        assert await fetch_result(cluster, survivor_id, request_id) == "completed"
+
+    run_script(cluster, check_adoption)

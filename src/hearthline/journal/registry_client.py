@@ -72,8 +72,8 @@ class RegistryClient:
         self._head: RegistryHead | None = None
         """The position in the log that `current` includes, once no shard is left to scan."""
         self._scanned_shard_count = 0
-        self._needs_repair = False
-        """The first scan skipped a corrupt entry, of which other routers may have a copy."""
+        self._corrupt_ids: list[str] = []
+        """Entries that a scan skipped, and that other routers have not been asked for yet."""
         self._revision = ABSENT
         """That of the key on which a change is conditional: the head, or the format 1 value."""
         self._format_1_registry = Registry()
@@ -111,12 +111,11 @@ class RegistryClient:
 
     async def write_missing_entries(self) -> None:
         """Store the entries that only this router has, until a conflict."""
-        if self._needs_repair and self.is_loaded:
-            self._needs_repair = not await self._replace_head(self._revision)
-        while self.cache.unwritten:
+        while self.cache.unwritten or self._corrupt_ids:
             async with self._lock:
                 await self._read_changes()
-                if (entries := self._list_unwritten()) and not await self._write(entries):
+                entries = self._list_unwritten()
+                if (entries or self._corrupt_ids) and not await self._write(entries):
                     return
 
     async def upgrade_format(self) -> None:
@@ -158,10 +157,12 @@ class RegistryClient:
         if previous := self._head:
             entry_count = len(self.cache.revisions) + len(entries)
             head = RegistryHead(previous.sequence + 1, self._create_nonce(), entry_count)
-            write = encode_log_write(LogItem(previous, head, entries), self._revision)
+            item = LogItem(previous, head, entries, self._corrupt_ids[:PAGE_SIZE])
+            write = encode_log_write(item, self._revision)
         else:
             write = encode_format_1_write(self._format_1_registry, entries, self._revision)
         if is_applied := (await self._store.transact(write)).is_applied:
+            del self._corrupt_ids[:PAGE_SIZE]
             await self._read_changes()
         return is_applied
 
@@ -198,6 +199,7 @@ class RegistryClient:
                 break
             for entry in item.entries:
                 self.cache.merge_stored(entry, log_entry.revision)
+            self.cache.request_rewrites(item.corrupt_ids)
             self._head = item.head
             if len(item.entries) > _LOG_ITEMS_PER_READ:
                 await asyncio.sleep(0)
@@ -221,8 +223,9 @@ class RegistryClient:
             for each in stored:
                 if decoded := decode_entry(each, RegistryEntry):
                     cache.merge_stored(decoded, each.revision)
-                elif not self.is_loaded:
-                    self._needs_repair = True
+                else:
+                    entry_id = each.key[len(get_shard_prefix(0)) :].decode(errors="replace")
+                    self._corrupt_ids.append(entry_id)
             for entry in (each for each in known if each.entry_id not in cache.revisions):
                 if entry.version == FORMAT_1_VERSION and not entry.is_revocation:
                     cache.remove_entry(entry.kind, entry.name)
@@ -271,13 +274,13 @@ class RegistryClient:
             else:
                 cache.set_entry(RegistryEntry.create(kind, name, FORMAT_1_VERSION, value))
 
-    async def _replace_head(self, revision: int) -> bool:
-        """Start a new log, which makes every router scan. Return False after a conflict."""
+    async def _replace_head(self, revision: int) -> None:
+        """Start a new log, which makes every router scan the entries."""
         head = RegistryHead(self._head.sequence if self._head else 0, self._create_nonce(), 0)
         value = encode_value(replace(head, entry_count=len(self.cache.revisions)), version=2)
         key = keys.REGISTRY_HEAD
         write = Transaction([(key, revision)], [(key, value)], is_quota_exempt=True)
-        return (await self._store.transact(write)).is_applied
+        await self._store.transact(write)
 
     async def _list_format_1_routers(self) -> list[str]:
         members = (await read_members(self._store)).values()

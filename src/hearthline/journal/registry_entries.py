@@ -155,6 +155,12 @@ class RegistryCache:
             self.add_unwritten(entry)
         return is_newer
 
+    def request_rewrites(self, entry_ids: Iterable[str]) -> None:
+        for entry_id in entry_ids:
+            kind, _, name = entry_id.partition("/")
+            if entry := self.get_entry(kind, name):
+                self.unwritten[entry_id] = entry
+
     def add_unwritten(self, entry: RegistryEntry) -> None:
         self.set_entry(entry)
         self.unwritten[entry.entry_id] = entry

@@ -42,6 +42,8 @@ class LogItem(Stored, frozen=True):
     previous_head: RegistryHead
     head: RegistryHead
     entries: list[RegistryEntry]
+    corrupt_ids: Sequence[str] = ()
+    """Entries whose stored value is corrupt. A router that has a copy writes it again."""
 
 
 def get_log_key(sequence: int) -> bytes:
