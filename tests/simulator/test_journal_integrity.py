@@ -7,6 +7,7 @@ import pytest
 
 from hearthline.journal import keys
 from hearthline.journal.corruption import count_corrupt_values
+from hearthline.journal.packs import get_outcome_keys
 from hearthline.journal.records import encode_value
 from hearthline.journal.registry import (
     AddKey,
@@ -35,6 +36,12 @@ async def apply_changes(cluster, router_id, *changes):
     await call_router(cluster, router_id, lambda router: router.registry.update(modify_registry))
 
 
+def predict_result(request_id, corrupt_keys):
+    name = request_id.encode()
+    own_keys = {keys.RECORD + name, keys.WORK + name, *get_outcome_keys(request_id)}
+    return "completed" if own_keys.isdisjoint(corrupt_keys) else "internal_error"
+
+
 @pytest.mark.parametrize("name", PREFIXES)
 def test_metro_serves_and_expires_outcomes_after_corruption_of(name):
     cluster, rng = create_cluster(journal=Journal(retention_s=8)), random.Random(name)
@@ -57,9 +64,9 @@ def test_metro_serves_and_expires_outcomes_after_corruption_of(name):
             cluster.routers[second_id].start()
         await asyncio.sleep(3)
         results = [await fetch_result(cluster, first_id, each.request_id) for each in records]
-        assert set(results) <= {"completed", "internal_error"}
+        assert results == [predict_result(each.request_id, targets) for each in records]
         if name in ("RECORD", "WORK", "PACK"):
-            assert results.count("internal_error") == 1 and count_corrupt_values()
+            assert "internal_error" in results and count_corrupt_values()
         assert await fetch_result(cluster, second_id, "", "revoked") == "invalid_api_key"
         assert cluster.routers[second_id].router.registry.current.api_keys[KEY_HASH].is_revoked
 
