@@ -4,6 +4,7 @@ A cursor encodes a batch's number and the checksum of the batches before it. Aft
 new bootstrap the numbers repeat with other records, and the old cursor is refused.
 """
 
+import asyncio
 from typing import NamedTuple
 
 from hearthline.journal import keys
@@ -23,8 +24,6 @@ from hearthline.journal.store import Result, Store, Transaction
 
 _FORMAT_2_CURSOR_OFFSET = 10**15
 """A lower cursor is a batch number of format 1. Cursors stay below 2**53 for JSON parsers."""
-_BATCHES_PER_READ = 8
-"""At most 2,000 records, which bounds how long their decoding occupies the event loop."""
 
 
 class CursorDeletedError(Exception):
@@ -62,12 +61,13 @@ class UsageReader:
             return cls(store, (await read_usage_backlog(store)).start_number)
         return cls(store, await _validate_cursor(store, cursor))
 
-    async def read_records(self) -> list[UsageRecord]:
-        store, count, records = self._store, _BATCHES_PER_READ, []
+    async def read_records(self, batch_count: int = 8) -> list[UsageRecord]:
+        store, count, records = self._store, batch_count, []
         entries = await read_batches(store, keys.USAGE_BATCH, self._number, count, count)
         if entries and parse_batch_number(entries[0]) != self._number:
             raise _describe_deleted_batch(self._number)
         for entry in entries:
+            await asyncio.sleep(0)  # Lets streams proceed between two decodings.
             if batch := decode_usage_batch(entry):
                 records += batch.records
                 self._cluster_ids.add(batch.cluster_id)

@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
+from hearthline.journal.scans import PAGE_SIZE
 from hearthline.journal.store import Store, StoreUnavailableError
 from hearthline.journal.usage_export import (
     CursorDeletedError,
@@ -20,13 +21,14 @@ from hearthline.router.admin.schema import (
 )
 from hearthline.runtime import Runtime
 
+_MAX_BATCHES_PER_READ = 32
 _MAX_PAGE_DURATION_S = 2.0
 
 
 class _UsageQuery(msgspec.Struct):
     cursor: UsageCursor | None = None
     limit: Annotated[int, msgspec.Meta(ge=1, le=MAX_USAGE_PAGE_RECORDS)] = 1
-    """The page ends with the first read, of up to 2,000 records, that reaches this count."""
+    """The page ends with the first read that reaches this count."""
 
 
 def list_usage_routes(store: Store, metro: str, runtime: Runtime) -> list[web.RouteDef]:
@@ -35,7 +37,8 @@ def list_usage_routes(store: Store, metro: str, runtime: Runtime) -> list[web.Ro
         query = msgspec.convert(dict(request.query), _UsageQuery, strict=False)
         timeout_at = runtime.get_time() + _MAX_PAGE_DURATION_S
         reader = await UsageReader.open(store, query.cursor)
-        records, record_count = await reader.read_records(), 0
+        batch_count = min(max(8, query.limit // PAGE_SIZE), _MAX_BATCHES_PER_READ)
+        records, record_count = await reader.read_records(batch_count), 0
         response = web.StreamResponse(headers={"Content-Type": "application/json"})
         await response.prepare(request)
         try:
@@ -47,7 +50,7 @@ def list_usage_routes(store: Store, metro: str, runtime: Runtime) -> list[web.Ro
                 is_full = record_count >= query.limit or runtime.get_time() > timeout_at
                 if is_full or not reader.has_more:
                     break
-                records = await reader.read_records()
+                records = await reader.read_records(batch_count)
             await response.write_eof(b"]," + await _encode_page_end(reader, metro))
         except (StoreUnavailableError, CursorDeletedError, CursorMismatchError, ConnectionError):
             if request.transport:  # After the status, only a truncated body reports an error.

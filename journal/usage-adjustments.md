@@ -1,0 +1,23 @@
+# Usage that depends on a delivery, and the export
+
+## Problem
+
+A closed stream is billed up to its close, unless it is fetched within the hour. So a record cannot be both final and prompt.
+Release 0.6.0 had a second billing and expiry path for completions without a known client, with two unpacked keys for each.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One record, at the fetch or the expiry | Not built: every stop button would be billed an hour late, and keep its keys out of the packs |
+| A record at once, and a second at a fetch | Not built: each resumed stream and each adopted request would have two |
+| Keep the remainder in the outcome, and hold the first record | Chosen. A hold of 30 s covers a resume. Without a known client it lasts the retention, so those have one record as before |
+
+The first version released the held record at the delivery. That also restarted the outcome's retention, which a test of 0.6.0 found.
+The delivery now has its own key, and the held value remains for the expiry.
+
+## A restored journal
+
+Batch numbers repeat after a restore, so an old cursor once deleted records unread. A cluster ID in the cursor would also refuse a cursor that
+the backup still covers. The cursor has a checksum of all earlier batches instead, with a one in a million chance of a false match.
+It stays an integer, so other exporters get the 409 unchanged. The cluster ID only warns an export that has no cursor.
