@@ -148,7 +148,7 @@ def test_home_of_the_next_version_enrols_renews_serves_and_is_revoked(cluster, t
         assert_single_run(fetch_text(client, request_id), 250)
         assert list_home_states(cluster, "garage") == {None}
         status = invoke_command("node", "status", "--config", config_path).stdout
-    assert "this home was revoked" in status
+    assert "home garage was revoked" in status
     history = administer_cluster(cluster, "inspect", request_id).stdout
     assert "garage" in history
     assert "abandoned: link_closed" in history

@@ -67,6 +67,10 @@ class RouterConfig(Config, frozen=True):
     enrolment: EnrolmentConfig | None = None
     tenants: tuple[TenantConfig, ...] = ()
     metros: tuple[MetroConfig, ...] = ()
+    forwarding_weights: dict[Name, Annotated[float, msgspec.Meta(ge=0, le=1e9)]] = msgspec.field(
+        default_factory=dict
+    )
+    """By metro. A seed of the forwarding table, which applies only if the journal has none."""
     models: dict[ModelName, ModelConfig] = msgspec.field(default_factory=dict)
     """Entries of the catalogue. One with the same name in the registry overrides each."""
     api_connection_limit: PositiveInt = 10_000
@@ -79,6 +83,8 @@ class RouterConfig(Config, frozen=True):
     def __post_init__(self) -> None:
         if bool(self.api_certificate_path) != bool(self.api_key_path):
             raise ValueError("set both `api_certificate_path` and `api_key_path`, or neither")
+        if self.forwarding_weights and not any(self.forwarding_weights.values()):
+            raise ValueError("`forwarding_weights` needs at least one weight above 0")
         check_addresses(self.api_address, self.admin_address, self.link_address)
         address = self.advertised_link_address or self.link_address
         if split_address(address)[0] in ("0.0.0.0", "::"):

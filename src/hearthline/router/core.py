@@ -24,6 +24,8 @@ from hearthline.router.audit.auditor import Auditor
 from hearthline.router.audit.examiner import Examiner
 from hearthline.router.audit.quarantines import Quarantines
 from hearthline.router.catalogue import Catalogue
+from hearthline.router.cluster.forwarding.metros import RemoteMetros
+from hearthline.router.cluster.forwarding.table import TableReplica
 from hearthline.router.cluster.home_certificates import record_certificates
 from hearthline.router.cluster.journal_maintenance import JournalMaintenance
 from hearthline.router.cluster.load_exchange import send_counters
@@ -40,6 +42,7 @@ from hearthline.router.metrics import Metrics
 from hearthline.router.placement.placer import Placer
 from hearthline.router.requests.blame import Blame
 from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.requests.state import REQUEST_TIMEOUT_S
 from hearthline.router.requests.table import RequestTable
 from hearthline.router.service import RouterService
 from hearthline.runtime import Runtime
@@ -113,7 +116,26 @@ class Router:
         self._resolver = Resolver(
             config.metro, dependencies, requests, self._peers, recovery, config.journal.retention_s
         )
-        self.service = RouterService(dependencies, self.tenants, requests, self._resolver)
+        # Twice the usual lifetime, for a flex request's wait and for a late expiry.
+        key_lifetime_s = 2 * (REQUEST_TIMEOUT_S + config.journal.retention_s)
+        self.forwarding = TableReplica(
+            config.metro,
+            self.registry,
+            membership,
+            self._journal,
+            key_lifetime_s,
+            config.forwarding_weights,
+        )
+        self._metros = RemoteMetros(config.metro, runtime, self._peers, self.forwarding)
+        self.service = RouterService(
+            config.metro,
+            dependencies,
+            self.tenants,
+            requests,
+            self._resolver,
+            self.forwarding,
+            self._metros,
+        )
         self._replication = RegistryReplication(self.registry, membership, self._peers, runtime)
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
@@ -130,6 +152,7 @@ class Router:
         self.registry.add_seeds(config.tenants)
         self._update_catalogue()
         self._resolver.metro_addresses = {m.name: m.link_addresses for m in config.metros}
+        self._metros.set_addresses(self._resolver.metro_addresses)
         self._replication.metro_addresses = self._resolver.metro_addresses
         self._publish_directory()
 
@@ -156,6 +179,8 @@ class Router:
                 self.registry,
                 self.membership.journal_state,
             ),
+            self.forwarding.run(),
+            self._metros.run(),
             self._run_ticks(),
             self.fleet.loop_lag.run(self.runtime),
             *process_loops,
@@ -173,6 +198,7 @@ class Router:
                 self._resolver.answer_peer,
                 self._recovery.accept_transfer,
                 self._counters.record_remote_counters,
+                self.service.forwarder.owner.answer_invocation,
             )
         node = self.fleet.accept_link(link)
         if link.peer.role is Role.NODE:

@@ -2,17 +2,21 @@
 
 import asyncio
 import math
+from collections.abc import Coroutine, Sequence
+from typing import Any
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import Outcome, RequestInfo
+from hearthline.journal.records import IdempotencyClaim, Outcome, RequestInfo
 from hearthline.journal.requests import OwnershipLostError
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
+from hearthline.router.cluster.forwarding.forwarder import Forwarder
+from hearthline.router.cluster.forwarding.metros import RemoteMetros
+from hearthline.router.cluster.forwarding.table import TableReplica
 from hearthline.router.cluster.queries import Operation, Query
 from hearthline.router.cluster.resolver import Resolver
-from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.idempotency import KeyLookups, hash_idempotency_key
@@ -25,10 +29,13 @@ from hearthline.router.requests.table import RequestTable
 class RouterService:
     def __init__(
         self,
+        metro: str,
         dependencies: Dependencies,
         tenants: Tenants,
         requests: RequestTable,
         resolver: Resolver,
+        replica: TableReplica,
+        metros: RemoteMetros,
     ) -> None:
         self.submitted_at = -math.inf
         """When the latest request arrived."""
@@ -42,9 +49,15 @@ class RouterService:
         self._tenants = tenants
         self._requests = requests
         self._resolver = resolver
+        self.forwarder = Forwarder(metro, dependencies, tenants, replica, metros, resolver, self)
 
     @property
     def is_ready(self) -> bool:
+        can_forward = self.forwarder.is_ready and not self._readiness.is_withdrawn
+        return self.is_locally_ready or (can_forward and not self._readiness.is_starting)
+
+    @property
+    def is_locally_ready(self) -> bool:
         return (
             not self._readiness.is_withdrawn
             and self._membership.is_registry_current
@@ -82,30 +95,43 @@ class RouterService:
     def get_rate_limit_headers(self, tenant: str) -> dict[str, str]:
         return self._admission.get_rate_limit_headers(tenant, self._runtime.get_time())
 
-    async def submit(self, submission: Submission) -> RequestHandle:
+    def submit(self, submission: Submission) -> Coroutine[Any, Any, RequestHandle]:
+        self.submitted_at = submission.received_at
+        if self.forwarder.is_active or submission.idempotency_key is not None:
+            return self.forwarder.submit(submission)
+        return self.submit_locally(submission)
+
+    async def submit_locally(
+        self, submission: Submission, conditions: Sequence[tuple[bytes, int]] = ()
+    ) -> RequestHandle:
         self.submitted_at, key = submission.received_at, submission.idempotency_key
         idempotency_hash = b"" if key is None else hash_idempotency_key(submission.tenant, key)
-        request = self._requests.submit_request(submission, idempotency_hash)
+        request = self._requests.submit_request(submission, idempotency_hash, conditions)
         if isinstance(request, OwnedRequest):
             try:
                 if not (failure := await request.answer):
                     return _Handle(self, request.info, request.info, request)
             except asyncio.CancelledError:
-                _Handle(self, request.info, request.info, request).abandon()
+                request.abandon()
                 raise
             may_be_repeat = key is not None
         else:
             failure, may_be_repeat = request, key is not None and self._key_lookups.take_budget()
         failure = self._readiness.classify_refusal(failure)
         if may_be_repeat:
-            state = await self._find_first_request(submission, idempotency_hash, failure)
-            if not isinstance(state, Failure):
-                return _Handle(
-                    self, state.info if isinstance(state, Outcome) else state, state, None
-                )
-            failure = state
-        self._metrics.refusals.labels(failure.code).inc()
-        raise failures.create_client_error(failure, self._runtime.add_jitter)
+            found = await self._key_lookups.resolve_refusal(submission, idempotency_hash, failure)
+            if isinstance(found, IdempotencyClaim):
+                return await self.open_repeat(submission, found)
+            failure = found
+        raise self._create_refusal(failure)
+
+    async def open_repeat(self, submission: Submission, claim: IdempotencyClaim) -> RequestHandle:
+        if claim.body_hash != submission.body_hash:
+            raise self._create_refusal(failures.KEY_REUSED)
+        state = await self.describe(submission.tenant, claim.request_id)
+        if isinstance(state, Outcome) and was_refused(state):
+            raise self._create_refusal(failures.KEY_RELEASED)
+        return _Handle(self, state.info if isinstance(state, Outcome) else state, state, None)
 
     async def describe(
         self, tenant: str, request_id: str, cursor: Cursor | None = None
@@ -139,15 +165,9 @@ class RouterService:
     async def delete(self, tenant: str, request_id: str) -> None:
         await self._resolver.resolve_query(Query(Operation.DELETE, tenant, request_id))
 
-    async def _find_first_request(
-        self, submission: Submission, idempotency_hash: bytes, failure: Failure
-    ) -> RequestInfo | Outcome | Failure:
-        found = await self._key_lookups.resolve_refusal(submission, idempotency_hash, failure)
-        if isinstance(found, Failure):
-            return found
-        state = await self.describe(submission.tenant, found)
-        is_released = isinstance(state, Outcome) and was_refused(state)
-        return failures.KEY_RELEASED if is_released else state
+    def _create_refusal(self, failure: Failure) -> RequestError:
+        self.count_refusal(failure)
+        return failures.create_client_error(failure, self._runtime.add_jitter)
 
     async def resolve_outcome(
         self, query: Query, sink: Sink | None = None, *, is_new_call: bool = True
@@ -175,14 +195,9 @@ class _Handle:
         self._service = service
         self._request = request
 
-    def confirm(self) -> None:
-        if self._request:
-            self._request.record_client()
-
     def abandon(self) -> None:
         if self._request:
-            self._request.is_submitter_expected = False
-            self._request.handle_event(events.ClientLeft())
+            self._request.abandon()
 
     async def stream_events(self, cursor: Cursor, sink: Sink) -> Outcome:
         if self._request:

@@ -66,6 +66,15 @@ class Plan:
     homes: dict[str, Home]
     faults: tuple[Fault, ...]
 
+    @property
+    def forwarding_weights(self) -> dict[str, float]:
+        """The slots of each metro, or nothing if the scenario does not forward."""
+        return {
+            name: float(sum(gpu.slots for home in metro.homes for gpu in home.gpus))
+            for name, metro in self.metros.items()
+            if self.scenario.forwarding
+        }
+
     def list_signalled_ids(self) -> set[str | None]:
         """Return the members that a fault signals, and the homes that need their watchdog."""
         faults = (fault for fault in self.faults if fault.event.action in ("kill", "pause"))

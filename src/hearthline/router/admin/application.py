@@ -16,6 +16,7 @@ from hearthline.protocol.credentials import AUTHORITY_FILE
 from hearthline.router.admin.access import create_access_middleware
 from hearthline.router.admin.history import read_history
 from hearthline.router.admin.monitor import Monitor
+from hearthline.router.admin.schema import ForwardingState
 from hearthline.router.admin.usage_routes import list_usage_routes
 from hearthline.router.audit.collector import AuditCollector
 from hearthline.router.core import Router
@@ -68,6 +69,7 @@ class _Endpoints:
             web.get("/models", self._get_models),
             web.get("/quarantines", self._get_quarantines),
             web.get("/authority", self._get_authority),
+            web.get("/forwarding", self._get_forwarding),
             web.get("/registry", self._get_registry),
             web.post("/registry", self._change_registry),
             web.post("/registry/upgrade", self._upgrade_format),
@@ -96,6 +98,14 @@ class _Endpoints:
 
     async def _get_authority(self, request: web.Request) -> web.Response:
         return _create_response(self._authority_pem)
+
+    async def _get_forwarding(self, request: web.Request) -> web.Response:
+        await self._router.registry.refresh()
+        forwarding = self._router.forwarding
+        has_format_2 = self._router.membership.journal_state.has_format_2
+        return _create_response(
+            ForwardingState(has_format_2, forwarding.table, forwarding.settled_ids)
+        )
 
     async def _get_registry(self, request: web.Request) -> web.Response:
         await self._router.registry.refresh()

@@ -116,6 +116,17 @@ class Monitor(Collector):
     def _list_journal_scalars(self) -> Iterator[tuple[str, str, float]]:
         state = self._router.membership.journal_state
         yield "journal_format", "The journal's format version, or 0.", state.format_version or 0
+        expiry_times = [
+            home.expires_at
+            for node_id, home in self._router.registry.current.homes.items()
+            if node_id not in self._router.homes.revoked_ids
+        ]
+        now = self._router.runtime.get_wall_time()
+        yield (
+            "homes_with_expiring_certificate",
+            "Homes whose certificate expires within 14 days.",
+            sum(0 < expires_at - now < 14 * 86_400 for expires_at in expiry_times),
+        )
         yield "journal_corrupt_values", "Distinct undecodable values read.", count_corrupt_values()
         yield (
             "wall_time_seconds",

@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 
 from hearthline.journal.records import AbandonedAttempt, UsageRecord
+from hearthline.journal.routing import ForwardingTable
 
 MAX_USAGE_PAGE_RECORDS = 30_000
 
@@ -95,3 +96,10 @@ class RequestHistory(msgspec.Struct):
     abandoned_attempts: list[AbandonedAttempt]
     owner: str | None = None
     finished_at: float | None = None
+
+
+class ForwardingState(msgspec.Struct, frozen=True):
+    has_format_2: bool
+    table: ForwardingTable | None
+    settled_ids: dict[str, str]
+    """By metro: the lowest routing of which it may hold an idempotency key."""

@@ -1,14 +1,15 @@
 """Admission of new requests. A refusal asks no node and reads no journal."""
 
+import contextlib
 import math
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
 from hearthline.journal.records import Mode, Prompt
 from hearthline.protocol import parameters
-from hearthline.protocol.errors import Failure
+from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Priority
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
@@ -88,6 +89,7 @@ class AdmissionControl:
         byte_count: int,
         deadline_ms: int | None,
         waited_s: float,
+        is_rate_counted: bool = False,
         is_flex: bool,
     ) -> Ticket | Failure:
         pool, loop_lag = self._find_pool(model, prompt.token_count), self._fleet.loop_lag
@@ -105,7 +107,7 @@ class AdmissionControl:
         if max(backlog_wait_s, stall_s) > max(deadline_s, TARGET_FIRST_TOKEN_S):
             return failures.ROUTER_STALLED
         now, rate_limits = self._holdings.get_time(), self._counters.rate_limits
-        if wait_s := rate_limits.get_wait_s(tenant, now):
+        if not is_rate_counted and (wait_s := rate_limits.get_wait_s(tenant, now)):
             return self._describe_rate_limit(wait_s)
         demand = Demand(
             tenant,
@@ -122,9 +124,33 @@ class AdmissionControl:
         check_load = self._check_flex_load if is_flex else self._check_interactive_load
         if failure := check_load(pool, demand, byte_count, now):
             return self._refuse_request(failure, tenant, now)
-        rate_limits.record_request(tenant, now)
+        if not is_rate_counted:
+            rate_limits.record_request(tenant, now)
         shares = self._counters.get_shares(model, is_flex)
         return Ticket(self._holdings, shares, pool, demand, byte_count)
+
+    @contextlib.contextmanager
+    def hold_forwarded(
+        self, tenant: str, byte_count: int, *, is_flex: bool, is_rate_counted: bool
+    ) -> Iterator[None]:
+        """Admit a request while it waits for another metro's answer, or raise `RequestError`."""
+        holdings, rate_limits = self._holdings, self._counters.rate_limits
+        now, byte_count = holdings.get_time(), max(byte_count, MIN_REQUEST_MEMORY_BYTES)
+        memory = holdings.flex_memory if is_flex else holdings.memory
+        if not memory.has_room(tenant, byte_count):
+            raise RequestError(self._refuse_request(failures.ROUTER_BUSY, tenant, now))
+        if not is_rate_counted:
+            if wait_s := rate_limits.get_wait_s(tenant, now):
+                raise RequestError(self._describe_rate_limit(wait_s))
+            rate_limits.record_request(tenant, now)
+        self._limiter.record_work(
+            tenant, 1 - parameters.PARSING_WORK, self._get_weight(tenant), now
+        )
+        memory.add_amount(tenant, byte_count)
+        try:
+            yield
+        finally:
+            memory.add_amount(tenant, -byte_count)
 
     def adopt_request(
         self,

@@ -19,7 +19,10 @@ class Tenants:
         self._api_keys = registry.api_keys
 
     def authenticate(self, api_key: str) -> str:
-        if (key := self._api_keys.get(hash_secret(api_key))) and not key.is_revoked:
+        return self.authenticate_hash(hash_secret(api_key))
+
+    def authenticate_hash(self, key_hash: str) -> str:
+        if (key := self._api_keys.get(key_hash)) and not key.is_revoked:
             return key.tenant
         if not self.is_loaded:
             raise RequestError(failures.JOURNAL_UNAVAILABLE)

@@ -10,7 +10,7 @@ import msgspec
 from aiohttp import web
 
 from hearthline.journal.records import Mode, Outcome, RequestInfo
-from hearthline.journal.registry import KEY_ID_LENGTH
+from hearthline.journal.routing import Route, hash_conversation
 from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.events import get_event_size
@@ -162,7 +162,15 @@ class Endpoints(abc.ABC):
             api_context=parsed.api_context,
             idempotency_key=headers.idempotency_key,
             body_hash=self._hash_request(fields) if headers.idempotency_key else b"",
-            key_id=hash_secret(_get_api_key(request))[:KEY_ID_LENGTH],
+            key_hash=hash_secret(_get_api_key(request)),
+            route=Route(
+                hash_conversation(
+                    tenant,
+                    parsed.options.model,
+                    fields.get("prompt_cache_key"),
+                    parsed.chat_fields["messages"],
+                )
+            ),
             is_flex=parsed.options.service_tier == "flex",
             is_stored=parsed.options.store is not False,
         )

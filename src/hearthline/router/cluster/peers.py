@@ -238,7 +238,6 @@ class Peers:
 
     def __init__(self, network: Network, runtime: Runtime) -> None:
         self.answer_pull: PullHandler = lambda digests: None
-        self.answer_invoke: InvokeHandler = lambda payload: asyncio.sleep(0, b"")
         self._network = network
         self._runtime = runtime
         self._callers: dict[str, _CallerLink] = {}
@@ -251,6 +250,7 @@ class Peers:
         answer_query: QueryHandler,
         accept_transfer: TransferHandler,
         record_counts: CountsHandler,
+        answer_invoke: InvokeHandler,
     ) -> _CalleeLink:
         callee = _CalleeLink(
             link,
@@ -259,7 +259,7 @@ class Peers:
             accept_transfer,
             record_counts,
             self.answer_pull,
-            self.answer_invoke,
+            answer_invoke,
         )
         self._links.append(callee)
         return callee

@@ -1,10 +1,13 @@
 """Which homes may link to this router and take work, and the state of each."""
 
 import enum
+import logging
 
-from hearthline.journal.registry import Registry
+from hearthline.journal.registry import Registry, RegistryError
 from hearthline.protocol.link import Link
 from hearthline.router.fleet.fleet import Fleet
+
+_logger = logging.getLogger(__name__)
 
 
 class HomeState(enum.StrEnum):
@@ -30,9 +33,10 @@ class Homes:
         self._fleet = fleet
         self._drained_ids: set[str] = set()
         self.revoked_ids: set[str] = set()
+        self._registry = Registry()
 
     def apply_registry(self, registry: Registry) -> None:
-        self.revoked_ids = registry.revoked_homes
+        self._registry, self.revoked_ids = registry, registry.revoked_homes
         self.metros = {k: metro for k, metro in self.metros.items() if k not in self.revoked_ids}
         for node_id in sorted(self._drained_ids.symmetric_difference(registry.drained_homes)):
             self._fleet.set_withheld(node_id, HomeState.DRAINED, node_id not in self._drained_ids)
@@ -40,8 +44,11 @@ class Homes:
         self.close_revoked_links()
 
     def admit_link(self, link: Link) -> None:
-        if link.peer.name in self.revoked_ids:
-            link.close("this home was revoked")
+        try:
+            self._registry.check_certificate(link.peer)
+        except RegistryError as error:
+            _logger.warning("link refused", extra={"node": link.peer.name, "error": str(error)})
+            link.close(str(error))
         else:
             self.metros[link.peer.name] = link.peer.metro
 
@@ -49,7 +56,8 @@ class Homes:
         """Called periodically too, because a link joins the fleet only with its `Hello`."""
         if not self.revoked_ids.isdisjoint(self._fleet.nodes):
             for node in self._fleet.nodes.values():
-                self.admit_link(node.link)
+                if node.node_id in self.revoked_ids:
+                    self.admit_link(node.link)
 
     def classify_home(self, node_id: str) -> HomeState:
         node = self._fleet.nodes.get(node_id)

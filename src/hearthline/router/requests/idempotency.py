@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 from http import HTTPStatus
 
+from hearthline.journal.records import IdempotencyClaim
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import Failure
@@ -45,8 +46,8 @@ class KeyLookups:
 
     async def resolve_refusal(
         self, submission: Submission, idempotency_hash: bytes, failure: Failure
-    ) -> str | Failure:
-        """Return the ID of the first request with this key and body, or the failure to report."""
+    ) -> IdempotencyClaim | Failure:
+        """Return the key's claim, or the failure to report."""
         if failure in (failures.JOURNAL_UNAVAILABLE, failures.KEY_RELEASED):
             return failure
         is_busy = failure.status == HTTPStatus.TOO_MANY_REQUESTS
@@ -59,6 +60,4 @@ class KeyLookups:
             return failures.JOURNAL_UNAVAILABLE if is_busy else failure
         except StoreUnavailableError:
             return failures.JOURNAL_UNAVAILABLE
-        if not claim:
-            return failure
-        return claim.request_id if claim.body_hash == submission.body_hash else failures.KEY_REUSED
+        return claim or failure

@@ -10,6 +10,7 @@ from typing import Protocol
 import msgspec
 
 from hearthline.journal.records import Mode, Outcome, Prompt, RequestInfo
+from hearthline.journal.routing import Route
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
 
@@ -31,13 +32,16 @@ class Submission(msgspec.Struct, frozen=True):
     """Identifies the client's request, if it has an `idempotency_key`."""
     waited_s: float = 0.0
     """How long its last byte had been in the socket at `received_at`, as far as is known."""
-    key_id: str = ""
-    """Names the API key in the usage record."""
+    key_hash: str = ""
+    """Of the API key, if the request has one."""
     is_flex: bool = False
     is_stored: bool = True
     """False after an explicit `store: false`."""
     needs_confirmation: bool = False
     """Another router forwarded it, and may have given up before the acknowledgement arrives."""
+    is_rate_counted: bool = False
+    """The forwarding router has applied the tenant's rate limit."""
+    route: Route = msgspec.field(default_factory=Route)
 
 
 class Cursor(msgspec.Struct):
@@ -73,12 +77,6 @@ class RequestHandle(Protocol):
     @property
     def state(self) -> RequestInfo | Outcome:
         """The outcome, if a repeat has found the request finished."""
-
-    def confirm(self) -> None:
-        """Report that the forwarder of a submission with `needs_confirmation` has taken the ID.
-
-        A read or any query by ID confirms too. An unconfirmed request fails after 5 s, unbilled.
-        """
 
     def abandon(self) -> None:
         """Report that the client left without learning the ID."""

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from hearthline.journal.records import Mode, Record, RequestInfo, Work
+from hearthline.journal.registry import KEY_ID_LENGTH
 from hearthline.journal.requests import VersionedRecord
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
@@ -62,6 +63,7 @@ class RequestTable:
             byte_count=len(submission.prompt.body) + len(submission.api_context),
             deadline_ms=submission.deadline_ms,
             waited_s=submission.waited_s,
+            is_rate_counted=submission.is_rate_counted,
             is_flex=submission.is_flex,
         )
         if isinstance(ticket, Failure):
@@ -78,7 +80,7 @@ class RequestTable:
             submission.api_context,
             idempotency_hash,
             created_journal_s=self._dependencies.journal.state.time_s,
-            key_id=submission.key_id,
+            key_id=submission.key_hash[:KEY_ID_LENGTH],
             is_flex=submission.is_flex,
             is_stored=submission.is_stored,
         )

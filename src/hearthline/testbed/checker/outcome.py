@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from http import HTTPStatus
 
+from hearthline.protocol.request_ids import parse_metro
 from hearthline.testbed.checker.outages import Outages
 from hearthline.testbed.checker.violation import Violation, create_violation
 from hearthline.testbed.history import Call, RequestRecord
@@ -20,7 +21,7 @@ def check_outcome(
         return
     first_outcome: Call | None = None
     for call in record.calls:
-        if outages.has_lost_disks(record.metro, call.ended_at):
+        if outages.has_lost_disks(_get_owning_metro(record), call.ended_at):
             return
         if reports_loss(call):
             is_old = call.ended_at - record.acknowledged_at > retention_s
@@ -55,7 +56,13 @@ def check_outcome(
 
 def _was_available(record: RequestRecord, call: Call, outages: Outages) -> bool:
     start = call.ended_at - _REQUIRED_UPTIME_S
-    return not outages.is_unavailable(record.metro, start, call.ended_at)
+    metros = (record.metro, _get_owning_metro(record))
+    return not any(outages.is_unavailable(metro, start, call.ended_at) for metro in metros)
+
+
+def _get_owning_metro(record: RequestRecord) -> str:
+    """Return the metro in the request's ID, which differs from its entry after forwarding."""
+    return parse_metro(record.request_id or "") or record.metro
 
 
 def _describe_outcome(call: Call) -> str:

@@ -75,6 +75,7 @@ class ConfigBuilder:
                 if other is not metro
             ),
             models=build_catalogue(self.layout.plan.scenario),
+            forwarding_weights=self.layout.plan.forwarding_weights,
             prefix_affinity=self.layout.plan.scenario.prefix_affinity,
         )
         return self._adjust_config(router.router_id, config)

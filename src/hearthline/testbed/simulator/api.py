@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from hearthline.journal.records import Mode, Outcome, RequestInfo
+from hearthline.journal.routing import Route, hash_conversation
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Event
 from hearthline.router.api.errors import create_error_response
@@ -56,16 +57,18 @@ class _Handler:
             tenant, len(body), is_retry=is_retry, is_keyed=bool(key)
         ):
             raise RequestError(failure)
+        fields = msgspec.json.decode(body)
         submission = Submission(
             tenant,
             MODEL,
-            build_prompt(tenant, msgspec.json.decode(body), body),
+            build_prompt(tenant, fields, body),
             mode,
             self._runtime.get_time(),
             deadline_ms=request.deadline_ms,
             idempotency_key=key,
             body_hash=hashlib.sha256(body).digest() if key else b"",
             is_flex=request.is_flex,
+            route=Route(hash_conversation(tenant, MODEL, None, fields["messages"])),
         )
         handle = await self._service.submit(submission)
         info = handle.info

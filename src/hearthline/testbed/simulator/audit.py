@@ -20,6 +20,7 @@ from hearthline.journal.records import (
     Outcome,
     PendingUsage,
     Record,
+    RequestInfo,
     UsageRecord,
     Work,
     decode_value,
@@ -143,7 +144,7 @@ class Audit:
                 self._observe_usage(decode_value(value, PendingUsage))
 
     def _observe_work(self, metro: str, work: Work) -> None:
-        request_id, claim = work.info.request_id, (metro, work.info.idempotency_hash)
+        request_id, claim = work.info.request_id, self._get_claim(metro, work.info)
         if not work.info.idempotency_hash:
             self._unkeyed_ids_by_label[msgspec.json.decode(work.prompt.body)["fake_label"]] = (
                 request_id
@@ -151,6 +152,10 @@ class Audit:
         elif claim in self._idempotency_hashes:
             self.add_violation("P1", "key_used_twice", f"{request_id} repeats a request")
         self._idempotency_hashes.add(claim)
+
+    def _get_claim(self, metro: str, info: RequestInfo) -> tuple[str, bytes]:
+        """With forwarding, a key may run only once in the whole fleet."""
+        return "" if self._cluster.plan.scenario.forwarding else metro, info.idempotency_hash
 
     def _observe_usage(self, pending: PendingUsage) -> None:
         """A held record covers only the part of a completion that was delivered."""
@@ -178,7 +183,7 @@ class Audit:
             self._check_owner(sender, request_id, trace.metro, trace.records[-1][1])
             trace.outcome, trace.finished_at = outcome, self._cluster.runtime.get_wall_time()
             if was_refused(outcome):
-                self._idempotency_hashes.discard((trace.metro, outcome.info.idempotency_hash))
+                self._idempotency_hashes.discard(self._get_claim(trace.metro, outcome.info))
         elif not outcome.is_deleted and outcome != replace(trace.outcome, adjustment=None):
             self.add_violation(
                 "P1", "second_outcome", f"{sender.name} finalized {request_id} again"

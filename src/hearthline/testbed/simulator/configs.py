@@ -45,6 +45,7 @@ def build_router_config(
         tenants=tuple(TenantConfig(each.name, (), each.weight) for each in plan.scenario.tenants),
         drain_timeout_s=settings.drain_timeout_s,
         models=build_catalogue(plan.scenario),
+        forwarding_weights=plan.forwarding_weights,
         prefix_affinity=plan.scenario.prefix_affinity,
     )
 

@@ -1,0 +1,1 @@
+"""Forwarding of new requests to the metro that owns them. See docs/fleet.md."""

@@ -1,0 +1,60 @@
+"""What routers of different metros exchange in an `Invoke`."""
+
+from typing import TypeAlias
+
+import msgspec
+
+from hearthline.journal.records import IdempotencyClaim, Outcome, RequestInfo
+from hearthline.journal.routing import ForwardingTable
+from hearthline.protocol.errors import Failure
+from hearthline.router.requests.interfaces import Submission
+
+
+class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
+    pass
+
+
+class GetStatus(_Fields, frozen=True, tag=True):
+    settled_ids: dict[str, str] | None = None
+    """The caller's, if they have changed. So an owner learns them without polling."""
+
+
+class Submit(_Fields, frozen=True, tag=True):
+    submission: Submission
+    """Its `received_at` is relative to the arrival, and includes the hop in both directions."""
+
+
+class FindClaim(_Fields, frozen=True, tag=True):
+    """Answered only after the callee has committed the caller's table, which fences its creates."""
+
+    idempotency_hash: bytes
+
+
+Operation: TypeAlias = GetStatus | Submit | FindClaim
+
+
+class Invocation(_Fields, frozen=True):
+    operation: Operation
+    table_digest: bytes
+    table: ForwardingTable | None = None
+    """Sent unless the callee's last reply had `table_digest`."""
+
+
+class RouterStatus(_Fields, frozen=True):
+    is_ready: bool
+    models: list[str]
+    link_addresses: list[str]
+    """Of every router of the metro that has a session."""
+    settled_id: str = ""
+    """The lowest routing of which the metro may hold an idempotency key."""
+
+
+class Response(_Fields, frozen=True):
+    table_digest: bytes = b""
+    table: ForwardingTable | None = None
+    """Sent if it differs from the caller's."""
+    failure: Failure | None = None
+    status: RouterStatus | None = None
+    claim: IdempotencyClaim | None = None
+    info: RequestInfo | None = None
+    outcome: Outcome | None = None

@@ -1,0 +1,243 @@
+"""Takes a client's new request to its metro, and reads it from there."""
+
+import asyncio
+import contextlib
+from collections.abc import Coroutine
+from http import HTTPStatus
+from typing import Any
+
+from msgspec.structs import replace
+
+from hearthline.journal.records import Mode, Outcome, RequestInfo
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
+from hearthline.router import failures
+from hearthline.router.admission.tenants import Tenants
+from hearthline.router.cluster.forwarding.calls import Submit
+from hearthline.router.cluster.forwarding.metros import RemoteMetros, RemoteRouter
+from hearthline.router.cluster.forwarding.owner import MAX_CALL_COUNT, LocalService, Owner
+from hearthline.router.cluster.forwarding.table import TableReplica
+from hearthline.router.cluster.peers import PeerUnavailableError
+from hearthline.router.cluster.queries import Answer, Operation, Query
+from hearthline.router.cluster.resolver import Resolver
+from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.requests.interfaces import Cursor, RequestHandle, Sink, Submission
+from hearthline.runtime import Runtime
+
+_MAX_METRO_COUNT = 2
+"""A request is refused once this many metros have refused it."""
+_BUSY_MEMORY_S = 1.0
+"""After a busy reply, a metro is no second choice for that tenant and model for up to this long."""
+_ROUTER_FAILURE_CODES = frozenset(
+    each.code
+    for each in (
+        failures.DRAINING,
+        failures.NOT_READY,
+        failures.ROUTER_STALLED,
+        failures.METRO_UNAVAILABLE,
+    )
+)
+"""After these, another router of the same metro is tried."""
+_UNREADY_CODES = frozenset(
+    each.code for each in (failures.DRAINING, failures.NOT_READY, failures.JOURNAL_UNAVAILABLE)
+)
+"""After these, a router gets no request without an idempotency key until its next poll."""
+_REFUSAL_STATUSES = (
+    HTTPStatus.NOT_FOUND,
+    HTTPStatus.TOO_MANY_REQUESTS,
+    HTTPStatus.SERVICE_UNAVAILABLE,
+)
+
+
+class Forwarder:
+    def __init__(
+        self,
+        metro: str,
+        dependencies: Dependencies,
+        tenants: Tenants,
+        replica: TableReplica,
+        metros: RemoteMetros,
+        resolver: Resolver,
+        service: LocalService,
+    ) -> None:
+        self.owner = Owner(metro, dependencies, tenants, replica, metros, service)
+        self._metro = metro
+        self._runtime = dependencies.runtime
+        self._admission = dependencies.admission
+        self._readiness = dependencies.readiness
+        self._metrics = dependencies.metrics
+        self._replica = replica
+        self._metros = metros
+        self._resolver = resolver
+        self._service = service
+        self._busy: set[tuple[str, str, str]] = set()
+        """The metro, tenant and model of each busy reply since `_busy_since`."""
+        self._busy_since = 0.0
+
+    @property
+    def is_active(self) -> bool:
+        return self._replica.routing is not None
+
+    @property
+    def is_ready(self) -> bool:
+        return self._metros.has_ready_router
+
+    async def submit(self, submission: Submission) -> RequestHandle:
+        """Try the ranked metros in order. A request with an idempotency key has only its owner."""
+        tenant, now = submission.tenant, self._runtime.get_time()
+        self._metros.used_at = now
+        if now - self._busy_since > _BUSY_MEMORY_S:
+            self._busy, self._busy_since = set(), now
+        failure: Failure | None = None
+        refusing_metros: list[str] = []
+        tried: list[RemoteRouter] = []
+        for _ in range(MAX_CALL_COUNT):
+            metro, router = self._select_target(submission, refusing_metros, tried)
+            if metro != self._metro and not router:
+                failure = failure or failures.describe_unavailable_metro(metro)
+                break
+            try:
+                if router:
+                    return await self._submit_remotely(router, submission)
+                if submission.idempotency_key is None:
+                    return await self._service.submit_locally(submission)
+                return await self.owner.submit_keyed(submission)
+            except RequestError as error:
+                failure = error.failure
+            if not self._may_try_again(submission, failure):
+                break
+            if router:
+                submission = replace(submission, is_rate_counted=True)
+            if router and failure.code in _ROUTER_FAILURE_CODES:
+                tried.append(router)
+            elif failure.code != failures.TABLE_CHANGED.code:
+                refusing_metros.append(metro)
+                self._busy.add((metro, tenant, submission.model))
+        assert failure
+        raise failures.create_client_error(failure, self._runtime.add_jitter)
+
+    def _select_target(
+        self, submission: Submission, refusing_metros: list[str], tried: list[RemoteRouter]
+    ) -> tuple[str, RemoteRouter | None]:
+        """Return this metro, or another and one of its routers, or else no usable pair."""
+        routing, tenant, model = self._replica.routing, submission.tenant, submission.model
+        ranked = routing.rank_metros(tenant, submission.route) if routing else [self._metro]
+        if submission.idempotency_key is not None or len(ranked) == 1:
+            if refusing_metros:
+                return "", None
+            is_local = ranked[0] == self._metro
+            return ranked[0], None if is_local else self._metros.select_router(
+                ranked[0], None, tried
+            )
+        for metro in ranked if len(refusing_metros) < _MAX_METRO_COUNT else ():
+            if refusing_metros and (
+                metro in refusing_metros or (metro, tenant, model) in self._busy
+            ):
+                continue
+            if metro == self._metro:
+                if self._service.is_locally_ready:
+                    return metro, None
+            elif router := self._metros.select_router(metro, model, tried):
+                return metro, router
+        if refusing_metros or tried:
+            return "", None
+        # No metro is known to serve the model, so the owner's refusal names the cause.
+        return ranked[0], self._metros.select_router(ranked[0], None, tried)
+
+    def _may_try_again(self, submission: Submission, failure: Failure) -> bool:
+        """A refusal is due by the first-token target, whatever the deadline."""
+        if failure.status not in _REFUSAL_STATUSES:
+            return False
+        if (
+            failure.status == HTTPStatus.TOO_MANY_REQUESTS
+            and failure.code != failures.FLEET_BUSY.code
+        ):
+            return False
+        return self._runtime.get_time() - submission.received_at < TARGET_FIRST_TOKEN_S
+
+    async def _submit_remotely(self, router: RemoteRouter, submission: Submission) -> RequestHandle:
+        if self._readiness.is_draining:
+            raise RequestError(failures.DRAINING)
+        age_s = self._runtime.get_time() - submission.received_at + router.rtt_s
+        try:
+            with self._admission.hold_forwarded(
+                submission.tenant,
+                len(submission.prompt.body) + len(submission.api_context),
+                is_flex=submission.is_flex,
+                is_rate_counted=submission.is_rate_counted,
+            ):
+                submit = Submit(replace(submission, received_at=-age_s, is_rate_counted=True))
+                response = await self._metros.invoke(router, submit)
+        except PeerUnavailableError:
+            raise RequestError(failures.describe_unavailable_metro(router.metro)) from None
+        if not response.info:
+            assert response.failure
+            if response.failure.code in _UNREADY_CODES:
+                router.is_ready = False
+            raise RequestError(response.failure)
+        self._metrics.forwarded.labels(router.metro).inc()
+        handle = _RemoteHandle(
+            self._runtime,
+            self._resolver,
+            self._service,
+            router.address,
+            response.info,
+            response.outcome,
+        )
+        if submission.mode is Mode.BACKGROUND and submission.idempotency_key is None:
+            await handle.confirm()
+        return handle
+
+
+class _RemoteHandle:
+    """Its first query confirms the ID. An owner cancels, unbilled, what nobody confirms.
+
+    It reads from the router that accepted the request, and by ID if that one has lost it.
+    """
+
+    __slots__ = ("_address", "_resolver", "_runtime", "_service", "info", "state")
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        resolver: Resolver,
+        service: LocalService,
+        address: str,
+        info: RequestInfo,
+        outcome: Outcome | None,
+    ) -> None:
+        self.info = info
+        self.state = outcome or info
+        self._runtime = runtime
+        self._resolver = resolver
+        self._service = service
+        self._address = address
+
+    async def confirm(self) -> None:
+        """A confirmation that fails may have arrived, so the client gets the ID in any case."""
+        with contextlib.suppress(RequestError):
+            if not await self._query_owner(Operation.DESCRIBE):
+                await self._service.describe(self.info.tenant, self.info.request_id)
+
+    def abandon(self) -> None:
+        self._runtime.spawn_task(self._query_owner(Operation.ABANDON))
+
+    async def stream_events(self, cursor: Cursor, sink: Sink) -> Outcome:
+        if (answer := await self._query_owner(Operation.FOLLOW, cursor, sink)) and answer.outcome:
+            return answer.outcome
+        return await self._service.follow(self.info.tenant, self.info.request_id, cursor, sink)
+
+    async def wait_for_outcome(self) -> Outcome:
+        try:
+            if (answer := await self._query_owner(Operation.FETCH)) and answer.outcome:
+                return answer.outcome
+        except asyncio.CancelledError:
+            self.abandon()
+            raise
+        return await self._service.fetch(self.info.tenant, self.info.request_id, None)
+
+    def _query_owner(
+        self, operation: Operation, cursor: Cursor | None = None, sink: Sink | None = None
+    ) -> Coroutine[Any, Any, Answer | None]:
+        query = Query(operation, self.info.tenant, self.info.request_id, cursor)
+        return self._resolver.query_accepting_router(self._address, query, sink)

@@ -1,0 +1,145 @@
+"""The routers of the other metros: their addresses, round trips and readiness."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from hearthline.router.cluster.forwarding.calls import (
+    GetStatus,
+    Invocation,
+    Operation,
+    Response,
+    RouterStatus,
+)
+from hearthline.router.cluster.forwarding.table import TableReplica
+from hearthline.router.cluster.peers import Peers, PeerUnavailableError
+from hearthline.runtime import Runtime
+
+_POLL_INTERVAL_S = 1.0
+_IDLE_TIMEOUT_S = 600.0
+"""A router with homes stops polling this long after it last forwarded. An entry always polls."""
+_RTT_GROWTH_RATIO = 1.2
+"""Limit for each sample, since a sample also includes the loop lag of both routers."""
+
+_encode_invocation = msgspec.msgpack.Encoder().encode
+_decode_response = msgspec.msgpack.Decoder(Response).decode
+
+
+@dataclass(slots=True, eq=False)
+class RemoteRouter:
+    metro: str
+    address: str
+    is_ready: bool = True
+    """Assumed until the first poll. A failed call clears it until the next poll."""
+    status: RouterStatus | None = None
+    rtt_s: float = 0.0
+    table_digest: bytes = b""
+    sent_settled_ids: dict[str, str] | None = None
+    is_polled: bool = False
+
+
+class RemoteMetros:
+    def __init__(self, metro: str, runtime: Runtime, peers: Peers, replica: TableReplica) -> None:
+        self._metro = metro
+        self._runtime = runtime
+        self._peers = peers
+        self._replica = replica
+        self._configured_addresses: Mapping[str, Sequence[str]] = {}
+        self._routers: dict[str, dict[str, RemoteRouter]] = {}
+        """By metro and address."""
+        self.used_at = -math.inf
+        """When a client last submitted a request at this router."""
+
+    @property
+    def has_ready_router(self) -> bool:
+        routers = (router for each in self._routers.values() for router in each.values())
+        return any(router.is_ready and router.status for router in routers)
+
+    def set_addresses(self, addresses_by_metro: Mapping[str, Sequence[str]]) -> None:
+        self._configured_addresses = addresses_by_metro
+        self._routers = {metro: self._routers.get(metro, {}) for metro in addresses_by_metro}
+        for metro in addresses_by_metro:
+            self._update_routers(metro, ())
+
+    def select_router(
+        self, metro: str, model: str | None, excluded: Collection[RemoteRouter]
+    ) -> RemoteRouter | None:
+        """Return a random ready router that has `model`.
+
+        With no `model`, the call has no other metro to go to, so a linked unready router will do.
+        """
+        is_silent = self._peers.is_silent
+        routers = [
+            router
+            for router in self._routers.get(metro, {}).values()
+            if router not in excluded and not is_silent(router.address)
+        ]
+        candidates = [
+            router
+            for router in routers
+            if router.is_ready
+            and not (model and router.status and model not in router.status.models)
+        ]
+        if not candidates and not model:
+            candidates = [router for router in routers if router.status]
+        return self._runtime.rng.choice(candidates) if candidates else None
+
+    async def invoke(self, router: RemoteRouter, operation: Operation) -> Response:
+        """Call `router`, and merge the two tables. Raises `PeerUnavailableError` on silence."""
+        replica = self._replica
+        table = None if router.table_digest == replica.digest else replica.table
+        payload = _encode_invocation(Invocation(operation, replica.digest, table))
+        try:
+            response = _decode_response(await self._peers.invoke(router.address, payload))
+        except PeerUnavailableError:
+            router.is_ready, router.status = False, None
+            raise
+        router.table_digest = response.table_digest
+        replica.merge_table(response.table)
+        return response
+
+    async def run(self) -> None:
+        while True:
+            for routers in self._routers.values() if self._should_poll() else ():
+                for router in routers.values():
+                    if not router.is_polled:
+                        router.is_polled = True
+                        self._runtime.spawn_task(self._poll_router(router))
+            await asyncio.sleep(_POLL_INTERVAL_S / 4)
+
+    def _should_poll(self) -> bool:
+        routing = self._replica.routing
+        is_used = self._runtime.get_time() - self.used_at < _IDLE_TIMEOUT_S
+        return routing is not None and (is_used or not routing.weights.get(self._metro))
+
+    async def _poll_router(self, router: RemoteRouter) -> None:
+        while self._should_poll() and router in self._routers.get(router.metro, {}).values():
+            with contextlib.suppress(PeerUnavailableError):
+                await self._update_status(router)
+            await asyncio.sleep(self._runtime.add_jitter(_POLL_INTERVAL_S))
+        router.is_polled, router.is_ready, router.status = False, True, None
+
+    async def _update_status(self, router: RemoteRouter) -> None:
+        sent_at, was_linked = self._runtime.get_time(), router.status is not None
+        settled_ids, digest = self._replica.settled_ids, self._replica.digest
+        is_known = was_linked and router.sent_settled_ids is settled_ids
+        response = await self.invoke(router, GetStatus(None if is_known else settled_ids))
+        router.sent_settled_ids = settled_ids if response.table_digest == digest else None
+        if was_linked:
+            limit_s = _RTT_GROWTH_RATIO * router.rtt_s or math.inf
+            router.rtt_s = min(self._runtime.get_time() - sent_at, limit_s)
+        if status := response.status:
+            router.status, router.is_ready = status, status.is_ready
+            if status.is_ready:
+                self._update_routers(router.metro, status.link_addresses)
+            # `invoke` has merged every routing that the metro knew when it settled.
+            self._replica.record_settlements({router.metro: status.settled_id})
+
+    def _update_routers(self, metro: str, reported_addresses: Sequence[str]) -> None:
+        if (known := self._routers.get(metro)) is not None:
+            addresses = (*self._configured_addresses[metro], *reported_addresses)
+            self._routers[metro] = {a: known.get(a) or RemoteRouter(metro, a) for a in addresses}

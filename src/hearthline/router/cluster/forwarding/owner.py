@@ -1,0 +1,168 @@
+"""A metro's duties as the owner of a request.
+
+Invariant: an idempotency key is created in one metro only. The creation is conditional on a
+committed table by which this metro is the owner. Before it, each earlier owner by that table has
+committed the table too, and has then denied holding the key.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Protocol
+
+import msgspec
+from msgspec.structs import replace
+
+from hearthline.journal.records import IdempotencyClaim, Outcome
+from hearthline.journal.registry import RegistryError
+from hearthline.journal.store import StoreUnavailableError
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.router import failures
+from hearthline.router.admission.tenants import Tenants
+from hearthline.router.cluster.forwarding.calls import (
+    FindClaim,
+    GetStatus,
+    Invocation,
+    Response,
+    RouterStatus,
+    Submit,
+)
+from hearthline.router.cluster.forwarding.metros import RemoteMetros, RemoteRouter
+from hearthline.router.cluster.forwarding.table import TableReplica
+from hearthline.router.cluster.peers import PeerUnavailableError
+from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.requests.idempotency import hash_idempotency_key
+from hearthline.router.requests.interfaces import RequestHandle, RequestService, Submission
+
+MAX_CALL_COUNT = 3
+"""Limit on the routers that one submission, or one lookup in one metro, is sent to."""
+
+_decode_invocation = msgspec.msgpack.Decoder(Invocation).decode
+_encode_response = msgspec.msgpack.Encoder().encode
+
+
+class LocalService(RequestService, Protocol):
+    @property
+    def is_locally_ready(self) -> bool: ...
+
+    async def submit_locally(
+        self, submission: Submission, conditions: Sequence[tuple[bytes, int]] = ()
+    ) -> RequestHandle: ...
+
+    async def open_repeat(self, submission: Submission, claim: IdempotencyClaim) -> RequestHandle:
+        """Return a handle of the request that holds the submission's idempotency key."""
+
+
+class Owner:
+    def __init__(
+        self,
+        metro: str,
+        dependencies: Dependencies,
+        tenants: Tenants,
+        replica: TableReplica,
+        metros: RemoteMetros,
+        service: LocalService,
+    ) -> None:
+        self._metro = metro
+        self._dependencies = dependencies
+        self._tenants = tenants
+        self._replica = replica
+        self._metros = metros
+        self._service = service
+
+    async def answer_invocation(self, payload: bytes) -> bytes:
+        invocation, replica = _decode_invocation(payload), self._replica
+        replica.merge_table(invocation.table)
+        try:
+            match invocation.operation:
+                case Submit(submission):
+                    response = await self._accept_submission(submission)
+                case FindClaim(idempotency_hash):
+                    response = await self._read_claim(idempotency_hash, invocation.table_digest)
+                case GetStatus(settled_ids):
+                    if settled_ids and invocation.table_digest == replica.digest:
+                        replica.record_settlements(settled_ids)
+                    response = Response(status=self._get_status())
+        except RequestError as error:
+            response = Response(failure=error.failure)
+        table = None if replica.digest == invocation.table_digest else replica.table
+        return _encode_response(replace(response, table_digest=replica.digest, table=table))
+
+    async def submit_keyed(self, submission: Submission) -> RequestHandle:
+        """Create or repeat a request with an idempotency key, or raise `TABLE_CHANGED`."""
+        condition = await self._commit_table()
+        tenant, route, table = submission.tenant, submission.route, self._replica.table
+        if table:
+            if table.current.rank_metros(tenant, route)[0] != self._metro:
+                raise RequestError(failures.TABLE_CHANGED)
+            owners = table.list_earlier_owners(tenant, route, self._replica.settled_ids)
+            if owners and (claim := await self._find_earlier_claim(submission, owners)):
+                return await self._service.open_repeat(submission, claim)
+        return await self._service.submit_locally(submission, [condition])
+
+    async def _accept_submission(self, submission: Submission) -> Response:
+        """A forwarded submission is never forwarded again."""
+        if (
+            submission.key_hash
+            and self._tenants.authenticate_hash(submission.key_hash) != submission.tenant
+        ):
+            raise RequestError(failures.INVALID_API_KEY)
+        received_at = self._dependencies.runtime.get_time() + submission.received_at
+        submission = replace(submission, received_at=received_at, needs_confirmation=True)
+        if submission.idempotency_key is None:
+            handle = await self._service.submit_locally(submission)
+        else:
+            handle = await self.submit_keyed(submission)
+        outcome = handle.state if isinstance(handle.state, Outcome) else None
+        return Response(info=handle.info, outcome=outcome)
+
+    async def _read_claim(self, idempotency_hash: bytes, table_digest: bytes) -> Response:
+        await self._commit_table()
+        if self._replica.digest != table_digest:
+            raise RequestError(failures.TABLE_CHANGED)
+        try:
+            return Response(claim=await self._dependencies.journal.read_claim(idempotency_hash))
+        except StoreUnavailableError:
+            raise RequestError(failures.JOURNAL_UNAVAILABLE) from None
+
+    async def _commit_table(self) -> tuple[bytes, int]:
+        try:
+            return await self._replica.commit_table()
+        except (StoreUnavailableError, RegistryError):
+            raise RequestError(failures.JOURNAL_UNAVAILABLE) from None
+
+    async def _find_earlier_claim(
+        self, submission: Submission, owners: list[str]
+    ) -> IdempotencyClaim | None:
+        lookup = FindClaim(
+            hash_idempotency_key(submission.tenant, submission.idempotency_key or "")
+        )
+        results = await asyncio.gather(*(self._ask_metro(metro, lookup) for metro in owners))
+        for result in results:
+            if isinstance(result, IdempotencyClaim):
+                return result
+        for result in results:
+            if isinstance(result, Failure):
+                raise RequestError(result)
+        return None
+
+    async def _ask_metro(self, metro: str, lookup: FindClaim) -> IdempotencyClaim | Failure | None:
+        tried: list[RemoteRouter] = []
+        while len(tried) < MAX_CALL_COUNT and (
+            router := self._metros.select_router(metro, None, tried)
+        ):
+            tried.append(router)
+            try:
+                response = await self._metros.invoke(router, lookup)
+            except PeerUnavailableError:
+                continue
+            return response.failure or response.claim
+        return failures.describe_unavailable_metro(metro)
+
+    def _get_status(self) -> RouterStatus:
+        members = self._dependencies.membership.members.values()
+        return RouterStatus(
+            self._service.is_locally_ready,
+            self._dependencies.fleet.list_models(),
+            sorted({member.link_address for member in members}),
+            self._replica.settled_ids.get(self._metro, ""),
+        )

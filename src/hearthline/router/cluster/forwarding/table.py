@@ -1,0 +1,111 @@
+"""A router's copy of the forwarding table.
+
+The copy may be ahead of the journal, so that a router forwards by the newest table during an outage
+of its own journal. Only a committed table lets it create or deny an idempotency key.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+from collections.abc import Mapping
+
+import msgspec
+
+from hearthline.journal.registry import Registry, RegistryError
+from hearthline.journal.registry_client import RegistryClient
+from hearthline.journal.requests import RequestJournal
+from hearthline.journal.routing import TABLE_ENTRY, ForwardingTable, Routing
+from hearthline.journal.sessions import Membership
+from hearthline.journal.store import StoreUnavailableError
+
+_SYNC_INTERVAL_S = 0.5
+
+_logger = logging.getLogger(__name__)
+
+
+class TableReplica:
+    def __init__(
+        self,
+        metro: str,
+        registry: RegistryClient,
+        membership: Membership,
+        journal: RequestJournal,
+        key_lifetime_s: float,
+        seed_weights: dict[str, float],
+    ) -> None:
+        self.table: ForwardingTable | None = None
+        self.routing: Routing | None = None
+        """The current routing of `table`."""
+        self.digest = b""
+        self.settled_ids: dict[str, str] = {}
+        """By metro: the lowest routing of which it may hold an idempotency key."""
+        self._metro = metro
+        self._registry = registry
+        self._membership = membership
+        self._journal = journal
+        self._key_lifetime_s = key_lifetime_s
+        self._seed_weights = seed_weights
+        registry.add_listener(self._apply_registry)
+
+    def merge_table(self, table: ForwardingTable | None) -> None:
+        if table and (merged := table.merge(self.table)) != self.table:
+            self.table, self.routing = merged, merged.current
+            self.digest = hashlib.sha256(msgspec.json.encode(merged, order="sorted")).digest()[:12]
+            _logger.info("forwarding table changed", extra={"routing": merged.current_id})
+
+    def record_settlements(self, settled_ids: Mapping[str, str]) -> None:
+        """`table` must already have every routing that the source of `settled_ids` had."""
+        for metro, routing_id in settled_ids.items():
+            if routing_id > self.settled_ids.get(metro, ""):
+                self.settled_ids = self.settled_ids | {metro: routing_id}
+
+    async def commit_table(self) -> tuple[bytes, int]:
+        """Return a condition that holds only while the journal's table is the present `table`."""
+        while self.table != self._registry.current.forwarding.get(TABLE_ENTRY):
+            await self._registry.update(self._store_table)
+        return self._registry.get_condition("forwarding", TABLE_ENTRY)
+
+    async def run(self) -> None:
+        """Store what other metros have sent, and note when this metro's earlier keys are gone."""
+        while True:
+            await asyncio.sleep(_SYNC_INTERVAL_S)
+            if self.table and self._membership.is_journal_available:
+                with contextlib.suppress(StoreUnavailableError, RegistryError):
+                    await self.commit_table()
+                    await self._settle_routing(self.table.current_id)
+                    if self.settled_ids != self._registry.current.settled_metros:
+                        await self._registry.update(self._store_table)
+
+    async def _settle_routing(self, routing_id: str) -> None:
+        """`routing_id` must be committed, so that no key of an earlier routing can appear."""
+        if self.settled_ids.get(self._metro, "") >= routing_id:
+            return
+        time_s = self._membership.journal_state.time_s
+        committed_s = self._registry.current.routing_times.get(routing_id)
+
+        def store_time(registry: Registry) -> None:
+            for earlier_id in [each for each in registry.routing_times if each < routing_id]:
+                del registry.routing_times[earlier_id]
+            registry.routing_times.setdefault(routing_id, time_s)
+
+        if committed_s is not None:
+            if time_s - committed_s > self._key_lifetime_s:
+                self.record_settlements({self._metro: routing_id})
+        elif not await self._journal.has_claims():
+            self.record_settlements({self._metro: routing_id})
+        elif self._membership.is_session_certain:
+            await self._registry.update(store_time)
+
+    def _store_table(self, registry: Registry) -> None:
+        if self.table:
+            registry.merge_forwarding_table(self.table)
+        registry.settled_metros.update(self.settled_ids)
+
+    def _apply_registry(self, changed_kinds: set[str]) -> None:
+        if not changed_kinds.isdisjoint(("forwarding", "settled_metros")):
+            self.merge_table(self._registry.current.forwarding.get(TABLE_ENTRY))
+            self.record_settlements(self._registry.current.settled_metros)
+        if self._seed_weights and not self.table and self._membership.journal_state.has_format_2:
+            seed = Routing(1, self._seed_weights)
+            self.merge_table(ForwardingTable({seed.compute_id(): seed}))

@@ -1,0 +1,175 @@
+"""Requests enter at a metro without homes, and run in the metros that own them."""
+
+import asyncio
+import contextlib
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.journal.routing import ForwardingTable, Routing
+from hearthline.protocol.request_ids import parse_metro
+from hearthline.testbed.history import Call, RequestRecord
+from hearthline.testbed.load.transport import CallRecorder
+from hearthline.testbed.scenario import Event, Links, Metro
+from hearthline.testbed.workload.bodies import Request
+from hearthline.testbed.workload.trace import TraceRow
+from tests.support.simulator import create_cluster, run_requests
+
+ENTRY_ROUTER = "entry-router-0"
+
+
+def create_fleet(*events):
+    metros = (
+        Metro("entry", nodes=0, routers=1),
+        Metro("east", nodes=8, routers=2),
+        Metro("west", nodes=4, routers=1),
+    )
+    links = Links(rtt_ms=(10, 30), uplink_mbit=20, inter_metro_rtt_ms=60)
+    return create_cluster(metros=metros, forwarding=True, links=links, events=events)
+
+
+def create_requests(count, interval_ms=250, output_tokens=40):
+    rows = [
+        TraceRow(interval_ms * index, "entry", "tenant", "", 200, output_tokens, True)
+        for index in range(count)
+    ]
+    return [Request(f"r{index}", row, text_key=str(index)) for index, row in enumerate(rows)]
+
+
+async def submit_once(cluster, request, router_id=ENTRY_ROUTER, **options):
+    get_wall_time = cluster.runtime.get_wall_time
+    call = Call("submit", router_id, get_wall_time())
+    record = RequestRecord(request.label, "entry", "tenant", 200, 40, True, 0, 0, calls=[call])
+    with contextlib.suppress(ConnectionError):
+        recorder = CallRecorder(record, call, get_wall_time)
+        await cluster.transport.submit(router_id, request, request.label, recorder, **options)
+    call.ended_at = get_wall_time()
+    return record
+
+
+async def submit_keyed(cluster, requests, router_id=ENTRY_ROUTER):
+    calls = (submit_once(cluster, r, router_id, idempotency_key=r.label) for r in requests)
+    return await asyncio.gather(*calls)
+
+
+def is_on_time(record):
+    call = record.calls[0]
+    return call.result == "completed" and call.first_token_at - call.started_at <= 0.8
+
+
+def set_weights(cluster, router_id, version, **weights):
+    routing = Routing(version, {"entry": 0.0} | weights)
+    table = ForwardingTable({routing.compute_id(): routing})
+    cluster.routers[router_id].router.forwarding.merge_table(table)
+
+
+def test_entry_spreads_requests_over_the_metros():
+    run = run_requests(create_fleet(), create_requests(40))
+    assert (run.violations, run.leaks) == ([], {})
+    assert all(map(is_on_time, run.history.requests))
+    counts = Counter(parse_metro(record.request_id) for record in run.history.requests)
+    assert counts["east"] > counts["west"] > 0
+    assert len(run.audit.traces) == 40
+
+
+@pytest.mark.parametrize(
+    ("action", "role", "count"),
+    [("kill", "journal", 3), ("kill", "router", 2), ("partition", "router", 2)],
+)
+def test_requests_without_a_key_avoid_a_failed_metro(action, role, count):
+    cluster = create_fleet(Event(2, action, metro="east", role=role, count=count, for_s=12))
+    keyed = []
+
+    async def send_keyed():
+        await asyncio.sleep(6)
+        keyed.extend(await submit_keyed(cluster, create_requests(48, output_tokens=2)[40:]))
+
+    run = run_requests(cluster, create_requests(40), send_keyed)
+    assert (run.violations, run.leaks) == ([], {})
+    assert all(map(is_on_time, run.history.requests[16:]))
+    calls = [record.calls[0] for record in keyed]
+    assert {call.http_status for call in calls} == {200, 503}
+    assert max(call.ended_at - call.started_at for call in calls) < 0.8
+
+
+@pytest.mark.parametrize("action", ["kill", "partition"])
+def test_failure_of_an_owning_router_breaks_no_stream(action):
+    cluster = create_fleet(Event(3, action, metro="east", role="router", count=1, for_s=8))
+    run = run_requests(cluster, create_requests(60, output_tokens=100))
+    assert (run.violations, run.leaks) == ([], {})
+    calls = [record.calls[0] for record in run.history.requests]
+    assert [c for c in calls if c.http_status == 200 and c.result != "completed"] == []
+    assert max((call.first_token_at or call.ended_at) - call.started_at for call in calls) < 1.5
+    assert any(
+        len({record.owner for _, record in t.records}) > 1 for t in run.audit.traces.values()
+    )
+
+
+@pytest.mark.parametrize("informed_router", [ENTRY_ROUTER, "east-router-0", "west-router-0"])
+def test_key_runs_once_through_changes_of_weights(informed_router):
+    cluster, requests, rounds = create_fleet(), create_requests(8, output_tokens=2), []
+
+    async def repeat_requests():
+        rounds.append(await submit_keyed(cluster, requests))
+        for version, east in enumerate((0.0, 1.0), start=2):
+            set_weights(cluster, informed_router, version, east=east, west=1 - east)
+            for router_id in cluster.routers:
+                rounds.append(await submit_keyed(cluster, requests, router_id))
+
+    run = run_requests(cluster, [], repeat_requests)
+    assert (run.violations, run.leaks) == ([], {})
+    assert len({tuple(record.request_id for record in each) for each in rounds}) == 1
+    assert len(run.audit.traces) == 8
+
+
+def race_two_owners(delay_s):
+    """Send one key to its old and its new owner, while only the new one has the new table."""
+    cluster, requests = create_fleet(), create_requests(8, output_tokens=2)
+
+    async def submit_at_old_owner():
+        await asyncio.sleep(delay_s)
+        await submit_keyed(cluster, requests, "east-router-0")
+
+    async def submit_twice():
+        set_weights(cluster, "west-router-0", 2, east=0.0, west=1.0)
+        await asyncio.gather(
+            submit_at_old_owner(), submit_keyed(cluster, requests, "west-router-0")
+        )
+
+    return run_requests(cluster, [], submit_twice).violations
+
+
+RACE_DELAYS_S = (0.0, 0.15, 0.22, 0.26, 0.3)
+
+
+def test_earlier_owner_is_fenced():
+    assert [race_two_owners(delay_s) for delay_s in RACE_DELAYS_S] == [[]] * len(RACE_DELAYS_S)
+
+
+def test_audit_finds_a_key_that_ran_twice_without_the_fence(monkeypatch):
+    monkeypatch.setattr(
+        "hearthline.journal.registry_client.RegistryClient.get_condition", lambda *_: (b"none", 0)
+    )
+    assert any("key_used_twice" in str(race_two_owners(delay_s)) for delay_s in RACE_DELAYS_S)
+
+
+def test_overloaded_fleet_refuses_at_once():
+    run = run_requests(create_fleet(), create_requests(200, interval_ms=5, output_tokens=100))
+    assert (run.violations, run.leaks) == ([], {})
+    refusals = [r.calls[0] for r in run.history.requests if r.calls[0].http_status == 429]
+    assert len(refusals) > 100
+    assert max(call.ended_at - call.started_at for call in refusals) < 0.8
+
+
+def test_disconnect_of_a_blocking_client_reaches_the_owner():
+    cluster, (request,) = create_fleet(), create_requests(1, output_tokens=2000)
+    request = Request("r0", replace(request.row, is_streaming=False), text_key="0")
+
+    async def disconnect():
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(submit_once(cluster, request), 1)
+
+    (trace,) = run_requests(cluster, [], disconnect).audit.traces.values()
+    assert trace.outcome.failure.code == "request_cancelled"
+    assert trace.finished_at - trace.records[0][0] < 1.5
