@@ -90,7 +90,9 @@ class PrefillScheduler:
         if job.is_flex:
             return (job, now) if allows_flex else (None, math.inf)
         credit_s, credit_rate = self._measure_credit(now)
-        delay_s = (job.prefill_s * self._get_stall_fraction() - credit_s) / credit_rate
+        # A long prefill is not interrupted for pacing, so its delay must cover its error.
+        factor = parameters.SAFETY_FACTOR if job.is_long() else 1.0
+        delay_s = (job.prefill_s * self._get_stall_fraction(factor) - credit_s) / credit_rate
         job.start_by, backlog_s = min(job.start_by, now + max(0.0, delay_s)), 0.0
         for other in jobs:
             if not other.call_count:
@@ -213,7 +215,7 @@ class PrefillScheduler:
                 if credit_s < 0:
                     wait_s, credit_s = wait_s - credit_s / credit_rate, 0.0
             waits_s[job] = wait_s = wait_s + prefill_s
-            if job.is_granted and not job.is_flex:
+            if not job.is_flex:
                 credit_s = min(credit_s, parameters.INITIAL_PACING_CREDIT_S)
         return waits_s
 
@@ -233,9 +235,9 @@ class PrefillScheduler:
         credit_s += parameters.INITIAL_PACING_CREDIT_S
         return max(credit_s, -_MAX_PACING_DEBT_S), token_s / step_s - 1
 
-    def _get_stall_fraction(self) -> float:
+    def _get_stall_fraction(self, factor: float = 1.0) -> float:
         """Return the pacing credit that one second of prefill costs a stream."""
-        return max(0.0, 1 - parameters.PACED_TOKEN_S / self._interleaved_token_s)
+        return max(0.0, factor - parameters.PACED_TOKEN_S / (factor * self._interleaved_token_s))
 
     def _predict_remaining_s(self, job: Job, now: float) -> float:
         if job is not self.running:
