@@ -35,6 +35,8 @@ class FaultInjector(Protocol):
 
     async def set_budget(self, node_id: str, budget_watts: float) -> None: ...
 
+    async def announce_budget(self, node_id: str, budget_watts: float, delay_s: float) -> None: ...
+
     async def set_panel_silent(self, node_id: str, is_silent: bool) -> None: ...
 
     async def set_link(self, target_id: str, link: LinkState) -> None:
@@ -98,6 +100,12 @@ class FaultRunner:
             for candidate_id in [fault.target_id] if fault.target_id else replica_ids:
                 async with self._locks[candidate_id]:
                     await self._injector.save_disk(role, candidate_id)
+        if event.announce_s and fault.target_id:
+            await self._sleep_until(started_at + fault.start_s - event.announce_s)
+            full_watts = self._plan.homes[fault.target_id].full_draw_watts
+            budget_watts = (event.budget_fraction or 0.0) * full_watts
+            delay_s = min(event.announce_s, fault.start_s)
+            await self._injector.announce_budget(fault.target_id, budget_watts, delay_s)
         await self._sleep_until(started_at + fault.start_s)
         target_id = fault.target_id or await self._injector.find_leader(fault.metro)
         async with self._locks[target_id]:

@@ -34,6 +34,7 @@ _SHARE_SUM_TOLERANCE = 0.021
 _ROLE_OF_ACTION = {"reclaim": "node", "silence_panel": "node", "drain": "router"}
 _ACTION_OF_OPTION = {
     "budget_fraction": "reclaim",
+    "announce_s": "reclaim",
     "rtt_ms": "degrade_link",
     "loss": "degrade_link",
     "restart_disk": "kill",
@@ -121,6 +122,8 @@ class Event(Config, frozen=True):
     """Repeats the event with this period until `duration_s`."""
     redraw_targets: bool = False
     """Each repetition has new random targets."""
+    announce_s: NonNegative | None = None
+    """Each panel announces its cut this long before it."""
 
     def __post_init__(self) -> None:
         if self.redraw_targets and not self.every_s:

@@ -51,6 +51,10 @@ class ClusterInjector:
         panel_url = get_home_panel_url(self._cluster.layout.homes[node_id])
         await update_panel(panel_url, PanelUpdate(budget_watts=budget_watts))
 
+    async def announce_budget(self, node_id: str, budget_watts: float, delay_s: float) -> None:
+        update = PanelUpdate(next_budget_watts=budget_watts, next_budget_in_s=delay_s)
+        await update_panel(get_home_panel_url(self._cluster.layout.homes[node_id]), update)
+
     async def set_panel_silent(self, node_id: str, is_silent: bool) -> None:
         panel_url = get_home_panel_url(self._cluster.layout.homes[node_id])
         await update_panel(panel_url, PanelUpdate(silent=is_silent))

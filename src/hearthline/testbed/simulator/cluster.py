@@ -82,6 +82,9 @@ class SimulatedCluster:
         _logger.info("budget of %s is %g W", node_id, budget_watts)
         self.homes[node_id].panel.set_budget(budget_watts)
 
+    async def announce_budget(self, node_id: str, budget_watts: float, delay_s: float) -> None:
+        self.homes[node_id].panel.announce_budget(budget_watts, delay_s)
+
     async def set_panel_silent(self, node_id: str, is_silent: bool) -> None:
         _logger.info("panel of %s is silent: %s", node_id, is_silent)
         self.homes[node_id].panel.set_silent(is_silent)
