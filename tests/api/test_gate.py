@@ -233,3 +233,12 @@ async def test_burst_is_served_whole_or_refused_as_soon_as_admission_has_seen_it
         writer.write(encode_post())
     statuses = [await read_status(reader) for reader, _ in connections]
     assert statuses.count(200) == (4 if is_limited else 40)
+
+
+async def test_large_bodies_beyond_a_budget_are_refused_for_their_tenant_only(http, monkeypatch):
+    monkeypatch.setattr(accounts, "CPU_FRACTION", 1e-6)
+    body = BODY.ljust(500_000)
+    replies = [
+        await http.post(CHAT, data=body, headers=headers) for headers in ({}, {}, OTHER_TENANT)
+    ]
+    assert [reply.status for reply in replies] == [200, 429, 200]

@@ -8,7 +8,7 @@ from tokenizers import Tokenizer, models, pre_tokenizers
 
 from hearthline.journal.models import Canary, Model
 from hearthline.protocol.events import TokenCounts
-from hearthline.router.audit.evidence import Answer, find_anomaly, score_text
+from hearthline.router.audit.evidence import Answer, find_anomaly, has_diverged, score_text
 from hearthline.router.audit.token_counter import TokenCounter
 
 REQUEST = {"model": "m", "messages": [{"role": "user", "content": "word " * 1000}]}
@@ -21,7 +21,10 @@ RECOUNT = TokenCounts(1000, 100)
     [("a " * 100 + "z", 2), ("\n" + "b" * 50 + "z" * 70, 1), ("a" * 49 + "z" * 70, -1), ("", -1)],
 )
 def test_score_follows_the_longest_prefix_shared_with_any_recorded_answer(text, expected_score):
-    assert score_text(Canary("prompt", ("a" * 120, "b" * 120)), text) == expected_score
+    canary = Canary("prompt", ("a" * 120, "b" * 120))
+    assert score_text(canary, text) == expected_score
+    is_cut_short = any(has_diverged(canary, text[:end]) for end in range(len(text)))
+    assert is_cut_short == (expected_score < 0 and bool(text))
 
 
 @pytest.mark.parametrize(

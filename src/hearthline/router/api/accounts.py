@@ -111,6 +111,7 @@ class Account:
         "call_counts",
         "connections",
         "creations",
+        "extra_reader_count",
         "held_bytes",
         "queries",
         "refusals",
@@ -128,6 +129,7 @@ class Account:
         self.connections: dict[Connection, None] = {}
         """Those whose latest call was this tenant's, least recently used first."""
         self.held_bytes = 0
+        self.extra_reader_count = 0
         self.call_counts: dict[bytes, int] = {}
         """The running handlers, by the request ID or idempotency key that their calls name."""
         queries.free_slots = self._query_window = 1

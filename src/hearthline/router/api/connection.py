@@ -6,8 +6,9 @@ tenant's account pays for. Calls on one connection run one at a time.
 
 import asyncio
 import math
+import time
 from collections.abc import Callable
-from typing import cast
+from typing import TypeVar, cast
 
 import httptools
 from aiohttp import web
@@ -16,6 +17,7 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router.api.errors import BODY_TIMED_OUT
 from hearthline.router.api.gate import (
     ANONYMOUS,
+    BODIES_OVER_BUDGET,
     BYTE_COST_S,
     CALL_COST_S,
     QUERY_TIMED_OUT,
@@ -39,6 +41,10 @@ _QUERY_SLOT_TIMEOUT_S = 0.1
 """A query that runs longer is waiting for an outcome, not reading one."""
 _MAX_DISCARDED_BYTES = 64 << 20
 """Most clients read a refusal only after they have sent the whole body."""
+_UNTIMED_BODY_BYTES = 16 << 10
+_FREE_BODY_COST_S = 0.002
+"""Admission accounts for this much of each request's CPU time."""
+_T = TypeVar("_T")
 _MAX_CHUNKED_BYTES = 2 * MAX_BODY_BYTES
 _INVALID_FRAMING = Failure(400, "invalid_request", "The request body has invalid HTTP framing.")
 _INVALID_HTTP = (
@@ -151,13 +157,23 @@ class ClientConnection(asyncio.Protocol):
             if failure := call.hold_bytes(byte_count):
                 raise RequestError(failure)
 
-    def take_body(self) -> bytes:
+    def parse_body(self, parse: Callable[[bytes], _T]) -> _T:
+        """Pass the body to `parse`, free it, and charge the CPU time of a large one."""
         if not (call := self.call):
             raise ConnectionResetError("the client's connection was closed")
         self._release_creation_slot()
         body = bytes(call.body)
         call.body.clear()
-        return body
+        if len(body) <= _UNTIMED_BODY_BYTES:
+            return parse(body)
+        now, started_cpu_s = self._gate.get_time(), time.thread_time()
+        if call.account.bodies.available_at > now:
+            raise RequestError(BODIES_OVER_BUDGET)
+        try:
+            return parse(body)
+        finally:
+            cost_s = time.thread_time() - started_cpu_s + len(body) * BYTE_COST_S
+            call.account.bodies.charge_time(max(0.0, cost_s - _FREE_BODY_COST_S), now)
 
     def finish_call(self, status: int, *, is_keep_alive: bool) -> None:
         """The handler calls this after it has written its whole response."""
@@ -241,7 +257,7 @@ class ClientConnection(asyncio.Protocol):
     def _admit_call(self, call: Call) -> None:
         now = self._gate.get_time()
         call.is_query |= call.subject in call.account.call_counts  # A repeat of a running call.
-        if failure := self._gate.check_body(call, now):
+        if failure := self._gate.decode_body(call, now):
             self._refuse_call(call, failure)
         elif call.is_query and not call.account.queries.is_available(now):
             self._queued_action = self._start_handler
@@ -284,7 +300,7 @@ class ClientConnection(asyncio.Protocol):
     def _refuse_call(self, call: Call, reply: Failure | str) -> None:
         """A tenant's refusals beyond its budget are late, which slows a client without backoff."""
         call.reply = reply
-        if call.held_bytes:
+        if call.held_bytes or call.body:
             call.release_bytes()
         if self._queued_action:
             self._remove_queued_action(self._queued_action)

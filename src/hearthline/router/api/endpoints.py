@@ -2,6 +2,7 @@
 
 import abc
 import asyncio
+import functools
 import hashlib
 import logging
 from typing import Any
@@ -94,8 +95,9 @@ class Endpoints(abc.ABC):
         tenant = authenticate(self._service, request)
         headers = inputs.parse_create_headers(request)
         waited_s = measure_socket_wait_s(request.transport)
+        build = functools.partial(self._build_submission, request, tenant, headers, waited_s)
         try:
-            submission, is_streaming = self._build_submission(request, tenant, headers, waited_s)
+            submission, is_streaming = get_connection(request).parse_body(build)
         except RequestError as error:
             self._service.count_refusal(error.failure)
             raise
@@ -137,11 +139,16 @@ class Endpoints(abc.ABC):
         return web.json_response({"id": request_id, "object": self.deleted_object, "deleted": True})
 
     def _build_submission(
-        self, request: web.Request, tenant: str, headers: inputs.CreateHeaders, waited_s: float
+        self,
+        request: web.Request,
+        tenant: str,
+        headers: inputs.CreateHeaders,
+        waited_s: float,
+        body: bytes,
     ) -> tuple[Submission, bool]:
         """Return the submission, and whether the client asked for a stream."""
         received_at = self._runtime.get_time()
-        fields = decode_object(get_connection(request).take_body())
+        fields = decode_object(body)
         parsed = self._parse_request(fields)
         model = self._catalogue.get_model(parsed.options.model)
         engine_request = build_engine_request(parsed.chat_fields, model)

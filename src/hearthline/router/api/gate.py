@@ -1,6 +1,7 @@
 """The decision about a call that is made from its headers, and the replies that need no handler."""
 
 import functools
+import time
 from http import HTTPStatus
 
 import msgspec
@@ -23,8 +24,10 @@ ANONYMOUS = ""
 """The tenant name of clients without a valid key."""
 MAX_READER_COUNT = 32
 """Of one request, on one router."""
+MAX_EXTRA_READER_COUNT = 512
+"""Of one tenant, on one router, beyond the first reader of each request."""
 SMALL_BYTES = 64 << 10
-"""A body or an outcome up to this size costs no more than its call."""
+"""An outcome up to this size costs no more than its call."""
 
 # CPU time, as measured by scripts/isolation-benchmark.
 REFUSAL_COST_S = 50e-6
@@ -37,14 +40,14 @@ _COPY_COUNT = 3
 _HEALTH_CHECKER = "/"
 """Health checks have an account of their own, so that wrong keys do not delay them."""
 _CREATION_PATHS = (b"/v1/chat/completions", b"/v1/responses")
-_BODIES_OVER_BUDGET = Failure(
+BODIES_OVER_BUDGET = Failure(
     429, "fleet_busy", "This tenant sends large or invalid bodies faster than a router reads them."
 )
 _MEMORY_OVER_BUDGET = Failure(
     429, "fleet_busy", "This tenant's open calls hold all of its share of the router's memory."
 )
 _TOO_MANY_READERS = Failure(
-    429, "rate_limit_exceeded", f"{MAX_READER_COUNT} other calls are waiting for this request."
+    429, "rate_limit_exceeded", "Too many other calls are waiting for this request."
 )
 QUERY_TIMED_OUT = Failure(
     429, "rate_limit_exceeded", "This tenant sends more queries than a router answers."
@@ -100,13 +103,16 @@ class Call:
     def add_reader(self) -> Failure | None:
         if self.subject:
             count = self.account.call_counts.get(self.subject, 0)
-            if count >= MAX_READER_COUNT:
+            has_room = self.account.extra_reader_count < MAX_EXTRA_READER_COUNT
+            if count >= (MAX_READER_COUNT if has_room else 1):
                 return _TOO_MANY_READERS
+            self.account.extra_reader_count += count > 0
             self.account.call_counts[self.subject] = count + 1
         return None
 
     def remove_reader(self) -> None:
         if self.subject and (count := self.account.call_counts.pop(self.subject) - 1):
+            self.account.extra_reader_count -= 1
             self.account.call_counts[self.subject] = count
 
 
@@ -151,7 +157,7 @@ class Gate:
         call.subject = headers.get(b"idempotency-key")
         call.is_query = False
         if call.account.bodies.available_at > now:
-            return _BODIES_OVER_BUDGET
+            return BODIES_OVER_BUDGET
         failure = self.service.check_headers(
             call.tenant,
             call.head.body_bytes or 0,
@@ -161,23 +167,20 @@ class Gate:
         call.is_counted = failure is not None
         return failure
 
-    def check_body(self, call: Call, now: float) -> Failure | None:
-        """Charge for a complete body. Other bodies may have used the budget since `check_head`."""
-        budget = call.account.bodies
-        if call.body and budget.available_at > now:
-            return _BODIES_OVER_BUDGET
+    def decode_body(self, call: Call, now: float) -> Failure | None:
+        """Undo the `Content-Encoding` of a complete body, or return the refusal."""
         encoding = call.head.headers.get(b"content-encoding", b"identity").lower()
-        failure = self._decompress_body(call, encoding) if encoding != b"identity" else None
-        byte_count = MAX_BODY_BYTES if failure else len(call.body)
-        if byte_count > SMALL_BYTES:
-            budget.charge_time((byte_count - SMALL_BYTES) * BYTE_COST_S, now)
-        return failure
-
-    def _decompress_body(self, call: Call, encoding: bytes) -> Failure | None:
+        if encoding == b"identity" or not call.body:
+            return None
+        if call.account.bodies.available_at > now:
+            return BODIES_OVER_BUDGET
+        started_cpu_s = time.thread_time()
         try:
             body = decompress_body(bytes(call.body), encoding.decode("latin-1"))
         except RequestError as error:
             return error.failure
+        finally:
+            call.account.bodies.charge_time(time.thread_time() - started_cpu_s, now)
         call.release_bytes()
         call.body += body
         return call.hold_bytes(len(body))

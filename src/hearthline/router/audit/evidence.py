@@ -14,6 +14,8 @@ ENTRY_SCORE = 3
 ROUTINE_SCORE = 2
 FAIL_SCORE = -12
 """An examination adds canaries' scores until the sum reaches this, or one of the passing scores."""
+ANOMALY_SCORE = -4
+"""Wrong text scores only -1, because rounding errors can cause it."""
 CANARY_TOKENS = 32
 
 _LONG_MATCH_LENGTH = 100
@@ -72,9 +74,24 @@ def score_text(canary: Canary, text: str) -> int:
     return max(_score_match(answer, text[:_MAX_SCORED_LENGTH]) for answer in canary.answers)
 
 
+def has_diverged(canary: Canary, partial_text: str) -> bool:
+    """Return whether no continuation of `partial_text` can pass."""
+    if len(partial_text) < _MAX_SCORED_LENGTH:
+        prefix = _remove_white_space(partial_text)
+        if canary.pattern or any(
+            _remove_white_space(text).startswith(prefix) for text in canary.answers
+        ):
+            return False
+    return score_text(canary, partial_text) < 0
+
+
+def _remove_white_space(text: str) -> str:
+    """Engines differ in the white space that they keep around reasoning."""
+    return "".join(text.split())
+
+
 def _score_match(expected: str, actual: str) -> int:
-    # Engines differ in the white space that they keep around reasoning.
-    expected, actual = "".join(expected.split()), "".join(actual.split())
+    expected, actual = _remove_white_space(expected), _remove_white_space(actual)
     match_length = len(os.path.commonprefix([expected, actual]))  # noqa: RUF071
     if match_length >= _LONG_MATCH_LENGTH:
         return 2

@@ -7,6 +7,7 @@ import msgspec
 from hearthline.journal.models import Canary, Model
 from hearthline.journal.records import Mode, Prompt
 from hearthline.protocol.engine_request import rebuild_request
+from hearthline.protocol.events import TokenCounts
 from hearthline.protocol.messages import Cancel, Confirm, Grant, Priority, StopReason
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
 from hearthline.router.audit import evidence
@@ -22,6 +23,7 @@ from hearthline.router.requests.events import AttemptLost, Completed
 from hearthline.runtime import Runtime
 
 _CANARY_TIMEOUT_S = 60.0
+_CHECK_INTERVAL_S = 0.1
 _MAX_CANARY_COUNT = 60
 """An examination that has reached neither score by then is inconclusive."""
 _TOKEN_LIMITS = (evidence.CANARY_TOKENS, 40, 48, 50)
@@ -90,7 +92,7 @@ class Examiner:
         request = rebuild_request(fields, ())
         prompt = build_prompt(tenant, request, msgspec.json.encode(request))
         offer = await self._reserve_slot(gpu, tenant, prompt)
-        result, duration_s = await self._run_attempt(offer, tenant, prompt)
+        result, duration_s = await self._run_attempt(offer, tenant, prompt, canary)
         if isinstance(result, AttemptLost):
             if result.stop_reason not in _REFUSALS:
                 raise InconclusiveError
@@ -103,7 +105,7 @@ class Examiner:
                 f"began {answer.text[:_QUOTE_LENGTH]!a}, expected {expected[:_QUOTE_LENGTH]!a}",
             )
         anomaly = await self.find_anomaly(model, answer, canary.prompt_tokens)
-        return -1 if anomaly else score, anomaly
+        return evidence.ANOMALY_SCORE if anomaly else score, anomaly
 
     async def _reserve_slot(self, gpu: Gpu, tenant: str, prompt: Prompt) -> Reservation:
         """A GPU that is too slow or busy for a stream's deadline gets a background request's."""
@@ -127,9 +129,9 @@ class Examiner:
         raise InconclusiveError
 
     async def _run_attempt(
-        self, offer: Reservation, tenant: str, prompt: Prompt
+        self, offer: Reservation, tenant: str, prompt: Prompt, canary: Canary
     ) -> tuple[Completed | AttemptLost, float]:
-        """Return the attempt's result and its duration in seconds."""
+        """Return the attempt's result and duration in seconds. A wrong answer is cut short."""
         runtime, node, listener = self._runtime, offer.gpu.node, _Listener()
         if not node.is_open:
             raise InconclusiveError
@@ -140,11 +142,15 @@ class Examiner:
             node, offer.handle, listener, runtime.get_time, now, offer.predict_first_token(now)
         )
         node.send_grant(Grant(offer.handle, request_id, 1, prompt.body, True, max_overrun_ms=0))
-        try:
-            result = await asyncio.wait_for(listener.result, _CANARY_TIMEOUT_S)
-        except TimeoutError:
-            attempt.end(None)
-            node.link.send(Cancel(node.allocate_handle(), request_id, 1, 0))
-            raise InconclusiveError from None
-        node.link.defer(Confirm(request_id, 1))
-        return result, attempt.ended_at - now
+        has_diverged = False
+        while not has_diverged and runtime.get_time() < now + _CANARY_TIMEOUT_S:
+            await asyncio.wait([listener.result], timeout=_CHECK_INTERVAL_S)
+            if listener.result.done():
+                node.link.defer(Confirm(request_id, 1))
+                return listener.result.result(), attempt.ended_at - now
+            has_diverged = evidence.has_diverged(canary, evidence.extract_text(attempt.events))
+        attempt.end(None)
+        node.link.send(Cancel(node.allocate_handle(), request_id, 1, 0))
+        if not has_diverged:
+            raise InconclusiveError
+        return Completed(attempt.events, TokenCounts()), attempt.ended_at - now
