@@ -21,7 +21,7 @@ import openai
 
 from hearthline.client import Client, Reconnect, Restart
 
-_CHUNKS_BEFORE_FAULT = 8
+_CHUNKS_BEFORE_FAULT = 3
 _LONG_ANSWER = {"fake_output_tokens": 400}
 """Asks the fake engine for an answer that outlasts the notice of a power cut."""
 

@@ -140,14 +140,15 @@ def test_blocking_call_of_the_wrapper_survives_a_router_kill(cluster, wrapper, f
 
 
 def test_sigterm_drains_without_cutting_a_stream(client, other_client, first_router):
-    stream = client.chat.completions.create(**build_chat_request(200, stream=True))
+    stream = client.chat.completions.create(**build_chat_request(900, stream=True))
     chunks = [next(stream)]
     os.kill(first_router.pid, signal.SIGTERM)
     wait_until(lambda: is_draining(client))
+    assert client.chat.completions.create(**build_chat_request()).choices
     with expect_error(503, "router_draining"):
-        client.chat.completions.create(**build_chat_request())
+        wait_until(lambda: not client.chat.completions.create(**build_chat_request(20)))
     chunks += stream
-    assert_single_run(join_text(chunks), 200)
+    assert_single_run(join_text(chunks), 900)
     assert fetch_text(other_client, chunks[0].id) == join_text(chunks)
 
 

@@ -52,7 +52,7 @@ def plant_stale_budget(monkeypatch):
     original_watch_budget = PanelClient.watch_budget
 
     async def watch_budget(panel, handle_confirmation):
-        await original_watch_budget(panel, lambda watts, at: handle_confirmation(250, at))
+        await original_watch_budget(panel, lambda watts, *rest: handle_confirmation(250, *rest))
 
     monkeypatch.setattr(PanelClient, "watch_budget", watch_budget)
 

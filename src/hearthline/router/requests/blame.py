@@ -17,6 +17,7 @@ MAX_TENANT_CRASH_COUNT = 2.5
 """The count decays, so the third crashing request within a few minutes exceeds this."""
 
 _NODE_FAULTS = frozenset({"engine_failed", "engine_crashed", "stalled", "slow", "cancelled"})
+_AVOIDED_CAUSES = _NODE_FAULTS | {"link_closed", "superseded", "unknown"}
 
 
 class Blame:
@@ -64,7 +65,7 @@ class Blame:
         return replace(loss, is_tenant_blocked=is_blocked)
 
     def list_avoided_nodes(
-        self, model: str, record: Record, refusing_ids: Sequence[str]
+        self, model: str, record: Record, refusing_ids: Sequence[str], *, has_waited: bool
     ) -> tuple[str, ...]:
         """Return the nodes that have failed the request, provided that another could take it.
 
@@ -72,7 +73,8 @@ class Blame:
         use up the attempts or to report both crashes.
         """
         history = record.abandoned_attempts
-        node_ids = tuple(lost.node_id or "" for lost in history if lost.cause in _NODE_FAULTS)
+        causes = ("engine_crashed",) if has_waited else _AVOIDED_CAUSES
+        node_ids = tuple(lost.node_id or "" for lost in history if lost.cause in causes)
         is_avoidable = node_ids and self._has_usable_node(model, (*node_ids, *refusing_ids))
         return node_ids if is_avoidable else ()
 

@@ -36,7 +36,7 @@ from hearthline.router.requests.writer import Write
 _ADOPTION_LINK_TIMEOUT_S = 2.0
 """A router that has just started or woken may claim a request before its home redials."""
 _AVOIDANCE_INTERVAL_S = 10.0
-"""A search that avoids nodes starts again after this time, since the others may be gone."""
+"""A search that avoids nodes starts again after this time, since the others may stay full."""
 
 _T = TypeVar("_T")
 _logger = logging.getLogger(__name__)
@@ -179,7 +179,12 @@ class OwnedRequest:
         demand = self._ticket.demand
         if retries := self.state.retries:
             refusing_ids, blame = retries.refusing_node_ids, self._dependencies.blame
-            avoided_ids = blame.list_avoided_nodes(self.info.model, self.state.record, refusing_ids)
+            avoided_ids = blame.list_avoided_nodes(
+                self.info.model,
+                self.state.record,
+                refusing_ids,
+                has_waited=self._search is not None,
+            )
             self._search_restart_at = now + _AVOIDANCE_INTERVAL_S if avoided_ids else math.inf
             demand = dataclasses.replace(
                 demand,
