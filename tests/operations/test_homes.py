@@ -2,11 +2,15 @@
 
 import asyncio
 import contextlib
+import datetime
+import json
+import shutil
 import ssl
 import sys
 import time
 import tomllib
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import tomli_w
@@ -22,6 +26,7 @@ from hearthline.router.config import RouterConfig
 from hearthline.runtime import Runtime
 from hearthline.testbed.cluster.ports import PortReservations
 from tests.support.cluster import start_cluster
+from tests.support.commands import HEARTHLINE, run_hearthline
 from tests.support.operations import (
     TWO_METROS,
     administer_cluster,
@@ -205,3 +210,65 @@ def test_added_router_of_the_next_version_serves_through_running_homes(cluster, 
                 assert_single_run(join_text(chunks), 60)
                 assert fetch_text(client, chunks[0].id) == join_text(chunks)
             assert router.wait() == 0
+
+
+def issue_expired_credential(cluster, config_path, node_id, expired_days):
+    """Sign as an authority whose clock is back in the certificate's lifetime."""
+    issued_at = datetime.datetime.now(datetime.UTC) - datetime.timedelta(365 + expired_days)
+    with mock.patch("hearthline.protocol.authority.datetime") as clock:
+        clock.datetime.now.return_value = issued_at
+        Authority.load(cluster.state_directory).issue_credentials(
+            config_path.with_name("credentials"), Identity(Role.NODE, node_id, "east")
+        )
+
+
+def test_expired_home_renews_itself_and_its_copy_is_refused(cluster, tmp_path):
+    config_path = write_home_config(cluster, tmp_path, "cabin")
+    issue_expired_credential(cluster, config_path, "cabin", expired_days=29)
+    copy_path = shutil.copytree(config_path.parent, tmp_path / "copy") / "node.toml"
+    with run_program([*HEARTHLINE, "node", "--config", config_path], tmp_path / "node.log"):
+        wait_until(lambda: list_home_states(cluster, "cabin") == {"idle"})
+        token = create_token(cluster, "cabin")
+        assert "a machine is linked as cabin" in enrol_home(copy_path, token, exit_code=2)
+        registry_url = f"{cluster.description.routers[0].admin_url}/registry"
+
+        def read_generation():
+            registry = json.loads(call_url(registry_url, cluster.description.admin_token)[1])
+            return registry["homes"]["cabin"]["generation"]
+
+        wait_until(read_generation)
+    assert "a later certificate" in asyncio.run(attempt_renewal(copy_path))
+
+
+def test_long_expired_home_learns_the_cause_and_so_does_the_router(cluster, tmp_path):
+    config_path = write_home_config(cluster, tmp_path, "barn")
+    issue_expired_credential(cluster, config_path, "barn", expired_days=31)
+    log_path = tmp_path / "node.log"
+    (router_log_path,) = (cluster.state_directory / "east-router-0").glob("*.log")
+    with run_program([*HEARTHLINE, "node", "--config", config_path], log_path):
+        wait_until(lambda: "credential not renewed" in log_path.read_text())
+        wait_until(lambda: "certificate has expired" in router_log_path.read_text())
+        status_command = ("node", "status", "--config", config_path)
+        wait_until(lambda: "with a new token" in run_hearthline(*status_command).stdout)
+
+
+async def test_certificate_from_a_clock_that_is_ahead_waits_until_it_is_valid(cluster, tmp_path):
+    config_path = write_home_config(cluster, tmp_path, "porch")
+    issue_expired_credential(cluster, config_path, "porch", expired_days=-100)
+    config, offsets_s = load_config(config_path, NodeConfig), [-7200]
+    first_certificate = read_certificate(config.credentials_directory)
+    renewal = Renewal(config, Runtime(get_wall_time=lambda: time.time() + offsets_s[-1]))
+    with pytest.raises(EnrolmentError, match="this home's clock says"):
+        await renewal.renew_if_due()
+    assert read_certificate(config.credentials_directory) == first_certificate
+    offsets_s.append(0)
+    assert await renewal.renew_if_due()
+    assert read_certificate(config.credentials_directory) != first_certificate
+
+
+def test_interrupted_enrolment_can_be_repeated(cluster, tmp_path):
+    config_path, token = write_home_config(cluster, tmp_path, "shed"), create_token(cluster, "shed")
+    with mock.patch("hearthline.node.enrolment.write_credentials", side_effect=OSError("killed")):
+        enrol_home(config_path, token, exit_code=2)
+    enrol_home(config_path, token)
+    assert "shed" in read_certificate(config_path.with_name("credentials")).subject.rfc4514_string()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import socket
 import weakref
 
 import psutil
@@ -88,3 +89,29 @@ def test_cancelled_and_failed_dials_leave_no_descriptor_and_no_error(tmp_path, s
 
 def count_connections(remote_address):
     return sum(each.raddr == remote_address for each in psutil.Process().net_connections())
+
+
+async def test_dial_passes_over_an_address_that_does_not_answer(tmp_path, monkeypatch):
+    authority = Authority.create(tmp_path)
+    for role in (Role.NODE, Role.ROUTER):
+        authority.issue_credentials(tmp_path / role, Identity(role, role, "denver"))
+    node, router = TlsNetwork(tmp_path / Role.NODE), TlsNetwork(tmp_path / Role.ROUTER)
+    handlers = []
+
+    def create_handler(link):
+        handlers.append(Handler(link, asyncio.Event()))
+        return handlers[-1]
+
+    with contextlib.ExitStack() as stack:
+        port = stack.enter_context(contextlib.closing(PortReservations())).reserve_free_port()
+        stack.callback(router.listen(f"{LOOPBACK_HOST}:{port}", create_handler).close)
+        # A listener with a full backlog drops each SYN.
+        silent = stack.enter_context(socket.create_server((LOOPBACK_HOST, 0), backlog=0))
+        stack.enter_context(socket.create_connection(silent.getsockname()))
+        addresses = [silent.getsockname(), (LOOPBACK_HOST, port)]
+        records = [(socket.AF_INET, socket.SOCK_STREAM, 6, "", each) for each in addresses]
+        monkeypatch.setattr(socket, "getaddrinfo", lambda *arguments, **options: records)
+        await node.dial(f"router.example:{port}", create_handler)
+        assert Role.ROUTER in [handler.link.peer.role for handler in handlers]
+        await node.abort_connections()
+        await router.abort_connections()

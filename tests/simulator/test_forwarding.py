@@ -96,9 +96,17 @@ def test_requests_without_a_key_avoid_a_failed_metro(action, role, count):
 @pytest.mark.parametrize("action", ["kill", "partition"])
 def test_failure_of_an_owning_router_breaks_no_stream(action):
     cluster = create_fleet(Event(3, action, metro="east", role="router", count=1, for_s=8))
-    run = run_requests(cluster, create_requests(60, output_tokens=100))
+    calls = []
+
+    async def submit_at_arrival(request):
+        await asyncio.sleep(request.row.arrival_ms / 1000)
+        calls.extend((await submit_once(cluster, request)).calls)
+
+    async def submit_requests():
+        await asyncio.gather(*map(submit_at_arrival, create_requests(60, output_tokens=100)))
+
+    run = run_requests(cluster, [], submit_requests)
     assert (run.violations, run.leaks) == ([], {})
-    calls = [record.calls[0] for record in run.history.requests]
     assert [c for c in calls if c.http_status == 200 and c.result != "completed"] == []
     assert max((call.first_token_at or call.ended_at) - call.started_at for call in calls) < 1.5
     assert any(

@@ -21,7 +21,8 @@ class GetStatus(_Fields, frozen=True, tag=True):
 
 class Submit(_Fields, frozen=True, tag=True):
     submission: Submission
-    """Its `received_at` is relative to the arrival, and includes the hop in both directions."""
+    """Its `received_at` is on the callee's clock, and earlier by the reply's travel time."""
+    clock_id: int
 
 
 class FindClaim(_Fields, frozen=True, tag=True):
@@ -50,6 +51,10 @@ class RouterStatus(_Fields, frozen=True):
 
 
 class Response(_Fields, frozen=True):
+    clock_id: int = 0
+    """Random for each process."""
+    sent_at: float = 0.0
+    """On the monotonic clock that `clock_id` names."""
     table_digest: bytes = b""
     table: ForwardingTable | None = None
     """Sent if it differs from the caller's."""

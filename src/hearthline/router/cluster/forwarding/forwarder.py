@@ -13,9 +13,13 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
-from hearthline.router.cluster.forwarding.calls import Submit
 from hearthline.router.cluster.forwarding.metros import RemoteMetros, RemoteRouter
-from hearthline.router.cluster.forwarding.owner import MAX_CALL_COUNT, LocalService, Owner
+from hearthline.router.cluster.forwarding.owner import (
+    ANSWER_TIMEOUT_S,
+    MAX_CALL_COUNT,
+    LocalService,
+    Owner,
+)
 from hearthline.router.cluster.forwarding.table import TableReplica
 from hearthline.router.cluster.peers import PeerUnavailableError
 from hearthline.router.cluster.queries import Answer, Operation, Query
@@ -89,6 +93,7 @@ class Forwarder:
         if now - self._busy_since > _BUSY_MEMORY_S:
             self._busy, self._busy_since = set(), now
         failure: Failure | None = None
+        silence: Failure | None = None
         refusing_metros: list[str] = []
         tried: list[RemoteRouter] = []
         for _ in range(MAX_CALL_COUNT):
@@ -104,6 +109,8 @@ class Forwarder:
                 return await self.owner.submit_keyed(submission)
             except RequestError as error:
                 failure = error.failure
+            if failure.code == failures.METRO_UNAVAILABLE.code:
+                silence = failure
             if not self._may_try_again(submission, failure):
                 break
             if router:
@@ -114,6 +121,10 @@ class Forwarder:
                 refusing_metros.append(metro)
                 self._busy.add((metro, tenant, submission.model))
         assert failure
+        if silence and failure.status in _REFUSAL_STATUSES:
+            failure = (
+                silence  # A busy reply promises that nothing ran, and a silent router may have.
+            )
         raise failures.create_client_error(failure, self._runtime.add_jitter)
 
     def _select_target(
@@ -158,7 +169,7 @@ class Forwarder:
     async def _submit_remotely(self, router: RemoteRouter, submission: Submission) -> RequestHandle:
         if self._readiness.is_draining:
             raise RequestError(failures.DRAINING)
-        age_s = self._runtime.get_time() - submission.received_at + router.rtt_s
+        time_left_s = submission.received_at + ANSWER_TIMEOUT_S - self._runtime.get_time()
         try:
             with self._admission.hold_forwarded(
                 submission.tenant,
@@ -166,9 +177,9 @@ class Forwarder:
                 is_flex=submission.is_flex,
                 is_rate_counted=submission.is_rate_counted,
             ):
-                submit = Submit(replace(submission, received_at=-age_s, is_rate_counted=True))
-                response = await self._metros.invoke(router, submit)
-        except PeerUnavailableError:
+                async with asyncio.timeout(None if submission.is_flex else time_left_s):
+                    response = await self._metros.submit(router, submission)
+        except (PeerUnavailableError, TimeoutError):
             raise RequestError(failures.describe_unavailable_metro(router.metro)) from None
         if not response.info:
             assert response.failure

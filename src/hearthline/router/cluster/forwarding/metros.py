@@ -1,4 +1,4 @@
-"""The routers of the other metros: their addresses, round trips and readiness."""
+"""The routers of the other metros: their addresses, clocks and readiness."""
 
 import asyncio
 import contextlib
@@ -7,6 +7,7 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.router.cluster.forwarding.calls import (
     GetStatus,
@@ -14,16 +15,18 @@ from hearthline.router.cluster.forwarding.calls import (
     Operation,
     Response,
     RouterStatus,
+    Submit,
 )
 from hearthline.router.cluster.forwarding.table import TableReplica
 from hearthline.router.cluster.peers import Peers, PeerUnavailableError
+from hearthline.router.requests.interfaces import Submission
 from hearthline.runtime import Runtime
 
 _POLL_INTERVAL_S = 1.0
 _IDLE_TIMEOUT_S = 600.0
 """A router with homes stops polling this long after it last forwarded. An entry always polls."""
-_RTT_GROWTH_RATIO = 1.2
-"""Limit for each sample, since a sample also includes the loop lag of both routers."""
+_MAX_CLOCK_DRIFT = 0.001
+"""Limit on the relative rate of two monotonic clocks."""
 
 _encode_invocation = msgspec.msgpack.Encoder().encode
 _decode_response = msgspec.msgpack.Decoder(Response).decode
@@ -36,10 +39,20 @@ class RemoteRouter:
     is_ready: bool = True
     """Assumed until the first poll. A failed call clears it until the next poll."""
     status: RouterStatus | None = None
-    rtt_s: float = 0.0
+    clock_id: int | None = None
+    clock_offset_s: float = 0.0
+    """Its clock when it sends a quick reply, less this router's when that arrives."""
+    clock_read_at: float = 0.0
     table_digest: bytes = b""
     sent_settled_ids: dict[str, str] | None = None
     is_polled: bool = False
+
+    def record_clock(self, response: Response, now: float) -> None:
+        offset_s = response.sent_at - now
+        if response.clock_id == self.clock_id:
+            drift_s = _MAX_CLOCK_DRIFT * (now - self.clock_read_at)
+            offset_s = max(offset_s, self.clock_offset_s - drift_s)
+        self.clock_id, self.clock_offset_s, self.clock_read_at = response.clock_id, offset_s, now
 
 
 class RemoteMetros:
@@ -98,9 +111,18 @@ class RemoteMetros:
         except PeerUnavailableError:
             router.is_ready, router.status = False, None
             raise
+        router.record_clock(response, self._runtime.get_time())
         router.table_digest = response.table_digest
         replica.merge_table(response.table)
         return response
+
+    async def submit(self, router: RemoteRouter, submission: Submission) -> Response:
+        """The deadline counts on the callee's clock, so it includes any delay on the way there."""
+        if router.clock_id is None:
+            await self._update_status(router)
+        received_at = submission.received_at + router.clock_offset_s
+        forwarded = replace(submission, received_at=received_at, is_rate_counted=True)
+        return await self.invoke(router, Submit(forwarded, router.clock_id or 0))
 
     async def run(self) -> None:
         while True:
@@ -124,14 +146,10 @@ class RemoteMetros:
         router.is_polled, router.is_ready, router.status = False, True, None
 
     async def _update_status(self, router: RemoteRouter) -> None:
-        sent_at, was_linked = self._runtime.get_time(), router.status is not None
         settled_ids, digest = self._replica.settled_ids, self._replica.digest
-        is_known = was_linked and router.sent_settled_ids is settled_ids
+        is_known = router.status and router.sent_settled_ids is settled_ids
         response = await self.invoke(router, GetStatus(None if is_known else settled_ids))
         router.sent_settled_ids = settled_ids if response.table_digest == digest else None
-        if was_linked:
-            limit_s = _RTT_GROWTH_RATIO * router.rtt_s or math.inf
-            router.rtt_s = min(self._runtime.get_time() - sent_at, limit_s)
         if status := response.status:
             router.status, router.is_ready = status, status.is_ready
             if status.is_ready:

@@ -16,6 +16,7 @@ from hearthline.journal.records import IdempotencyClaim, Outcome
 from hearthline.journal.registry import RegistryError
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.cluster.forwarding.calls import (
@@ -33,6 +34,8 @@ from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.idempotency import hash_idempotency_key
 from hearthline.router.requests.interfaces import RequestHandle, RequestService, Submission
 
+ANSWER_TIMEOUT_S = 1.4
+"""From the arrival of an interactive request until another metro must have answered it."""
 MAX_CALL_COUNT = 3
 """Limit on the routers that one submission, or one lookup in one metro, is sent to."""
 
@@ -68,13 +71,16 @@ class Owner:
         self._replica = replica
         self._metros = metros
         self._service = service
+        self._clock_id = int.from_bytes(dependencies.runtime.generate_secret(7))
 
     async def answer_invocation(self, payload: bytes) -> bytes:
         invocation, replica = _decode_invocation(payload), self._replica
         replica.merge_table(invocation.table)
         try:
             match invocation.operation:
-                case Submit(submission):
+                case Submit(submission, clock_id):
+                    if clock_id != self._clock_id:
+                        raise RequestError(failures.NOT_READY)
                     response = await self._accept_submission(submission)
                 case FindClaim(idempotency_hash):
                     response = await self._read_claim(idempotency_hash, invocation.table_digest)
@@ -85,7 +91,16 @@ class Owner:
         except RequestError as error:
             response = Response(failure=error.failure)
         table = None if replica.digest == invocation.table_digest else replica.table
-        return _encode_response(replace(response, table_digest=replica.digest, table=table))
+        now = self._dependencies.runtime.get_time()
+        return _encode_response(
+            replace(
+                response,
+                clock_id=self._clock_id,
+                sent_at=now,
+                table_digest=replica.digest,
+                table=table,
+            )
+        )
 
     async def submit_keyed(self, submission: Submission) -> RequestHandle:
         """Create or repeat a request with an idempotency key, or raise `TABLE_CHANGED`."""
@@ -106,8 +121,13 @@ class Owner:
             and self._tenants.authenticate_hash(submission.key_hash) != submission.tenant
         ):
             raise RequestError(failures.INVALID_API_KEY)
-        received_at = self._dependencies.runtime.get_time() + submission.received_at
-        submission = replace(submission, received_at=received_at, needs_confirmation=True)
+        due_s = max(TARGET_FIRST_TOKEN_S, (submission.deadline_ms or 0) / 1000)
+        if (
+            self._dependencies.runtime.get_time() > submission.received_at + due_s
+            and not submission.is_flex
+        ):
+            raise RequestError(failures.ROUTER_STALLED)
+        submission = replace(submission, needs_confirmation=True)
         if submission.idempotency_key is None:
             handle = await self._service.submit_locally(submission)
         else:
@@ -146,15 +166,20 @@ class Owner:
         return None
 
     async def _ask_metro(self, metro: str, lookup: FindClaim) -> IdempotencyClaim | Failure | None:
+        get_time = self._dependencies.runtime.get_time
+        timeout_at = get_time() + TARGET_FIRST_TOKEN_S
         tried: list[RemoteRouter] = []
         while len(tried) < MAX_CALL_COUNT and (
             router := self._metros.select_router(metro, None, tried)
         ):
             tried.append(router)
             try:
-                response = await self._metros.invoke(router, lookup)
+                async with asyncio.timeout(timeout_at - get_time()):
+                    response = await self._metros.invoke(router, lookup)
             except PeerUnavailableError:
                 continue
+            except TimeoutError:
+                break
             return response.failure or response.claim
         return failures.describe_unavailable_metro(metro)
 

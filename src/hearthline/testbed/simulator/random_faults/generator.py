@@ -73,6 +73,7 @@ def generate_scenario(seed: int) -> Scenario:
         events=tuple(_generate_events(metros, rng)),
         engines=Engines(rng.choice((1.0, 1.0, 0.7)), rng.choice((0.0, 0.2)), 4096),
         coalesce_ms=rng.choice((0, 400)),
+        forwarding=len(metros) > 1 and random.Random(f"{seed} forwarding").random() < 0.5,
     )
 
 

@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from hearthline.journal import keys
+from hearthline.journal.routing import Routing
 from hearthline.journal.store import Result, Transaction
 from hearthline.testbed.history import FaultRecord, ProcessAction
 from hearthline.testbed.simulator.cluster import SimulatedCluster
@@ -49,6 +50,7 @@ class InternalFaults:
         )
         enabled = self._rng.sample(faults, self._rng.randint(1, 4))
         chosen = self._rng.choices(enabled, k=self._rng.randint(0, 8))
+        chosen += [self._change_weights] * 3 * self._cluster.plan.scenario.forwarding
         await asyncio.gather(*map(self._run_fault, chosen))
 
     async def _run_fault(self, fault: Callable[[float], Coroutine[Any, Any, None]]) -> None:
@@ -57,6 +59,16 @@ class InternalFaults:
         self.counts[name] += 1
         _logger.info("%s for %.3f s", name, duration_s)
         await fault(duration_s)
+
+    async def _change_weights(self, duration_s: float) -> None:
+        """Give one router a new routing, whose version may equal that of another."""
+        weights = self._rng.sample((0.0, 1.0, 3.0), len(self._cluster.plan.metros))
+        routing = Routing(
+            self._rng.randint(2, 3), dict(zip(self._cluster.plan.metros, weights, strict=True))
+        )
+        forwarding = self._rng.choice(list(self._cluster.routers.values())).router.forwarding
+        if forwarding.table:
+            forwarding.merge_table(forwarding.table.add_routing(routing, forwarding.settled_ids))
 
     async def _drain_router(self, duration_s: float) -> None:
         router = self._rng.choice(list(self._cluster.routers.values()))

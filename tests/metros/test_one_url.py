@@ -1,0 +1,99 @@
+"""A stock SDK uses one entry, whose router forwards to two metros of real processes."""
+
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.protocol.request_ids import parse_metro
+from hearthline.testbed.scenario import Metro
+from tests.support.cluster import start_cluster
+from tests.support.operations import TWO_METROS, administer_cluster
+from tests.support.sdk import (
+    assert_single_run,
+    build_chat_request,
+    build_response_request,
+    cancel_chat,
+    expect_error,
+    fetch_text,
+    join_text,
+)
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    metros = (Metro(name="entry", nodes=0), *TWO_METROS.metros)
+    scenario = replace(TWO_METROS, metros=metros, forwarding=True)
+    with start_cluster(tmp_path_factory.mktemp("one-url"), scenario=scenario) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with cluster.create_client() as client:
+        yield client
+
+
+def send_chat(client, text, *later_messages, key=None):
+    messages = [{"role": "user", "content": text}, *later_messages]
+    headers = {"Idempotency-Key": key} if key else {}
+    request = build_chat_request(2) | {"messages": messages}
+    return client.chat.completions.create(**request, extra_headers=headers).id
+
+
+def export_usage(cluster, path, request_id):
+    administer_cluster(cluster, "usage", "export", path, "--keep")
+    records = map(json.loads, path.read_text().splitlines())
+    return [record for record in records if record["request_id"] == request_id]
+
+
+def test_conversations_spread_over_the_metros_and_stay_there(client):
+    follow_up = [{"role": "assistant", "content": "Yes"}, {"role": "user", "content": "Why?"}]
+    first = [parse_metro(send_chat(client, f"Topic {index}")) for index in range(8)]
+    assert set(first) == {"east", "west"}
+    assert [parse_metro(send_chat(client, f"Topic {i}", *follow_up)) for i in range(8)] == first
+
+
+def test_stream_and_background_response_complete(client):
+    chunks = list(client.chat.completions.create(**build_chat_request(30), stream=True))
+    assert_single_run(join_text(chunks), 30)
+    assert fetch_text(client, chunks[0].id) == join_text(chunks)
+    response = client.responses.create(**build_response_request(), background=True)
+    wait_until(lambda: client.responses.retrieve(response.id).status == "completed")
+
+
+def test_cancel_and_disconnect_reach_the_owner_and_limit_the_bill(cluster, client, tmp_path):
+    with client.chat.completions.create(**build_chat_request(2000), stream=True) as stream:
+        cancel_chat(client, next(stream).id)
+        wait_until(lambda: not cluster.find_active_nodes(), timeout_s=5)
+    with client.chat.completions.create(**build_chat_request(200), stream=True) as stream:
+        request_id = next(stream).id
+    wait_until(lambda: export_usage(cluster, tmp_path / "usage.jsonl", request_id))
+    (record,) = export_usage(cluster, tmp_path / "usage.jsonl", request_id)
+    assert 0 < record["completion_tokens"] < 100
+
+
+def test_keys_keep_their_request_when_the_operator_moves_all_weight(cluster, client):
+    def send_all():
+        return [send_chat(client, f"Keyed {index}", key=str(index)) for index in range(6)]
+
+    first_ids = send_all()
+    assert set(map(parse_metro, first_ids)) == {"east", "west"}
+    administer_cluster(cluster, "forwarding", "set", "east=0")
+    assert send_all() == first_ids
+    assert {parse_metro(send_chat(client, f"Topic {index}")) for index in range(6)} == {"west"}
+    assert "has earlier keys" in administer_cluster(cluster, "forwarding", "show").stdout
+
+    cluster.kill_member("router", "east-router-0")
+    with expect_error(503, "metro_unavailable"):
+        send_all()
+    administer_cluster(cluster, "forwarding", "set", "--lost", "east", exit_code=1)
+    assert set(map(parse_metro, send_all())) == {"west"}
+
+
+@pytest.mark.parametrize(
+    ("argument", "cause"), [("wset=1", "unknown"), ("west=x", "weights"), ("west", "NAME=VALUE")]
+)
+def test_bad_weight_is_refused(cluster, argument, cause):
+    assert cause in administer_cluster(cluster, "forwarding", "set", argument, exit_code=2).stderr
