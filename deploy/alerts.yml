@@ -119,6 +119,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Router {{ $labels.instance }} uses over 70% of its one core"}
 
+      - alert: HomeCertificatesExpiring
+        expr: max by (metro) (hearthline_homes_with_expiring_certificate) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} homes in {{ $labels.metro }} have not renewed a certificate that expires within 14 days"}
       - alert: CredentialExpiring
         expr: hearthline_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -1,1 +1,1 @@
-"""Forwarding of new requests to the metro that owns them. See docs/fleet.md."""
+"""Forwarding of new requests to the metro that owns them. See docs/metros.md."""
