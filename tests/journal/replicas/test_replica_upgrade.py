@@ -20,17 +20,21 @@ async def test_upgrade_loses_nothing_and_then_a_bare_majority_recovers(tmp_path,
         stack.push_async_callback(load.close)
         await load.wait_for_writes()
         group.commands.clear()
+
+        async def is_healthy():
+            return (await operations.describe_group(group.config)).is_healthy
+
         for names in steps:
             group.kill(*names)
             group.start(*names)
             await assert_recovered(group, load)
+            await wait_for_result(is_healthy)
 
         async def do_all_peers_use_tls():
             return sum(url.startswith("https:") for url in await group.list_voter_urls()) == 3
 
         await wait_for_result(do_all_peers_use_tls)
-        await group.wait_for_voters()
-        assert (await operations.describe_group(group.config)).is_healthy
+        await wait_for_result(is_healthy)
         group.kill("b", "c")
         group.start("b")
         await assert_recovered(group, load)

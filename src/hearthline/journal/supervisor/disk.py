@@ -17,6 +17,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from hearthline.config import ConfigError
 from hearthline.journal.supervisor.state import ReplicaState
 from hearthline.journal.witness.state_file import CorruptStateError, StateFile
@@ -51,6 +53,8 @@ class ReplicaDisk:
 
     def read_state(self, initial: ReplicaState) -> ReplicaState:
         """Return the stored state, or `initial` if there is none."""
+        # Release 0.6.0 marks a learner's data with this file.
+        initial = replace(initial, is_learner=(self._data_directory / "learner").exists())
         try:
             state = self.state_file.read_value() or initial
         except CorruptStateError as error:
