@@ -51,6 +51,7 @@ We had considered a new cluster ID to shut out the paused replica, and rejected 
 | The model, in 1 of 1,500 runs | **A lost write despite the gate.** A replica that was rolled back twice reported only the common prefix of its two branches, and so carried the new epoch to the gated replica | It reports the longest version of its history that it knows |
 | Reading | The replica that had forked restarted before the gated one had rejoined. It was then stale, and no branch had a majority | A disk whose branch ran last may restart, and rejoins afterwards |
 | Random faults, in 1 of 100 rounds | A new learner took its previous member ID from a lagging peer, exited, and hung at its restart | A stopped learner rejoins if there is a leader |
+| The model, in 2 of 10,000 runs | A paused learner was removed as dead, and after resuming waited for its promotion | A learner checks every second that it is still a member |
 | `journal-benchmark slow-disk` | After the transfer, p99 stayed at 0.6 to 1.6 s. An answer in flight moved a router back to the member that it had just left | Only a retry's answer changes the preference. p99 is 13 to 17 ms |
 
 The model's first fault generator drew each phase independently, and found no loss in 500 runs even without the gate. It now favours two
@@ -65,7 +66,7 @@ fsync takes 300 ms, against a timeout of 200 ms, and saw no election in 15 s. Pr
 ## Known gaps
 
 - A start beside a silent replica or router waits the full 5 s. Release 0.6.0 restored a majority in 1.6 s, when it could.
-- `force-recovery` can replay only what the replica knew to be committed. That lost the last 3 writes in one run under load; 0.6.0 edited the log to keep them.
+- `force-recovery` can replay only what the replica knew to be committed. That lost the last 3 and 4 writes in two runs under load; 0.6.0 edited the log to keep them.
 - A learner's first start asks every member for its version. The slowest random rounds, 25 s with five replicas, match the delay that a paused member causes there.
 - A learner of a restored cluster takes 5.6 s even for a small database. That matches etcd's request timeout, so probably the snapshot hides its first proposal.
 - Outside the fault model, a fork can leave no branch with a majority. The operator then chooses one.

@@ -403,10 +403,14 @@ class RecoveryModel:
 
         if replica.memory.is_voter:
             return
-        if member in replica.etcd.membership.learners:
+        leader = self._find_leader(replica)
+        if leader and member in leader.etcd.membership.removed:
+            replica.stop_etcd()
+        elif member in replica.etcd.membership.learners:
             self._commit_through(replica, promote_learner)
         elif member in replica.etcd.membership.voters and self._commit_through(replica):
             replica.memory.is_voter, replica.memory.failed_start_count = True, 0
+            replica.state = replace(replica.state, is_learner=False)
             replica.is_damaged = replica.forgotten_writes is not None
 
     def _draw_entropy(self):

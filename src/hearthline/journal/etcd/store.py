@@ -202,16 +202,16 @@ class EtcdStore:
 
     async def _choose_member(self, min_revision: int) -> None:
         """Prefer a random member that follows a leader, is at `min_revision` and is not slow."""
-        for endpoint in self._runtime.rng.sample(self._endpoints, len(self._endpoints)):
+        endpoints = self._runtime.rng.sample(self._endpoints, len(self._endpoints))
+        for index, endpoint in enumerate(endpoints):
             status = await self._fetch_voter_status(endpoint)
             if (
                 status
                 and status.header.revision >= min_revision
                 and not self.witness.has_slow_disk(status.header.member_id)
             ):
-                self._prefer_endpoint(endpoint)
+                self._endpoints = endpoints[index:] + endpoints[:index]
                 return
-            self._demote_endpoint(endpoint)
 
     async def _refresh_status(self) -> maintenance.MemberStatus:
         for endpoint in self._endpoints[:]:

@@ -21,6 +21,7 @@ START_TIMEOUT_S = 60.0
 it, because the time to load or receive a database has no bound."""
 
 _POLL_INTERVAL_S = 0.05
+_START_CHECK_INTERVAL_S = 1.0
 
 
 class MemberRunner:
@@ -31,14 +32,12 @@ class MemberRunner:
         self._has_command = has_command
         self._runtime = Runtime()
         self._start_timeout_s = START_TIMEOUT_S
-        self._deadline = 0.0
 
     async def run_member(self, flags: Sequence[str]) -> int | None:
         """Run etcd and return its exit code, or None if the supervisor stops it."""
         replica, state = self._replica, self._exchange.state
         await self._exchange.save_state()
         replica.set_phase(Phase.LEARNER if state.is_learner else Phase.STARTING, "")
-        self._deadline = self._runtime.get_time() + self._start_timeout_s
         async with (
             run_etcd(replica.config, replica.disk, state, flags) as process,
             run_watchdog(process.pid) as report_tick,
@@ -51,6 +50,7 @@ class MemberRunner:
                 spawn_task(self._add_ticks(report_tick)),
                 spawn_task(self._apply_rules(state.epoch)),
                 spawn_task(self._follow_status()),
+                spawn_task(self._detect_failed_start()),
             ]
             try:
                 await asyncio.wait(checks, return_when=asyncio.FIRST_COMPLETED)
@@ -98,22 +98,26 @@ class MemberRunner:
                     replica.etcd_status, position = status, (status.raft_term, status.raft_index)
                     self._exchange.state = replace(self._exchange.state, position=position)
                 await asyncio.sleep(TICK_INTERVAL_S)
-            elif await self._is_start_overdue():
-                replica.failed_start_count += 1
-                self._start_timeout_s *= 2
-                return "stopped etcd, because it did not become a voter in time"
             else:
                 await asyncio.sleep(_POLL_INTERVAL_S)
 
-    async def _is_start_overdue(self) -> bool:
-        """Without a leader a restart gains nothing, so the timeout then starts again."""
-        now = self._runtime.get_time()
-        if now < self._deadline - self._start_timeout_s / 2:
-            return False
-        if not await self._replica.group.find_leader():
-            self._deadline = now + self._start_timeout_s
-        await asyncio.sleep(TICK_INTERVAL_S)
-        return now > self._deadline
+    async def _detect_failed_start(self) -> str:
+        """Only time with a leader counts, because without one a restart gains nothing."""
+        replica, elapsed_s = self._replica, 0.0
+        while elapsed_s < self._start_timeout_s:
+            await asyncio.sleep(_START_CHECK_INTERVAL_S)
+            if replica.phase is Phase.VOTER or not (leader := await replica.group.find_leader()):
+                continue
+            elapsed_s += _START_CHECK_INTERVAL_S
+            with contextlib.suppress(StoreUnavailableError):
+                endpoint = replica.group.get_endpoint(leader[0])
+                if replica.phase is Phase.LEARNER and not await membership.has_own_member(
+                    endpoint, replica.config
+                ):
+                    return "stopped etcd, because another replica has removed this learner"
+        replica.failed_start_count += 1
+        self._start_timeout_s *= 2
+        return "stopped etcd, because it did not become a voter in time"
 
     async def _advance_to_voter(self, status: MemberStatus) -> None:
         replica = self._replica

@@ -40,6 +40,11 @@ async def remove_members(
             await _call_cluster(voter, b"remove", ID=member.member_id)
 
 
+async def has_own_member(voter: Endpoint, config: SupervisorConfig) -> bool:
+    members = await _call_cluster(voter, b"list")
+    return any(member.get_replica_name(config) == config.name for member in members)
+
+
 async def add_learner(
     voter: Endpoint, config: SupervisorConfig, peer_url: str
 ) -> tuple[int, list[str]]:
