@@ -59,6 +59,10 @@ In one run at 300 requests/s, before the delay existed, `GOMAXPROCS=2` took etcd
 per request, and `GOMAXPROCS=1` to 5.0 ms. We set neither, because one large request or a compaction
 would then compete with Raft's heartbeats.
 
+aiohttp under the same group commit and retries, run three times side by side with our client at a load average of about 30, took
+0.82 ms of client CPU per request at 60 requests/s, against 0.39-0.43 ms. At 300 requests/s it took 0.19-0.22 ms, against 0.11-0.13 ms.
+A router at peak has 60 requests/s, and 0.4 ms is about 5% of its CPU, which has yet to meet its goal. So our client stays.
+
 ### A second pass
 
 Inside a router, where its code and data are seldom in the CPU's caches, a profile gave the client
@@ -108,8 +112,8 @@ doubled its memory.
 A proposal forwarded to a dead leader hangs for over 5 s, so a try gets 100 ms before the next member
 is asked. Abandoning the first try would make a slow disk look like an outage, so it stays open and
 the first answer wins. The timeout follows the recent latency, and grows with each try
-and with the size. It was first capped at 500 ms, which [collapsed](starvation.md) a slow cluster. A member that failed goes to the back of the list, and a status poll moves the
-leader to the front. The price is that a transaction can apply twice, even after the call has
+and with the size. It was first capped at 500 ms, which [collapsed](starvation.md) a slow cluster. A member that failed goes to the back of the list, and a status poll moves a
+random healthy member to the front. The price is that a transaction can apply twice, even after the call has
 returned, so every write above the store is conditional.
 
 ## Reads
