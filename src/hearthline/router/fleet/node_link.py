@@ -169,7 +169,7 @@ class NodeLink:
                 if not was_gray:
                     self._fleet.handle_link_change(self, now)
         elif now >= health.sampled_at + _PING_INTERVAL_S:
-            if not self.receivers:
+            if self.gpus and not self.receivers:
                 # An idle link skips its ticks, and times out as long after the ping as any other.
                 self.silent_tick_count = _PING_TICK_COUNT
             self.send_ping(now)
