@@ -1,6 +1,7 @@
 """The Responses API on the wire, against a scripted service."""
 
 import json
+import random
 
 import openai
 import pydantic
@@ -70,8 +71,7 @@ async def test_request_is_translated_to_chat_completions(sdk, service):
     assert get_engine_request(service) == {
         "model": MODEL,
         "messages": [
-            {"role": "system", "content": "Be brief."},
-            {"role": "system", "content": "Use Celsius."},
+            {"role": "system", "content": "Be brief.\n\nUse Celsius."},
             {"role": "user", "content": "Weather?"},
             {
                 "role": "assistant",
@@ -104,14 +104,17 @@ async def test_structured_output_is_requested_and_parsed(sdk, service):
 @pytest.mark.parametrize(
     ("fields", "param"),
     [
-        ({"previous_response_id": "req_0"}, "previous_response_id"),
+        ({"previous_response_id": 7}, "previous_response_id"),
         ({"conversation": "conv_1"}, "conversation"),
         ({"truncation": "auto"}, "truncation"),
         ({"include": ["message.output_text.logprobs"]}, "include"),
         ({"tools": [{"type": "web_search"}]}, "tools[0].type"),
         ({"tools": [{"type": "function"}]}, "tools[0].name"),
         ({"text": {"format": {"type": "json_schema", "name": "s"}}}, "text.format.schema"),
-        ({"input": [{"type": "item_reference", "id": "x"}]}, "input[0].type"),
+        ({"input": [{"type": "item_reference"}]}, "input[0].id"),
+        ({"input": [{"type": "web_search_call", "id": "x"}]}, "input[0].type"),
+        ({"tools": [TOOL], "tool_choice": {"type": "web_search"}}, "tool_choice.type"),
+        ({"tools": [TOOL, TOOL | {"type": "custom"}]}, "tools[1].name"),
         (
             {"input": [{"role": "user", "content": [{"type": "input_file"}]}]},
             "input[0].content[0].type",
@@ -192,7 +195,8 @@ async def test_final_failure_never_looks_like_an_answer(sdk, service):
     assert event_types[-2:] == ["response.output_text.delta", "response.failed"]
     retrieved = await sdk.responses.retrieve(REQUEST_ID)
     assert (retrieved.status, retrieved.output) == ("failed", [])
-    assert retrieved.error.code == "no_capacity"
+    assert Response.model_validate(retrieved.to_dict()).error.code == "server_error"
+    assert retrieved.hearthline == {"error_code": "no_capacity"}
 
 
 async def test_abandonment_is_an_error_even_before_the_resume_position(http, service):
@@ -229,3 +233,57 @@ async def test_long_settings_reach_the_engine_but_are_not_stored_with_the_outcom
     assert (response.instructions, len(response.tools), response.store) == (None, 1, False)
     assert get_engine_request(service)["messages"][0]["content"] == instructions
     assert len(service.submissions[0].api_context) < 1000
+
+
+def generate_deltas(rng):
+    """Return text, reasoning and fragments of two calls, in any order."""
+    choices = [{"content": "t"}, {"reasoning": "r"}]
+    for index in range(2):
+        function = {"name": "get_weather", "arguments": str(index)}
+        choices.append({"tool_calls": [{"index": index, "id": f"c{index}", "function": function}]})
+    return rng.choices(choices, k=rng.randrange(10))
+
+
+async def test_each_item_is_done_before_the_next_is_added(http, service):
+    rng, adapter = random.Random(1), pydantic.TypeAdapter(list[ResponseStreamEvent])
+    for _ in range(100):
+        deltas = generate_deltas(rng)
+        service.events = [*map(build_chunk, deltas), build_chunk({}, "length")]
+        adapter.validate_python(events := await read_stream(http))
+        indexes = [event["output_index"] for event in events[1:-1]]
+        assert indexes == sorted(indexes)
+        assert sum(len(event.get("delta", "")) for event in events) == len(deltas)
+        for index, item in enumerate(events[-1]["response"]["output"]):
+            added, *inner, done = [e for e in events if e.get("output_index") == index]
+            assert (added["type"], done["item"]) == ("response.output_item.added", item)
+            text = item["content"][0]["text"] if "content" in item else item["arguments"]
+            assert "".join(event.get("delta", "") for event in inner) == text
+
+
+async def test_events_are_numbered_as_by_release_0_6_while_it_may_resume_them(http, service):
+    service.events, service.has_format_1 = MIXED_EVENTS, True
+    events = await read_stream(http)
+    changes = [event["type"].rpartition(".")[2] for event in events if "item" in event]
+    assert changes == ["added"] * 4 + ["done"] * 4
+
+
+async def test_custom_and_namespaced_tools_are_functions_for_the_engine(http, sdk, service):
+    patch = {"type": "custom", "name": "patch"}
+    tools = [{"type": "web_search"}, patch]
+    tools.append({"type": "namespace", "name": "maps", "description": "", "tools": [TOOL]})
+    calls = [
+        {"id": name, "type": "function", "function": {"name": name, "arguments": '{"input":"+a"}'}}
+        for name in ("patch", "maps__get_weather")
+    ]
+    service.events = [build_chunk({"tool_calls": calls}), build_chunk({}, "tool_calls")]
+    reply = await http.post(RESPONSES, json=REQUEST | {"tools": tools, "stream": True})
+    events = parse_sse(await reply.read())
+    response = pydantic.TypeAdapter(list[ResponseStreamEvent]).validate_python(events)[-1].response
+    custom, function = response.output
+    assert (custom.type, custom.name, custom.input) == ("custom_tool_call", "patch", "+a")
+    assert (function.namespace, function.name) == ("maps", "get_weather")
+    assert [tool.type for tool in response.tools] == ["custom", "namespace"]
+    await sdk.responses.create(model=MODEL, input=response.output, tools=tools, tool_choice=patch)
+    request = get_engine_request(service)
+    assert request["messages"] == [{"role": "assistant", "content": None, "tool_calls": calls}]
+    assert [tool["function"]["name"] for tool in request["tools"]] == [call["id"] for call in calls]

@@ -10,7 +10,7 @@ from tests.support.sdk import MOVING_TOKEN_COUNT, assert_single_run
 
 SDK_DIRECTORY = Path(__file__).parent / "node_sdk"
 
-pytestmark = pytest.mark.skipif(
+pytestmark = requires_node_sdk = pytest.mark.skipif(
     not (SDK_DIRECTORY / "node_modules").exists(), reason=f"run `npm install` in {SDK_DIRECTORY}"
 )
 

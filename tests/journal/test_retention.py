@@ -4,18 +4,36 @@ import asyncio
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.journal import keys
 from hearthline.journal.batches import ExpiryBatch, get_batch_key
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.expiry import ExpiryBound, expire_batches
-from hearthline.journal.records import PendingUsage, Record, UsageRecord, encode_value
+from hearthline.journal.records import (
+    HISTORY_MARGIN_FRACTION,
+    PendingUsage,
+    Record,
+    UsageRecord,
+    encode_value,
+)
 from hearthline.journal.scans import split_prefix
 from hearthline.journal.store import KeyRange, Transaction, select_prefix
 from hearthline.journal.stores import open_store
 from hearthline.journal.usage_export import UsageReader, discard_usage, read_usage_backlog
 from hearthline.protocol.request_ids import format_request_id
-from tests.support.records import NOW, batch_usage, create_journal, read_usage
+from tests.support.records import (
+    NOW,
+    RECORD,
+    RETENTION_S,
+    batch_usage,
+    build_ending,
+    build_work,
+    create_journal,
+    open_store_with_sessions,
+    read_usage,
+    set_journal_time,
+)
 
 
 class ObservedStore:
@@ -128,3 +146,28 @@ async def test_competing_routers_expire_only_what_is_due(store):
     assert await store.count_keys(keys.OUTCOME) == 1700
     assert await store.count_keys(keys.EXPIRY_BATCH) == 1700
     assert store.max_visited_count <= 256
+
+
+@pytest.mark.parametrize(("history", "expected_counts"), [(b"", [0, 0]), (b"input", [1, 0])])
+@pytest.mark.parametrize("is_delivered", [True, False])
+async def test_history_outlasts_the_turns_that_need_it(
+    tmp_path, history, is_delivered, expected_counts
+):
+    async with open_store_with_sessions(tmp_path) as store:
+        journal, work = create_journal(store), build_work()
+        outcome, usage = build_ending(work)
+        await journal.finalize_request(
+            await journal.create_request(work, RECORD, b""),
+            replace(outcome, history=history),
+            usage if is_delivered else None,
+            deferred_usage=None if is_delivered else usage,
+        )
+        await batch_usage(store)
+        counts = []
+        for offset_s in (0, 10):
+            age_s = HISTORY_MARGIN_FRACTION * RETENTION_S + offset_s
+            await set_journal_time(store, RETENTION_S + age_s)
+            await batch_usage(store)
+            await expire_batches(store, ExpiryBound(age_s))
+            counts.append(bool(await journal.read_outcome("r1", "acme")))
+    assert counts == expected_counts

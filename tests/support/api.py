@@ -80,6 +80,8 @@ class ScriptedService:
     header_refusal: Failure | None = None
     is_ready: bool = True
     is_draining: bool = False
+    has_format_1: bool = False
+    retention_s: float = 3600.0
     is_finished: asyncio.Event = field(default_factory=asyncio.Event)
     is_waiting: asyncio.Event = field(default_factory=asyncio.Event)
     is_abandoned: asyncio.Event = field(default_factory=asyncio.Event)

@@ -44,6 +44,8 @@ class ExpiryBatch(Stored, frozen=True):
     """No outcome of the batch committed later. None if release 0.6.0 created it."""
     bucket_keys: Sequence[bytes] = ()
     """The claim buckets that were written with the batch."""
+    margin_s: float = 0.0
+    """Added to the retention, if an outcome of the batch has a `history`."""
 
 
 _POSITION_TYPES: Any = BatchPosition | int

@@ -22,7 +22,13 @@ from hearthline.journal.claims import plan_bucket_puts
 from hearthline.journal.clock import MAX_STEP_S, decode_reading
 from hearthline.journal.corruption import decode_entry
 from hearthline.journal.packs import get_pack_key, plan_packing
-from hearthline.journal.records import Hold, PendingUsage, TextState, encode_value
+from hearthline.journal.records import (
+    HISTORY_MARGIN_FRACTION,
+    Hold,
+    PendingUsage,
+    TextState,
+    encode_value,
+)
 from hearthline.journal.scans import select_after
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.journal.state import JournalState
@@ -42,6 +48,7 @@ class UsageBatcher:
         self._store = store
         self._state = state
         self._retention_s = retention_s
+        self._margin_s = HISTORY_MARGIN_FRACTION * retention_s
         self._hold_durations_s = {
             Hold.NONE: -math.inf,
             Hold.RESUME: min(RESUME_HOLD_S, retention_s),
@@ -81,9 +88,13 @@ class UsageBatcher:
                 await self._store.transact(
                     Transaction(conditions, [copy], [entry.key], is_quota_exempt=True)
                 )
-            elif time_s >= pending.written_journal_s + self._hold_durations_s[pending.hold]:
+            elif time_s >= pending.written_journal_s + self._get_hold_duration_s(pending):
                 due[entry] = pending
         return due
+
+    def _get_hold_duration_s(self, pending: PendingUsage) -> float:
+        has_margin = pending.has_history and pending.hold is Hold.RETENTION
+        return self._hold_durations_s[pending.hold] + (self._margin_s if has_margin else 0.0)
 
     async def _plan_batch(
         self,
@@ -107,6 +118,7 @@ class UsageBatcher:
             + [key for key in _list_keys(retained) if key not in moved_keys],
             time_s + MAX_STEP_S,
             [key for key, _ in bucket_puts],
+            self._margin_s if any(each.has_history for each in retained) else 0.0,
         )
         records = [p.usage for p in due.values() if p.usage.has_counts or not p.usage.is_adjustment]
         return Transaction(

@@ -33,7 +33,8 @@ async def expire_batches(store: Store, bound: ExpiryBound) -> None:
     entry, _ = await find_first_batch(store, keys.EXPIRY_BATCH)
     while entry:
         batch = decode_entry(entry, ExpiryBatch) or ExpiryBatch(0.0, [], -math.inf)
-        if not bound.has_expired(batch.created_journal_s, batch.last_finished_at):
+        batch_bound = bound._replace(journal_time_s=bound.journal_time_s - batch.margin_s)
+        if not batch_bound.has_expired(batch.created_journal_s, batch.last_finished_at):
             return
         # A bucket that still has the batch's revision holds no claim of a later batch.
         bucket_deletes = [

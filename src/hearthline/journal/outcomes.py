@@ -73,7 +73,13 @@ def encode_outcome(
         text_puts, value = [(keys.TEXT + name, value)], encode_value(_build_tombstone(outcome))
     is_packable = len(value) <= packs.MAX_PACKED_OUTCOME_BYTES
     pending = PendingUsage(
-        usage or total, idempotency_hash, is_packable, state.time_s, hold, text_state
+        usage or total,
+        idempotency_hash,
+        is_packable,
+        state.time_s,
+        hold,
+        text_state,
+        has_history=bool(outcome.history),
     )
     pending_put = keys.PENDING_USAGE + name, encode_value(pending, state.format_version or 1)
     return outcome, [(keys.OUTCOME + name, value), pending_put, *text_puts]

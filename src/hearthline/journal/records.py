@@ -18,6 +18,8 @@ from hearthline.protocol.messages import Prefix
 
 MAX_ABANDONED_ATTEMPTS = 8
 NEVER_FETCHED_STATUS = "never_fetched"
+HISTORY_MARGIN_FRACTION = 0.1
+"""Of the retention. A `history` may depend on outcomes this much older, which are kept longer."""
 
 _COUNT_FIELDS = ("prompt_tokens", "completion_tokens", "cached_tokens", "gpu_ms")
 _MAX_DECODED_BYTES = 1 << 30
@@ -81,6 +83,8 @@ class Work(Stored, frozen=True):
 
     info: RequestInfo
     prompt: Prompt
+    history: bytes = b""
+    """Format 2. It becomes `Outcome.history` of a completion."""
 
 
 class AbandonedAttempt(Stored, frozen=True):
@@ -129,6 +133,8 @@ class Outcome(Stored, frozen=True):
     """Format 1's counterpart of `adjustment`. See `format_1_usage.py`."""
     adjustment: "UsageRecord | None" = None
     """What the first delivery of the outcome adds to its bill. See `outcomes.py`."""
+    history: bytes = b""
+    """Opaque to the lifecycle: what the API needs to continue the conversation, up to 1 MiB."""
 
 
 class UsageRecord(Stored, frozen=True):
@@ -195,6 +201,7 @@ class PendingUsage(Stored, frozen=True):
     text_state: TextState = TextState.STORED
     is_delivery: bool = False
     """It was written after the outcome, whose expiry follows from the original value."""
+    has_history: bool = False
 
     @property
     def awaits_delivery(self) -> bool:

@@ -31,6 +31,10 @@ class JournalSpace:
     def has_space(self, tenant: str) -> bool:
         return self._bytes_by_tenant.get(tenant, 0.0) < self._limit_bytes
 
+    def has_spare_space(self, tenant: str) -> bool:
+        """Return whether the tenant holds less than is free, and so may store optional data."""
+        return FREE_SPACE_MULTIPLE * self._bytes_by_tenant.get(tenant, 0.0) < self._limit_bytes
+
     def add_bytes(self, tenant: str, size_bytes: float) -> None:
         total_bytes = self._bytes_by_tenant.get(tenant, 0.0) + size_bytes
         self._bytes_by_tenant[tenant] = max(0.0, total_bytes)

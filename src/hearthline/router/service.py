@@ -39,6 +39,7 @@ class RouterService:
     ) -> None:
         self.submitted_at = -math.inf
         """When the latest request arrived."""
+        self.retention_s = resolver.retention_s
         self._runtime = dependencies.runtime
         self._readiness = dependencies.readiness
         self._membership = dependencies.membership
@@ -65,6 +66,10 @@ class RouterService:
             and self._membership.is_journal_available
             and any(not node.health.is_unresponsive for node in self._fleet.nodes.values())
         )
+
+    @property
+    def has_format_1(self) -> bool:
+        return self._membership.journal_state.format_version == 1
 
     def authenticate(self, api_key: str) -> str:
         try:

@@ -9,13 +9,14 @@ from aiohttp import web
 from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
-from hearthline.protocol.validation import validate_fields
+from hearthline.protocol.validation import decode_object, validate_fields
 from hearthline.router.api.completions import encode_completion
-from hearthline.router.api.endpoints import Endpoints, get_failure_status
+from hearthline.router.api.connection import get_connection
+from hearthline.router.api.endpoints import BuildSubmission, Endpoints, get_failure_status
 from hearthline.router.api.errors import render_error
 from hearthline.router.api.inputs import RetrieveQuery
 from hearthline.router.api.parsing import ParsedRequest, RouterOptions
-from hearthline.router.requests.interfaces import Cursor
+from hearthline.router.requests.interfaces import Cursor, Submission
 
 DEFAULT_WAIT_S = 30.0
 
@@ -100,8 +101,14 @@ class ChatEndpoints(Endpoints):
     path = "/v1/chat/completions"
     deleted_object = "chat.completion.deleted"
 
-    def _parse_request(self, fields: dict[str, Any]) -> ParsedRequest:
-        return parse_chat_request(fields)
+    async def _parse_request(
+        self, request: web.Request, tenant: str, build: BuildSubmission
+    ) -> tuple[Submission, bool]:
+        def parse_body(body: bytes) -> tuple[Submission, bool]:
+            fields = decode_object(body)
+            return build(fields, parse_chat_request(fields))
+
+        return get_connection(request).parse_body(parse_body)
 
     def _create_cursor(self, query: RetrieveQuery) -> Cursor:
         return Cursor(query.attempt, query.starting_after + 1)

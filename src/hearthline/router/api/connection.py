@@ -166,14 +166,25 @@ class ClientConnection(asyncio.Protocol):
         call.body.clear()
         if len(body) <= _UNTIMED_BODY_BYTES:
             return parse(body)
-        now, started_cpu_s = self._gate.get_time(), time.thread_time()
-        if call.account.bodies.available_at > now:
+        if call.account.bodies.available_at > self._gate.get_time():
             raise RequestError(BODIES_OVER_BUDGET)
+        return self.run_parser(lambda: parse(body), len(body) * BYTE_COST_S)
+
+    def run_parser(self, parse: Callable[[], _T], cost_s: float = 0.0) -> _T:
+        """Call `parse`, and charge its CPU time and `cost_s` to the budget for bodies."""
+        now, started_cpu_s = self._gate.get_time(), time.thread_time()
         try:
-            return parse(body)
+            return parse()
         finally:
-            cost_s = time.thread_time() - started_cpu_s + len(body) * BYTE_COST_S
-            call.account.bodies.charge_time(max(0.0, cost_s - _FREE_BODY_COST_S), now)
+            cost_s += time.thread_time() - started_cpu_s
+            self._account.bodies.charge_time(max(0.0, cost_s - _FREE_BODY_COST_S), now)
+
+    def replace_held_bytes(self, byte_count: int) -> None:
+        """Account for a prompt in place of the outcomes that it was built from, or raise a 429."""
+        if call := self.call:
+            call.release_bytes()
+            if failure := call.hold_bytes(byte_count):
+                raise RequestError(failure)
 
     def finish_call(self, status: int, *, is_keep_alive: bool) -> None:
         """The handler calls this after it has written its whole response."""

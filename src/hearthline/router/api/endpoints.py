@@ -5,7 +5,8 @@ import asyncio
 import functools
 import hashlib
 import logging
-from typing import Any
+from collections.abc import Callable
+from typing import Any, TypeAlias
 
 import msgspec
 from aiohttp import web
@@ -15,7 +16,7 @@ from hearthline.journal.routing import Route, hash_conversation
 from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.events import get_event_size
-from hearthline.protocol.validation import create_invalid_request_error, decode_object
+from hearthline.protocol.validation import create_invalid_request_error
 from hearthline.router import failures
 from hearthline.router.admission.control import check_context
 from hearthline.router.api import inputs
@@ -39,6 +40,8 @@ from hearthline.router.requests.interfaces import (
 )
 from hearthline.router.requests.readers import write_new_events
 from hearthline.runtime import Runtime
+
+BuildSubmission: TypeAlias = Callable[[dict[str, Any], ParsedRequest], tuple[Submission, bool]]
 
 _REQUEST_ID_PATTERN = "{request_id:[A-Za-z0-9._~-]{1,200}}"
 _EVENT_BYTES = 100
@@ -67,7 +70,10 @@ class Endpoints(abc.ABC):
         ]
 
     @abc.abstractmethod
-    def _parse_request(self, fields: dict[str, Any]) -> ParsedRequest: ...
+    async def _parse_request(
+        self, request: web.Request, tenant: str, build: BuildSubmission
+    ) -> tuple[Submission, bool]:
+        """Return the result of `build` for the request's body, and charge the CPU time."""
 
     @abc.abstractmethod
     def _create_cursor(self, query: inputs.RetrieveQuery) -> Cursor: ...
@@ -95,9 +101,12 @@ class Endpoints(abc.ABC):
         tenant = authenticate(self._service, request)
         headers = inputs.parse_create_headers(request)
         waited_s = measure_socket_wait_s(request.transport)
-        build = functools.partial(self._build_submission, request, tenant, headers, waited_s)
+        received_at = self._runtime.get_time()
+        build = functools.partial(
+            self._build_submission, request, tenant, headers, received_at, waited_s
+        )
         try:
-            submission, is_streaming = get_connection(request).parse_body(build)
+            submission, is_streaming = await self._parse_request(request, tenant, build)
         except RequestError as error:
             self._service.count_refusal(error.failure)
             raise
@@ -106,7 +115,7 @@ class Endpoints(abc.ABC):
             raise create_invalid_request_error(message, code="invalid_json") from None
         handle = await self._service.submit(submission)
         if isinstance(handle.state, Outcome):
-            _hold_state(request, handle.state)
+            hold_state(request, handle.state)
         if is_streaming:
             return await self._serve_stream(request, handle.info, Cursor(is_fresh=True), -1, handle)
         if handle.info.mode is Mode.BACKGROUND:
@@ -119,17 +128,17 @@ class Endpoints(abc.ABC):
         query = inputs.parse_retrieve_query(request)
         if not query.stream:
             state = await self._fetch_state(tenant, request_id, query.wait)
-            _hold_state(request, state)
+            hold_state(request, state)
             return await self._create_fetch_response(state)
         cursor = self._create_cursor(query)
         state = await self._service.describe(tenant, request_id, cursor)
-        _hold_state(request, state)
+        hold_state(request, state)
         return await self._serve_stream(request, state, cursor, query.starting_after)
 
     async def _handle_cancel(self, request: web.Request) -> web.Response:
         tenant = authenticate(self._service, request)
         outcome = await self._service.cancel(tenant, request.match_info["request_id"])
-        _hold_state(request, outcome)
+        hold_state(request, outcome)
         return await self._create_state_response(outcome)
 
     async def _handle_delete(self, request: web.Request) -> web.Response:
@@ -143,13 +152,12 @@ class Endpoints(abc.ABC):
         request: web.Request,
         tenant: str,
         headers: inputs.CreateHeaders,
+        received_at: float,
         waited_s: float,
-        body: bytes,
+        fields: dict[str, Any],
+        parsed: ParsedRequest,
     ) -> tuple[Submission, bool]:
         """Return the submission, and whether the client asked for a stream."""
-        received_at = self._runtime.get_time()
-        fields = decode_object(body)
-        parsed = self._parse_request(fields)
         model = self._catalogue.get_model(parsed.options.model)
         engine_request = build_engine_request(parsed.chat_fields, model)
         prompt = build_prompt(tenant, engine_request, msgspec.json.encode(engine_request))
@@ -175,9 +183,11 @@ class Endpoints(abc.ABC):
                     tenant,
                     parsed.options.model,
                     fields.get("prompt_cache_key"),
-                    parsed.chat_fields["messages"],
-                )
+                    parsed.sent_messages or parsed.chat_fields["messages"],
+                ),
+                parsed.metro,
             ),
+            history=parsed.history,
             is_flex=parsed.options.service_tier == "flex",
             is_stored=parsed.options.store is not False,
         )
@@ -267,10 +277,10 @@ def _get_api_key(request: web.Request) -> str:
     return inputs.parse_api_key(request.headers.get("Authorization", ""))
 
 
-def _hold_state(request: web.Request, state: RequestInfo | Outcome) -> None:
+def hold_state(request: web.Request, state: RequestInfo | Outcome) -> None:
     if isinstance(state, Outcome):
         byte_count = sum(map(get_event_size, state.events)) + _EVENT_BYTES * len(state.events)
-        get_connection(request).hold_outcome(byte_count)
+        get_connection(request).hold_outcome(byte_count + len(state.history))
 
 
 def get_failure_status(code: str) -> str:

@@ -48,6 +48,11 @@ class ParsedRequest(msgspec.Struct, gc=False):
     is_background: bool = False
     include_usage: bool = False
     api_context: bytes = b""
+    history: bytes = b""
+    sent_messages: list[dict[str, Any]] | None = None
+    """If `chat_fields` has merged them."""
+    metro: str | None = None
+    """Of the response that this request continues."""
 
     @property
     def mode(self) -> Mode:

@@ -64,7 +64,7 @@ class Resolver:
         self._requests = requests
         self._peers = peers
         self._recovery = recovery
-        self._retention_s = retention_s
+        self.retention_s = retention_s
 
     async def resolve_query(
         self, query: Query, sink: Sink | None = None, *, is_new_call: bool = True
@@ -172,7 +172,7 @@ class Resolver:
         """Memory is not enough: another router may have taken over, served or deleted it."""
         if found := await self._journal.read_request(query.request_id, query.tenant):
             return found
-        is_expired = self._runtime.get_wall_time() - created_at > self._retention_s
+        is_expired = self._runtime.get_wall_time() - created_at > self.retention_s
         raise RequestError(failures.EXPIRED if is_expired else failures.NOT_FOUND)
 
     async def _query_owner(

@@ -116,7 +116,8 @@ def _encode_message(message: dict[str, Any]) -> bytes:
     encoded = content.encode() if isinstance(content, str) else b"".join(map(_encode_part, content))
     if len(message) == 2 and content:
         return marker + encoded
-    details = "".join([message.get(field) or "" for field in _TEXT_FIELDS]).encode()
+    # Replayed reasoning may stand under both of its names, and the engine reads only one.
+    details = "".join(dict.fromkeys(message.get(field) or "" for field in _TEXT_FIELDS)).encode()
     calls = msgspec.json.encode(message["tool_calls"]) if message.get("tool_calls") else b""
     return marker + details + encoded + calls
 

@@ -42,6 +42,8 @@ class Submission(msgspec.Struct, frozen=True):
     is_rate_counted: bool = False
     """The forwarding router has applied the tenant's rate limit."""
     route: Route = msgspec.field(default_factory=Route)
+    history: bytes = b""
+    """For `Outcome.history`."""
 
 
 class Cursor(msgspec.Struct):
@@ -92,6 +94,13 @@ class RequestService(Protocol):
     @property
     def is_ready(self) -> bool:
         """Whether the router has a journal session and a node, and is not draining."""
+
+    @property
+    def retention_s(self) -> float: ...
+
+    @property
+    def has_format_1(self) -> bool:
+        """Whether routers of release 0.6.0 may share the journal."""
 
     def authenticate(self, api_key: str) -> str:
         """Return the tenant of `api_key`."""

@@ -64,7 +64,7 @@ def settle_request(
     has_known_client: bool,
 ) -> Settlement:
     """Without `has_known_client`, a dead owner may have refused the request or cut its stream."""
-    info, history = work.info, record.abandoned_attempts
+    info, abandoned = work.info, record.abandoned_attempts
     common = (info, record.attempt, record.node_id, finished_at, record.was_restarted)
     billed = (info.request_id, info.tenant, info.model, record.node_id, finished_at)
     is_ordered = has_known_client and info.mode is Mode.BACKGROUND
@@ -82,7 +82,7 @@ def settle_request(
                 is_estimated=True,
                 gpu_ms=progress.gpu_ms * token_count // progress.token_count,
             )
-        return Settlement(Outcome(*common, failure=failure, abandoned_attempts=history), usage)
+        return Settlement(Outcome(*common, failure=failure, abandoned_attempts=abandoned), usage)
     counts = _correct_counts(result.counts, work.prompt, progress)
     is_estimated = counts is not result.counts
     usage = UsageRecord(
@@ -95,7 +95,13 @@ def settle_request(
         cached_tokens=counts.cached_tokens,
         gpu_ms=progress.gpu_ms,
     )
-    outcome = Outcome(*common, result.events, encode_usage(counts), abandoned_attempts=history)
+    outcome = Outcome(
+        *common,
+        result.events,
+        encode_usage(counts),
+        abandoned_attempts=abandoned,
+        history=work.history,
+    )
     if has_reader or is_ordered:
         return Settlement(outcome, usage)
     return Settlement(outcome, _reduce_usage(usage, progress), usage)

@@ -54,13 +54,14 @@ class RequestTable:
             return failures.JOURNAL_FULL
         if admission.get_crash_count(tenant, now) > MAX_TENANT_CRASH_COUNT:
             return failures.CRASH_LIMIT_EXCEEDED
+        history = submission.history and self._select_history(submission)
         ticket = admission.admit_request(
             tenant,
             submission.model,
             submission.prompt,
             submission.mode,
             submission.received_at,
-            byte_count=len(submission.prompt.body) + len(submission.api_context),
+            byte_count=len(submission.prompt.body) + len(submission.api_context) + len(history),
             deadline_ms=submission.deadline_ms,
             waited_s=submission.waited_s,
             is_rate_counted=submission.is_rate_counted,
@@ -88,7 +89,7 @@ class RequestTable:
         state = self._create_state(
             info, record, 0, needs_confirmation=submission.needs_confirmation
         )
-        work = Work(info, submission.prompt)
+        work = Work(info, submission.prompt, history)
         request = OwnedRequest(
             dependencies, self.by_id, work, state, ticket, submission.body_hash, conditions
         )
@@ -111,7 +112,7 @@ class RequestTable:
             work.prompt,
             info.mode,
             dependencies.runtime.get_time(),
-            byte_count=len(work.prompt.body) + len(info.api_context),
+            byte_count=len(work.prompt.body) + len(info.api_context) + len(work.history),
             is_flex=info.is_flex,
         )
         state = self._create_state(info, current.record, current.revision, needs_confirmation=False)
@@ -129,6 +130,12 @@ class RequestTable:
         without_reader = events.Tick(journal_time_s, may_have_reader=is_isolated)
         for request in list(self.by_id.values()):
             request.handle_tick(now, with_reader if request.readers.waiters else without_reader)
+
+    def _select_history(self, submission: Submission) -> bytes:
+        """Most first turns are never continued, so their histories must not fill the journal."""
+        journal = self._dependencies.journal
+        is_affordable = submission.route.metro or journal.space.has_spare_space(submission.tenant)
+        return submission.history if is_affordable and journal.state.has_format_2 else b""
 
     def _create_state(
         self, info: RequestInfo, record: Record, revision: int, *, needs_confirmation: bool

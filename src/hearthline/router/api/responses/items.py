@@ -1,16 +1,20 @@
 """The output items of a response, built from an attempt's events."""
 
 import abc
-from collections.abc import Iterable, Iterator
+import re
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, TypeAlias
 
 import msgspec
 
 from hearthline.protocol.events import Event
 from hearthline.router.api.completions import get_tool_call_fragments
+from hearthline.router.api.responses.tools import CustomArguments, ToolAlias
 
 StreamEvent: TypeAlias = tuple[str, dict[str, Any]]
 """The `type` of a Responses stream event, and its fields other than its position."""
+
+_ITEM_ID = re.compile(r"[a-z]+_(req_.+)_[0-9]+_[0-9]+")
 
 
 class _Item(abc.ABC):
@@ -23,20 +27,34 @@ class _Item(abc.ABC):
         self.item_id = f"{self.id_prefix}_{attempt_id}_{output_index}"
         self.output_index = output_index
         self._location: dict[str, Any] = {"item_id": self.item_id, "output_index": output_index}
+        self.status: str | None = None
+        """None until the item's first event has been sent."""
         self._fragments: list[str] = []
 
     @abc.abstractmethod
     def render(self, status: str) -> dict[str, Any]: ...
 
-    def open(self) -> Iterator[StreamEvent]:
+    def open(self) -> list[StreamEvent]:
+        """Start the item's events, with one delta for the text that was held back."""
+        held_text, self._fragments, self.status = self._get_text(), [], "in_progress"
+        return [*self._create_opening_events(), *self.append(held_text)]
+
+    def append(self, fragment: str) -> list[StreamEvent]:
+        self._fragments.append(fragment)
+        if not (self.status and fragment):
+            return []
+        return [(f"{self.event_prefix}.delta", {**self._location, "delta": fragment})]
+
+    def close(self, status: str) -> list[StreamEvent]:
+        events = [] if self.status else self.open()
+        self.status = status
+        return [*events, *self._create_closing_events(), self._create_item_event("done", status)]
+
+    def _create_opening_events(self) -> Iterator[StreamEvent]:
         yield self._create_item_event("added", "in_progress")
 
-    def append(self, fragment: str) -> StreamEvent:
-        self._fragments.append(fragment)
-        return f"{self.event_prefix}.delta", {**self._location, "delta": fragment}
-
-    def close(self, status: str) -> Iterator[StreamEvent]:
-        yield self._create_item_event("done", status)
+    @abc.abstractmethod
+    def _create_closing_events(self) -> Iterator[StreamEvent]: ...
 
     def _get_text(self) -> str:
         return "".join(self._fragments)
@@ -58,14 +76,13 @@ class _TextItem(_Item):
     @abc.abstractmethod
     def _render_part(self) -> dict[str, Any]: ...
 
-    def open(self) -> Iterator[StreamEvent]:
-        yield from super().open()
+    def _create_opening_events(self) -> Iterator[StreamEvent]:
+        yield from super()._create_opening_events()
         yield "response.content_part.added", {**self._location, "part": self._render_part()}
 
-    def close(self, status: str) -> Iterator[StreamEvent]:
+    def _create_closing_events(self) -> Iterator[StreamEvent]:
         yield f"{self.event_prefix}.done", {**self._location, self.text_key: self._get_text()}
         yield "response.content_part.done", {**self._location, "part": self._render_part()}
-        yield from super().close(status)
 
     def render(self, status: str) -> dict[str, Any]:
         content = [] if status == "in_progress" else [self._render_part()]
@@ -110,37 +127,62 @@ class _ReasoningItem(_TextItem):
         return {"type": "reasoning_text", "text": self._get_text()}
 
 
-class _FunctionCallItem(_Item):
+class _CallItem(_Item):
+    """A call of a function or of a custom tool, whichever its name turns out to mean."""
+
     id_prefix = "fc"
     event_prefix = "response.function_call_arguments"
     call_id = ""
-    name = ""
+    tool = ToolAlias("", None, is_custom=False)
+    _item_type, _text_key = "function_call", "arguments"
+
+    def open(self) -> list[StreamEvent]:
+        """A custom call must be complete, because its input is a string inside the arguments."""
+        if self.tool.is_custom:
+            self.event_prefix = "response.custom_tool_call_input"
+            self._item_type, self._text_key = "custom_tool_call", "input"
+            self._fragments = [_extract_custom_input(self._get_text())]
+        return super().open()
 
     def render(self, status: str) -> dict[str, Any]:
         return {
-            "type": "function_call",
+            "type": self._item_type,
             "id": self.item_id,
             "status": status,
             "call_id": self.call_id or self.item_id,
-            "name": self.name,
-            "arguments": self._get_text(),
+            "name": self.tool.name,
+            **({"namespace": self.tool.namespace} if self.tool.namespace else {}),
+            self._text_key: self._get_text(),
         }
 
-    def close(self, status: str) -> Iterator[StreamEvent]:
-        fields = {**self._location, "name": self.name, "arguments": self._get_text()}
+    def _create_closing_events(self) -> Iterator[StreamEvent]:
+        fields = {**self._location, "name": self.tool.name, self._text_key: self._get_text()}
         yield f"{self.event_prefix}.done", fields
-        yield from super().close(status)
 
 
 class OutputBuilder:
-    """Items in order of first appearance. All stay open to the end, as calls may interleave."""
+    """Items in order of first appearance. With `is_sequential`, each is done before the next.
 
-    def __init__(self, request_id: str, attempt: int) -> None:
+    The fragments of calls may interleave, so the first call stays open to the end, and holds back
+    all later items. Thus no client runs a tool before the outcome is committed.
+    """
+
+    def __init__(
+        self,
+        request_id: str,
+        attempt: int,
+        tool_aliases: Mapping[str, ToolAlias],
+        *,
+        is_sequential: bool,
+    ) -> None:
         self.finish_reason: str | None = None
         self._attempt_id = f"{request_id}_{attempt}"
+        self._tool_aliases = tool_aliases
+        self._is_sequential = is_sequential
         self._items: list[_Item] = []
         self._text_items: dict[type[_TextItem], _TextItem] = {}
-        self._calls: dict[int, _FunctionCallItem] = {}
+        """Those that are not closed."""
+        self._calls: dict[int, _CallItem] = {}
 
     def add_events(self, events: Iterable[Event]) -> list[StreamEvent]:
         output: list[StreamEvent] = []
@@ -152,14 +194,16 @@ class OutputBuilder:
                 self.finish_reason = choice.get("finish_reason")
                 self._add_delta(choice.get("delta", {}), output)
                 if self.finish_reason and not self._items:
-                    self._open_item(_MessageItem(self._attempt_id, 0), output)
+                    self._items.append(_MessageItem(self._attempt_id, 0))
         return output
 
     def close_items(self, status: str) -> list[StreamEvent]:
-        return [event for item in self._items for event in item.close(status)]
+        unclosed = [item for item in self._items if item.status in (None, "in_progress")]
+        return [event for item in unclosed for event in item.close(status)]
 
-    def render_items(self, status: str) -> list[dict[str, Any]]:
-        return [item.render(status) for item in self._items]
+    def render_items(self) -> list[dict[str, Any]]:
+        """Call `close_items` first."""
+        return [item.render(str(item.status)) for item in self._items]
 
     def _add_delta(self, delta: dict[str, Any], output: list[StreamEvent]) -> None:
         reasoning = _get_string(delta, "reasoning") or _get_string(delta, "reasoning_content")
@@ -167,29 +211,55 @@ class OutputBuilder:
         self._add_text(_MessageItem, _get_string(delta, "content"), output)
         self._add_text(_RefusalItem, _get_string(delta, "refusal"), output)
         for index, fragment in get_tool_call_fragments(delta):
-            function = fragment.get("function")
-            call = self._calls.get(index)
-            if call is None:
-                call = self._calls[index] = _FunctionCallItem(self._attempt_id, len(self._items))
-                call.call_id = _get_string(fragment, "id")
-                call.name = _get_string(function, "name")
-                self._open_item(call, output)
-            call.name = call.name or _get_string(function, "name")
-            if arguments := _get_string(function, "arguments"):
-                output.append(call.append(arguments))
+            if index not in self._calls:
+                self._close_text_items(output)
+                self._calls[index] = _CallItem(self._attempt_id, len(self._items))
+                self._calls[index].call_id = _get_string(fragment, "id")
+                self._items.append(self._calls[index])
+            call, function = self._calls[index], fragment.get("function")
+            if not call.tool.name and (name := _get_string(function, "name")):
+                call.tool = self._tool_aliases.get(name) or ToolAlias(name, None, is_custom=False)
+                if not call.tool.is_custom and not (self._is_sequential and len(self._calls) > 1):
+                    output += call.open()
+            output += call.append(_get_string(function, "arguments"))
 
     def _add_text(self, item_type: type[_TextItem], text: str, output: list[StreamEvent]) -> None:
         if not text:
             return
         item = self._text_items.get(item_type)
         if item is None:
+            self._close_text_items(output)
             item = self._text_items[item_type] = item_type(self._attempt_id, len(self._items))
-            self._open_item(item, output)
-        output.append(item.append(text))
+            self._items.append(item)
+            if not (self._is_sequential and self._calls):
+                output += item.open()
+        output += item.append(text)
 
-    def _open_item(self, item: _Item, output: list[StreamEvent]) -> None:
-        self._items.append(item)
-        output.extend(item.open())
+    def _close_text_items(self, output: list[StreamEvent]) -> None:
+        if self._is_sequential and self._text_items and not self._calls:
+            output += self._text_items.popitem()[1].close("completed")
+
+
+def parse_item_id(item_id: str) -> str | None:
+    """Return the ID of the response that an output item belongs to."""
+    match = _ITEM_ID.fullmatch(item_id)
+    return match[1] if match else None
+
+
+def build_empty_item(item_id: str) -> dict[str, Any] | None:
+    """Return a message or reasoning item without text, or None if `item_id` is that of a call."""
+    for item_type in (_MessageItem, _ReasoningItem):
+        if item_id.startswith(f"{item_type.id_prefix}_"):
+            return item_type("", 0).render("incomplete") | {"id": item_id}
+    return None
+
+
+def _extract_custom_input(arguments: str) -> str:
+    """A model that ignores the function's schema has most likely written the input itself."""
+    try:
+        return msgspec.json.decode(arguments, type=CustomArguments).input
+    except (msgspec.DecodeError, RecursionError):
+        return arguments
 
 
 def _get_string(fields: object, key: str) -> str:

@@ -1,6 +1,7 @@
 """`response` objects and the stream events that carry them."""
 
 from collections.abc import Iterable, Sequence
+from http import HTTPStatus
 from typing import Any
 
 import msgspec
@@ -12,12 +13,12 @@ from hearthline.router.api.completions import iterate_batches
 from hearthline.router.api.endpoints import get_failure_status
 from hearthline.router.api.errors import render_error
 from hearthline.router.api.responses.items import OutputBuilder, StreamEvent
-from hearthline.router.api.responses.translation import Settings
+from hearthline.router.api.responses.translation import Context, Settings
 
 _INCOMPLETE_REASONS = {"length": "max_output_tokens", "content_filter": "content_filter"}
 
 _encode_json = msgspec.json.Encoder().encode
-_settings_decoder = msgspec.json.Decoder(Settings)
+_context_decoder = msgspec.json.Decoder(Context)
 
 
 class ResponsesRenderer:
@@ -41,10 +42,8 @@ class ResponsesRenderer:
         return self._render_frames(self._get_builder(attempt).add_events(events), attempt)
 
     def render_completion(self, outcome: Outcome) -> bytes:
-        builder = self._get_builder(outcome.attempt)
-        response = _render_finished(outcome, builder)
-        status = response["status"]
-        events = [*builder.close_items(status), (f"response.{status}", {"response": response})]
+        events, response = _finish_response(outcome, self._get_builder(outcome.attempt))
+        events.append((f"response.{response['status']}", {"response": response}))
         return self._render_frames(events, outcome.attempt)
 
     def render_failure(self, failure: Failure, *, is_final: bool) -> bytes:
@@ -59,7 +58,7 @@ class ResponsesRenderer:
 
     def _get_builder(self, attempt: int) -> OutputBuilder:
         if self._builder is None:
-            self._builder = OutputBuilder(self._info.request_id, attempt)
+            self._builder = _create_builder(self._info, attempt)
         return self._builder
 
     def _render_frames(self, events: Iterable[StreamEvent], attempt: int | None) -> bytes:
@@ -78,8 +77,7 @@ class ResponsesRenderer:
 
 def render_response(info: RequestInfo, status: str = "in_progress") -> dict[str, Any]:
     """Return a `response` object without output."""
-    # A request that was created as a chat completion has no `api_context`.
-    settings = _settings_decoder.decode(info.api_context or b"{}")
+    settings = _decode_context(info)
     return {
         "id": info.request_id,
         "object": "response",
@@ -91,13 +89,12 @@ def render_response(info: RequestInfo, status: str = "in_progress") -> dict[str,
         "error": None,
         "incomplete_details": None,
         "usage": None,
-        **msgspec.structs.asdict(settings),
+        **{name: getattr(settings, name) for name in Settings.__struct_fields__},
         "metadata": settings.metadata or {},
         "parallel_tool_calls": settings.parallel_tool_calls is not False,
         "text": settings.text or {"format": {"type": "text"}},
         "tool_choice": settings.tool_choice or "auto",
         "tools": settings.tools or [],
-        "previous_response_id": None,
         "store": settings.store is not False,
         "service_tier": "flex" if settings.service_tier == "flex" else "default",
         "truncation": "disabled",
@@ -107,25 +104,43 @@ def render_response(info: RequestInfo, status: str = "in_progress") -> dict[str,
 async def render_outcome(outcome: Outcome) -> dict[str, Any]:
     if outcome.failure is not None:
         return _render_failed(outcome.info, outcome.failure)
-    builder = OutputBuilder(outcome.info.request_id, outcome.attempt)
+    builder = _create_builder(outcome.info, outcome.attempt)
     async for batch in iterate_batches(outcome.events):
         builder.add_events(batch)
-    return _render_finished(outcome, builder)
+    return _finish_response(outcome, builder)[1]
+
+
+def _decode_context(info: RequestInfo) -> Context:
+    # A request that was created as a chat completion has no `api_context`.
+    return _context_decoder.decode(info.api_context or b"{}")
+
+
+def _create_builder(info: RequestInfo, attempt: int) -> OutputBuilder:
+    context = _decode_context(info)
+    aliases, is_sequential = context.tool_aliases or {}, context.has_sequential_items
+    return OutputBuilder(info.request_id, attempt, aliases, is_sequential=is_sequential)
 
 
 def _render_failed(info: RequestInfo, failure: Failure) -> dict[str, Any]:
     response = render_response(info, get_failure_status(failure.code))
-    response["error"] = {"code": failure.code, "message": failure.message}
+    # OpenAI's schema enumerates the values of `error.code`.
+    code = "invalid_prompt" if failure.status == HTTPStatus.BAD_REQUEST else "server_error"
+    response["error"] = {"code": code, "message": failure.message}
+    response["hearthline"] = {"error_code": failure.code}
     return response
 
 
-def _render_finished(outcome: Outcome, builder: OutputBuilder) -> dict[str, Any]:
+def _finish_response(
+    outcome: Outcome, builder: OutputBuilder
+) -> tuple[list[StreamEvent], dict[str, Any]]:
+    """Return the events that close the items, and the final `response`."""
     reason = _INCOMPLETE_REASONS.get(builder.finish_reason or "")
     status = "incomplete" if reason else "completed"
-    return render_response(outcome.info, status) | {
+    events = builder.close_items(status)
+    return events, render_response(outcome.info, status) | {
         "completed_at": None if reason else int(outcome.finished_at),
         "incomplete_details": {"reason": reason} if reason else None,
-        "output": builder.render_items(status),
+        "output": builder.render_items(),
         "usage": _translate_usage(msgspec.json.decode(outcome.usage)),
         "hearthline": {"attempt": outcome.attempt},
     }

@@ -1,30 +1,29 @@
 """Translation of a Responses request into a Chat Completions request."""
 
-from typing import Annotated, Any, Literal
+from typing import Annotated, Literal
 
 import msgspec
 
-from hearthline.protocol.engine_request import (
-    MAX_MESSAGE_COUNT,
-    MAX_TOOL_COUNT,
-    TokenLimit,
-    check_media_url,
-)
+from hearthline.protocol.engine_request import MAX_MESSAGE_COUNT, MAX_TOOL_COUNT, TokenLimit
 from hearthline.protocol.validation import (
     create_invalid_request_error,
     create_unsupported_error,
     validate_fields,
 )
 from hearthline.router.api.parsing import Label, Metadata, ParsedRequest, RouterOptions
+from hearthline.router.api.responses.input_items import merge_messages, translate_item
+from hearthline.router.api.responses.tools import (
+    JsonObject,
+    ToolAlias,
+    ToolList,
+    translate_tool_choice,
+)
 
 MAX_ECHO_BYTES = 2048
 """A longer setting is not repeated in `response` objects, which last for the retention period."""
 
-_Object = dict[str, Any]
-
 _UNSUPPORTED_FIELDS = {
-    "previous_response_id": "Send the earlier turns in `input`.",
-    "conversation": "Send the earlier turns in `input`.",
+    "conversation": "Use `previous_response_id`, or send the earlier turns in `input`.",
     "prompt": "Send the text in `instructions` and `input`.",
     "messages": "Send the messages in `input`.",
     "context_management": "Shorten `input` in the client.",
@@ -33,8 +32,8 @@ _UNSUPPORTED_FIELDS = {
     "image": "Only text output is available.",
     "moderation": "There is no moderation model.",
 }
-_IGNORED_INCLUDE = "reasoning.encrypted_content"
-"""Agent frameworks always ask for it. Reasoning is returned as plain text instead."""
+_LOGPROBS_INCLUDE = "message.output_text.logprobs"
+"""The other values of `include` add nothing: there are no hosted tools or encrypted reasoning."""
 
 
 class Settings(msgspec.Struct, kw_only=True, omit_defaults=True):
@@ -44,123 +43,129 @@ class Settings(msgspec.Struct, kw_only=True, omit_defaults=True):
     max_output_tokens: TokenLimit | None = None
     metadata: Metadata | None = None
     parallel_tool_calls: bool | None = None
-    reasoning: _Object | None = None
+    reasoning: JsonObject | None = None
     temperature: float | None = None
-    text: _Object | None = None
-    tool_choice: Literal["auto", "none", "required"] | _Object | None = None
-    tools: Annotated[list[_Object], msgspec.Meta(max_length=MAX_TOOL_COUNT)] | None = None
+    text: JsonObject | None = None
+    tool_choice: Literal["auto", "none", "required"] | JsonObject | None = None
+    tools: Annotated[list[JsonObject], msgspec.Meta(max_length=MAX_TOOL_COUNT)] | None = None
     top_p: float | None = None
     user: Label | None = None
     safety_identifier: Label | None = None
     prompt_cache_key: Label | None = None
     service_tier: str | None = None
     store: bool | None = None
+    previous_response_id: Label | None = None
 
 
-class _Request(RouterOptions, kw_only=True):
-    input: str | Annotated[list[_Object], msgspec.Meta(min_length=1, max_length=MAX_MESSAGE_COUNT)]
+class Context(Settings, kw_only=True):
+    """The stored format of `RequestInfo.api_context`, as JSON."""
+
+    tool_aliases: dict[str, ToolAlias] | None = None
+    has_sequential_items: bool = False
+    """False while a router of release 0.6.0 may number the stream's events."""
+
+
+class ResponsesOptions(RouterOptions, kw_only=True):
+    input: str | Annotated[list[JsonObject], msgspec.Meta(max_length=MAX_MESSAGE_COUNT)] | None = (
+        None
+    )
+    previous_response_id: Label | None = None
     background: bool | None = None
     include: list[str] | None = None
     truncation: Literal["auto", "disabled"] | None = None
 
+    def list_items(self) -> list[JsonObject]:
+        if isinstance(self.input, str):
+            return [{"role": "user", "content": self.input}]
+        return self.input or []
+
 
 _FORWARDED_FIELDS = frozenset({"parallel_tool_calls", "temperature", "top_p", "model"})
 _CONSUMED_FIELDS = frozenset(
-    {*_Request.__struct_fields__, *Settings.__struct_fields__, *_UNSUPPORTED_FIELDS}
+    {*ResponsesOptions.__struct_fields__, *Settings.__struct_fields__, *_UNSUPPORTED_FIELDS}
     | {"access_programs", "background_options", "storage_routing"}
 ).difference(_FORWARDED_FIELDS)
 
 
-class _Message(msgspec.Struct):
-    role: Literal["system", "developer", "user", "assistant"]
-    content: str | list[_Object]
-
-
-class _FunctionCall(msgspec.Struct):
-    call_id: str
+class _JsonSchemaFormat(msgspec.Struct):
     name: str
-    arguments: str
-
-
-class _FunctionCallOutput(msgspec.Struct):
-    call_id: str
-    output: str | list[_Object]
-
-
-class _TextPart(msgspec.Struct):
-    text: str
-
-
-class _RefusalPart(msgspec.Struct):
-    refusal: str
-
-
-class _ImagePart(msgspec.Struct):
-    image_url: str
-    detail: str | None = "auto"
-
-    def __post_init__(self) -> None:
-        check_media_url(self.image_url)
-
-
-class _Named(msgspec.Struct):
-    name: str
-
-
-class _JsonSchemaFormat(_Named):
-    schema: _Object
+    schema: JsonObject
 
 
 class _TextOptions(msgspec.Struct):
-    format: _Object | None = None
+    format: JsonObject | None = None
 
 
-def translate_request(fields: _Object) -> ParsedRequest:
-    """Validate and translate `fields`. Fields that it does not define are checked as in chat."""
-    _reject_unsupported_fields(fields)
-    request = validate_fields(fields, _Request)
-    settings = validate_fields(fields, Settings)
-    if request.truncation == "auto":
-        raise create_unsupported_error("truncation", "Only `disabled` is available.")
-    if any(name != _IGNORED_INCLUDE for name in request.include or ()):
-        raise create_unsupported_error("include", "Responses have no optional fields.")
-    chat_fields = {key: value for key, value in fields.items() if key not in _CONSUMED_FIELDS}
-    chat_fields |= _translate_settings(settings)
-    chat_fields["messages"] = _translate_input(settings.instructions, request.input)
-    api_context = _encode_settings(settings)
-    return ParsedRequest(request, chat_fields, bool(request.background), api_context=api_context)
-
-
-def _encode_settings(settings: Settings) -> bytes:
-    encoded = msgspec.json.encode(settings)
-    if len(encoded) <= MAX_ECHO_BYTES:
-        return encoded
-    for name in ("instructions", "reasoning", "text", "tool_choice", "tools"):
-        if len(msgspec.json.encode(getattr(settings, name))) > MAX_ECHO_BYTES:
-            setattr(settings, name, None)
-    return msgspec.json.encode(settings)
-
-
-def _reject_unsupported_fields(fields: _Object) -> None:
+def parse_options(fields: JsonObject) -> ResponsesOptions:
     for name, advice in _UNSUPPORTED_FIELDS.items():
         if fields.get(name):
             raise create_unsupported_error(name, advice)
+    options = validate_fields(fields, ResponsesOptions)
+    if not (options.list_items() or options.previous_response_id):
+        raise create_invalid_request_error("`input` is missing or empty.", "input")
+    if options.truncation == "auto":
+        raise create_unsupported_error("truncation", "Only `disabled` is available.")
+    if _LOGPROBS_INCLUDE in (options.include or ()):
+        raise create_unsupported_error("include", _UNSUPPORTED_FIELDS["top_logprobs"])
+    return options
 
 
-def _translate_settings(settings: Settings) -> _Object:
-    translated: _Object = {}
+def translate_request(
+    fields: JsonObject,
+    options: ResponsesOptions,
+    items: list[JsonObject],
+    *,
+    has_sequential_items: bool,
+) -> ParsedRequest:
+    """Translate `fields`, whose input is the end of `items`. Others are checked as in chat."""
+    settings = validate_fields(fields, Settings)
+    tools = ToolList(settings.tools or [])
+    instructions = settings.instructions
+    messages = [{"role": "system", "content": instructions}] if instructions else []
+    for index, item in enumerate(items, len(options.list_items()) - len(items)):
+        path = f"input[{index}]" if index >= 0 else "previous_response_id"
+        messages.append(translate_item(item, path))
+    chat_fields = {key: value for key, value in fields.items() if key not in _CONSUMED_FIELDS}
+    chat_fields |= _translate_settings(settings, tools)
+    chat_fields["messages"] = merge_messages(messages)
+    if not chat_fields["messages"]:
+        raise create_invalid_request_error("`input` contains no message.", "input")
+    settings.tools = tools.offered_tools or None
+    context = Context(
+        **msgspec.structs.asdict(settings),
+        tool_aliases=tools.aliases or None,
+        has_sequential_items=has_sequential_items,
+    )
+    return ParsedRequest(
+        options,
+        chat_fields,
+        bool(options.background),
+        api_context=_encode_context(context),
+        sent_messages=messages,
+    )
+
+
+def _encode_context(context: Context) -> bytes:
+    encoded = msgspec.json.encode(context)
+    if len(encoded) <= MAX_ECHO_BYTES:
+        return encoded
+    for name in ("instructions", "reasoning", "text", "tool_choice", "tools"):
+        if len(msgspec.json.encode(getattr(context, name))) > MAX_ECHO_BYTES:
+            setattr(context, name, None)
+    return msgspec.json.encode(context)
+
+
+def _translate_settings(settings: Settings, tools: ToolList) -> JsonObject:
+    translated: JsonObject = {}
     if settings.max_output_tokens is not None:
         translated["max_tokens"] = settings.max_output_tokens
     if settings.reasoning and settings.reasoning.get("effort"):
         translated["reasoning_effort"] = settings.reasoning["effort"]
-    if settings.tools:
-        translated["tools"] = [
-            _translate_function(tool, f"tools[{index}]")
-            for index, tool in enumerate(settings.tools)
-        ]
+    if tools.functions:
+        translated["tools"] = tools.functions
     if isinstance(settings.tool_choice, dict):
-        translated["tool_choice"] = _translate_function(settings.tool_choice, "tool_choice")
-    elif settings.tool_choice and settings.tools:
+        translated["tool_choice"] = translate_tool_choice(settings.tool_choice)
+    elif settings.tool_choice and tools.functions:
         translated["tool_choice"] = settings.tool_choice
     text_format = validate_fields(settings.text or {}, _TextOptions, path="text").format
     if text_format and text_format.get("type") != "text":
@@ -168,86 +173,12 @@ def _translate_settings(settings: Settings) -> _Object:
     return translated
 
 
-def _nest_fields(value: _Object) -> _Object:
-    """Turn `{"type": T, **fields}` into Chat Completions' `{"type": T, T: fields}`."""
-    fields = {key: field for key, field in value.items() if key != "type" and field is not None}
-    return {"type": value["type"], value["type"]: fields}
-
-
-def _translate_function(tool: _Object, path: str) -> _Object:
-    if tool.get("type") != "function":
-        raise create_unsupported_error(f"{path}.type", "Only `function` is available.")
-    validate_fields(tool, _Named, path=path)
-    return _nest_fields(tool)
-
-
-def _translate_format(text_format: _Object) -> _Object:
+def _translate_format(text_format: JsonObject) -> JsonObject:
     match text_format.get("type"):
         case "json_object":
             return {"type": "json_object"}
         case "json_schema":
             validate_fields(text_format, _JsonSchemaFormat, path="text.format")
-            return _nest_fields(text_format)
+            return {"type": "json_schema", "json_schema": text_format}
     advice = "Use `text`, `json_object` or `json_schema`."
     raise create_unsupported_error("text.format.type", advice)
-
-
-def _translate_input(instructions: str | None, items: str | list[_Object]) -> list[_Object]:
-    messages: list[_Object] = [{"role": "system", "content": instructions}] if instructions else []
-    if isinstance(items, str):
-        return [*messages, {"role": "user", "content": items}]
-    for index, item in enumerate(items):
-        _append_item(messages, item, f"input[{index}]")
-    if not messages:
-        raise create_invalid_request_error("`input` contains no message.", "input")
-    return messages
-
-
-def _append_item(messages: list[_Object], item: _Object, path: str) -> None:
-    match item.get("type") or "message":
-        case "message":
-            message = validate_fields(item, _Message, path=path)
-            # Most chat templates of open models have no `developer` role.
-            role = "system" if message.role == "developer" else message.role
-            content = _translate_content(message.content, f"{path}.content")
-            messages.append({"role": role, "content": content})
-        case "function_call":
-            call = validate_fields(item, _FunctionCall, path=path)
-            if not messages or messages[-1]["role"] != "assistant":
-                messages.append({"role": "assistant", "content": None})
-            function = {"name": call.name, "arguments": call.arguments}
-            messages[-1].setdefault("tool_calls", []).append(
-                {"id": call.call_id, "type": "function", "function": function}
-            )
-        case "function_call_output":
-            result = validate_fields(item, _FunctionCallOutput, path=path)
-            content = _translate_content(result.output, f"{path}.output")
-            messages.append({"role": "tool", "tool_call_id": result.call_id, "content": content})
-        case "reasoning":
-            pass  # Clients send earlier output back whole, but engines take no past reasoning.
-        case _:
-            advice = "Use `message`, `function_call`, `function_call_output` or `reasoning`."
-            raise create_unsupported_error(f"{path}.type", advice)
-
-
-def _translate_content(content: str | list[_Object], path: str) -> str | list[_Object]:
-    if isinstance(content, str):
-        return content
-    parts = [_translate_part(part, f"{path}[{index}]") for index, part in enumerate(content)]
-    if len(parts) == 1 and parts[0]["type"] == "text":
-        return str(parts[0]["text"])
-    return parts
-
-
-def _translate_part(part: _Object, path: str) -> _Object:
-    match part.get("type"):
-        case "input_text" | "output_text":
-            return {"type": "text", "text": validate_fields(part, _TextPart, path=path).text}
-        case "refusal":
-            return {"type": "text", "text": validate_fields(part, _RefusalPart, path=path).refusal}
-        case "input_image":
-            image = validate_fields(part, _ImagePart, path=path)
-            image_url = {"url": image.image_url, "detail": image.detail}
-            return {"type": "image_url", "image_url": image_url}
-    advice = "Use `input_text`, `output_text` or `input_image`."
-    raise create_unsupported_error(f"{path}.type", advice)

@@ -1,0 +1,188 @@
+"""`previous_response_id` and `item_reference`, resolved from the outcomes of earlier responses.
+
+An outcome's `history` holds the request's own input and names the responses that it needs. Now and
+then it is a snapshot, which holds the whole conversation and needs none. See
+journal/conversations.md.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from http import HTTPStatus
+from typing import NamedTuple, TypeAlias
+
+import msgspec
+
+from hearthline.journal.records import Outcome, RequestInfo
+from hearthline.protocol.engine_request import MAX_MESSAGE_COUNT
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.validation import create_invalid_request_error, validate_fields
+from hearthline.router.api.inputs import MAX_BODY_BYTES
+from hearthline.router.api.parsing import Label
+from hearthline.router.api.responses.items import build_empty_item, parse_item_id
+from hearthline.router.api.responses.rendering import render_outcome
+from hearthline.router.api.responses.tools import JsonObject
+from hearthline.router.requests.interfaces import get_info
+
+MAX_SOURCE_COUNT = 8
+"""A turn that needs more responses than this is stored as a snapshot."""
+MAX_READ_COUNT = 64
+"""Of one request. Only references to unrelated responses need more than `MAX_SOURCE_COUNT` + 1."""
+
+ReadState: TypeAlias = Callable[[str], Awaitable[RequestInfo | Outcome]]
+
+_MISSING_CAUSES = {
+    "request_deleted": "was deleted, or was created with `store: false`",
+    "request_expired": "is past the retention period",
+}
+
+
+class _History(msgspec.Struct, omit_defaults=True):
+    """The stored format of `Outcome.history`, as JSON."""
+
+    input: list[JsonObject]
+    """Only references and copies of output items have an `id`."""
+    parent_id: str | None = None
+    source_ids: Sequence[str] = ()
+    """All responses that the conversation was read from, so that they can be read in parallel."""
+
+
+class _Turn(NamedTuple):
+    history: _History | None
+    cause: str = ""
+    """Without `history`: why the response cannot be continued."""
+    output: Sequence[JsonObject] | None = None
+    """None if the response's items may not be referred to."""
+    created_at: float = 0.0
+
+
+class _Reference(msgspec.Struct):
+    id: Label
+
+
+class Conversation:
+    """The items of one request, with those that it refers to."""
+
+    def __init__(self, parent_id: str | None, items: list[JsonObject], read: ReadState) -> None:
+        self.source_ids: dict[str, None] = {}
+        """The responses that `resolve_items` took items from, the latest first."""
+        self._parent_id = parent_id
+        self._own_items = [_normalize_item(item, index) for index, item in enumerate(items)]
+        self._read_state = read
+        self._turns: dict[str, _Turn] = {}
+        self._items_by_id: dict[str, tuple[str, JsonObject]] = {}
+        """Each with the ID of the response that holds it."""
+        self._resolved_items: list[JsonObject] = []
+
+    async def resolve_items(self) -> list[JsonObject]:
+        """Return the whole conversation. It ends with one item for each item of the request."""
+        items, parent_id = self._own_items, self._parent_id
+        if not parent_id and not any(map(_is_reference, items)):
+            return items
+        while parent_id:
+            turn = await self._load_turn(parent_id)
+            if not turn.history:
+                raise _create_missing_response_error(parent_id, turn.cause)
+            self.source_ids[parent_id] = None
+            items = [*turn.history.input, *(turn.output or ()), *items]
+            parent_id = turn.history.parent_id
+        resolved, size_bytes = self._resolved_items, 0
+        # A later response may hold a copy of an item whose own response has expired.
+        for item in reversed(items):
+            resolved.append(await self._find_item(item["id"]) if _is_reference(item) else item)
+            size_bytes += len(msgspec.json.encode(resolved[-1]))
+            if size_bytes > MAX_BODY_BYTES or len(resolved) > MAX_MESSAGE_COUNT:
+                message = (
+                    f"The conversation exceeds {MAX_BODY_BYTES} bytes or {MAX_MESSAGE_COUNT} "
+                    "items. Start a new one."
+                )
+                raise create_invalid_request_error(message, "input", "context_length_exceeded")
+        resolved.reverse()
+        return resolved
+
+    def encode_history(self, wall_time: float, max_source_age_s: float) -> bytes:
+        """Return what a later turn needs besides this request's output."""
+        ages_s = [abs(wall_time - self._turns[each].created_at) for each in self.source_ids]
+        if len(ages_s) > MAX_SOURCE_COUNT or max(ages_s, default=0) > max_source_age_s:
+            return msgspec.json.encode(_History(self._resolved_items))
+        return msgspec.json.encode(_History(self._own_items, self._parent_id, (*self.source_ids,)))
+
+    async def _find_item(self, item_id: str) -> JsonObject:
+        if item_id not in self._items_by_id:
+            if not (response_id := parse_item_id(item_id)):
+                raise _create_missing_item_error(item_id, "is not an output item of a response")
+            turn = await self._load_turn(response_id)
+            if item_id not in self._items_by_id:
+                # After a stop button or a restart, a chatbot refers to text that was never stored.
+                if turn.output is None or not (empty_item := build_empty_item(item_id)):
+                    cause = turn.cause if turn.output is None else "has no such item"
+                    raise _create_missing_item_error(item_id, f"belongs to a response that {cause}")
+                self._items_by_id[item_id] = response_id, empty_item
+        source_id, item = self._items_by_id[item_id]
+        self.source_ids[source_id] = None
+        return item
+
+    async def _load_turn(self, response_id: str) -> _Turn:
+        if response_id in self._turns:
+            return self._turns[response_id]
+        if len(self._turns) >= MAX_READ_COUNT:
+            message = f"`input` refers to more than {MAX_READ_COUNT} unrelated responses."
+            raise create_invalid_request_error(message, "input")
+        self._add_turn(response_id, turn := await self._read_turn(response_id))
+        source_ids = turn.history.source_ids if turn.history else ()
+        unread_ids = [each for each in source_ids if each not in self._turns]
+        sources = await asyncio.gather(*map(self._read_turn, unread_ids), return_exceptions=True)
+        for source_id, source in zip(unread_ids, sources, strict=True):
+            if isinstance(source, BaseException):
+                raise source
+            self._add_turn(source_id, source)
+        return turn
+
+    def _add_turn(self, response_id: str, turn: _Turn) -> None:
+        self._turns[response_id] = turn
+        for item in (*(turn.output or ()), *(turn.history.input if turn.history else ())):
+            if "id" in item and not _is_reference(item):
+                self._items_by_id.setdefault(item["id"], (response_id, item))
+
+    async def _read_turn(self, response_id: str) -> _Turn:
+        try:
+            state = await self._read_state(response_id)
+        except RequestError as error:
+            if error.failure.status not in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
+                raise
+            return _Turn(None, _MISSING_CAUSES.get(error.failure.code, "does not exist"))
+        info = get_info(state)
+        if not info.is_stored:
+            return _Turn(None, _MISSING_CAUSES["request_deleted"])
+        if isinstance(state, RequestInfo):
+            return _Turn(None, "is still in progress", (), info.created_at)
+        if state.failure:
+            return _Turn(None, f"ended with `{state.failure.code}`", (), info.created_at)
+        history = msgspec.json.decode(state.history, type=_History) if state.history else None
+        output = (await render_outcome(state))["output"]
+        return _Turn(history, "was stored without its input", output, info.created_at)
+
+
+def _is_reference(item: JsonObject) -> bool:
+    return item.get("type") == "item_reference"
+
+
+def _normalize_item(item: JsonObject, index: int) -> JsonObject:
+    """A reference may omit its type. Another item loses its `id`, since it may have been edited."""
+    if _is_reference(item) or ("id" in item and "role" not in item and not item.get("type")):
+        item_id = validate_fields(item, _Reference, path=f"input[{index}]").id
+        return {"type": "item_reference", "id": item_id}
+    return {key: value for key, value in item.items() if key != "id"} if "id" in item else item
+
+
+def _create_missing_response_error(response_id: str, cause: str) -> RequestError:
+    message = (
+        f"The conversation needs the response {response_id!r}, which {cause}. "
+        "Send the earlier turns in `input`."
+    )
+    param = "previous_response_id"
+    return create_invalid_request_error(message, param, "previous_response_not_found")
+
+
+def _create_missing_item_error(item_id: str, cause: str) -> RequestError:
+    message = f"The item {item_id!r} {cause}. Send the item itself instead of a reference."
+    return RequestError(Failure(404, "item_not_found", message, "input"))

@@ -1,0 +1,101 @@
+"""Stored histories give the whole conversation for as long as its last turn is retained."""
+
+import json
+import random
+
+import pytest
+
+from hearthline.journal.records import HISTORY_MARGIN_FRACTION, Mode, Outcome, RequestInfo
+from hearthline.protocol.errors import RequestError
+from hearthline.router import failures
+from hearthline.router.api.responses.conversations import (
+    MAX_READ_COUNT,
+    MAX_SOURCE_COUNT,
+    Conversation,
+)
+from hearthline.router.api.responses.input_items import translate_item
+from tests.support.api import MODEL, USAGE, build_text_events
+
+RETENTION_S = 3600
+MARGIN_S = HISTORY_MARGIN_FRACTION * RETENTION_S
+
+
+class Responses:
+    """Outcomes that expire as early as the journal allows."""
+
+    def __init__(self):
+        self.outcomes, self.now, self.read_count = {}, 0.0, 0
+
+    async def read_state(self, response_id):
+        self.read_count += 1
+        if self.now > self.outcomes[response_id].finished_at + RETENTION_S + MARGIN_S:
+            raise RequestError(failures.EXPIRED)
+        return self.outcomes[response_id]
+
+    async def add_turn(self, parent_id, items):
+        """Return the ID, which is also the answer, and the texts that the engine gets."""
+        conversation = Conversation(parent_id, items, self.read_state)
+        texts = [translate_item(item, "")["content"] for item in await conversation.resolve_items()]
+        response_id = f"req_{len(self.outcomes)}"
+        self.outcomes[response_id] = Outcome(
+            RequestInfo(response_id, "tenant", MODEL, self.now, 800, Mode.BLOCKING),
+            attempt=1,
+            node_id="node",
+            finished_at=self.now,
+            events=build_text_events(response_id),
+            usage=json.dumps(USAGE).encode(),
+            history=conversation.encode_history(self.now, MARGIN_S),
+        )
+        return response_id, texts
+
+
+def build_question(text):
+    return {"role": "user", "content": text}
+
+
+def build_reference(response_id):
+    return {"type": "item_reference", "id": f"msg_{response_id}_1_0"}
+
+
+@pytest.mark.parametrize("reference_share", [0, 0.5, 1])
+@pytest.mark.parametrize("seed", range(5))
+async def test_random_conversation_is_whole_after_a_bounded_number_of_reads(seed, reference_share):
+    rng, responses = random.Random(seed), Responses()
+    turns = [(None, [], [], 0.0)]
+    for index in range(80):
+        responses.now += rng.choice([1] * 8 + [MARGIN_S - 1, RETENTION_S])
+        retained = [turn for turn in turns[-3:] if responses.now - turn[3] <= RETENTION_S]
+        parent_id, items, expected, _ = rng.choice(retained)
+        items, expected = [*items, build_question(f"q{index}")], [*expected, f"q{index}"]
+        responses.read_count = 0
+        request = (None, items) if rng.random() < reference_share else (parent_id, items[-1:])
+        response_id, texts = await responses.add_turn(*request)
+        assert texts == expected
+        assert responses.read_count <= MAX_SOURCE_COUNT + 1
+        items.append(build_reference(response_id))
+        turns.append((response_id, items, [*expected, response_id], responses.now))
+
+
+async def test_quick_turns_store_only_their_own_input():
+    responses, response_id = Responses(), None
+    for index in range(MAX_SOURCE_COUNT + 1):
+        response_id, _ = await responses.add_turn(response_id, [build_question(f"<{index}>")])
+    assert [each.history.count(b"<") for each in responses.outcomes.values()] == [1] * (index + 1)
+
+
+async def test_edited_copy_of_an_item_does_not_replace_it():
+    responses = Responses()
+    first_id, _ = await responses.add_turn(None, [build_question("a")])
+    edited = {"role": "assistant", "content": "edited", "id": build_reference(first_id)["id"]}
+    second_id, _ = await responses.add_turn(None, [edited])
+    _, texts = await responses.add_turn(second_id, [build_reference(first_id)])
+    assert texts == ["edited", second_id, first_id]
+
+
+async def test_reads_of_unrelated_responses_are_bounded():
+    responses = Responses()
+    for _ in range(2 * MAX_READ_COUNT):
+        await responses.add_turn(None, [build_question("a")])
+    with pytest.raises(RequestError, match="unrelated responses"):
+        await responses.add_turn(None, list(map(build_reference, responses.outcomes)))
+    assert responses.read_count == MAX_READ_COUNT

@@ -1,0 +1,150 @@
+"""Conversations through the Responses API, with real frameworks and a scripted engine."""
+
+import json
+import subprocess
+import threading
+
+import agents
+import openai
+import pytest
+
+from hearthline.testbed.fake_engine.config import MODEL
+from tests.e2e.test_node_sdk import SDK_DIRECTORY, requires_node_sdk
+from tests.support.api import build_chunk_fields
+from tests.support.cluster import start_cluster, use_mock_engine
+from tests.support.scripted_engine import Script, build_stream, serve_scripted_engine
+from tests.support.sdk import expect_error
+
+CITIES = ["Oslo", "Rome", "Lima"]
+
+
+@pytest.fixture(scope="module")
+def engine():
+    with serve_scripted_engine() as engine:
+        yield engine
+
+
+@pytest.fixture(scope="module")
+def cluster(engine, tmp_path_factory):
+    use_engine = use_mock_engine(engine.url, context_tokens=10**6, prefill_tokens_per_s=10**6)
+    directory = tmp_path_factory.mktemp("conversations")
+    with start_cluster(directory, "etcd", node_count=1, adjust_config=use_engine) as cluster:
+        yield cluster
+
+
+def set_replies(engine, *replies):
+    """Script the requests without a `fake_label`, which frameworks do not send."""
+    script = engine.scripts[None] = Script(replies)
+    return script
+
+
+def build_reply(*deltas, finish_reason="stop"):
+    return build_stream(*map(build_chunk_fields, deltas), build_chunk_fields({}, finish_reason))
+
+
+def script_weather_chat(engine):
+    """Each turn calls a tool and then answers. Return the script, and the expected messages."""
+    replies, messages = [], [{"role": "system", "content": "Be brief."}]
+    for city in CITIES:
+        function = {"name": "get_weather", "arguments": f'{{"city":"{city}"}}'}
+        calls = [{"id": f"call_{city}", "type": "function", "function": function}]
+        deltas = [{"reasoning": f"Think of {city}."}, {"content": "Wait."}, {"tool_calls": calls}]
+        replies += [
+            build_reply(*deltas, finish_reason="tool_calls"),
+            build_reply({"content": city}, {"content": " is sunny."}),
+        ]
+        reasoning = dict.fromkeys(["reasoning", "reasoning_content"], f"Think of {city}.")
+        messages += [
+            {"role": "user", "content": city},
+            {"role": "assistant", "content": "Wait.", "tool_calls": calls, **reasoning},
+            {"role": "tool", "tool_call_id": f"call_{city}", "content": f"sunny in {city}"},
+            {"role": "assistant", "content": f"{city} is sunny."},
+        ]
+    return set_replies(engine, *replies), messages[:-1]
+
+
+def create_response(client, items, **fields):
+    return client.responses.create(model=MODEL, input=items, **fields)
+
+
+def build_reference(item_id):
+    return {"type": "item_reference", "id": item_id}
+
+
+def get_last_contents(script):
+    return [message["content"] for message in script.requests[-1]["messages"]]
+
+
+@requires_node_sdk
+def test_vercel_chatbot_has_several_turns_with_tools(cluster, engine):
+    script, expected_messages = script_weather_chat(engine)
+    command = ["node", SDK_DIRECTORY / "chatbot.mjs", cluster.state_directory, *CITIES]
+    answers = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
+    assert answers == [f"{city} is sunny." for city in CITIES]
+    assert script.requests[-1]["messages"] == expected_messages
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+@pytest.mark.parametrize("uses_response_id", [False, True])
+async def test_agent_has_several_turns_with_tools(client, engine, uses_response_id, is_streamed):
+    @agents.function_tool
+    def get_weather(city: str) -> str:
+        return f"sunny in {city}"
+
+    script, expected_messages = script_weather_chat(engine)
+    agents.set_tracing_disabled(True)
+    async with openai.AsyncOpenAI(base_url=client.base_url, api_key=client.api_key) as sdk:
+        model, tools = (
+            agents.OpenAIResponsesModel(MODEL, sdk),
+            [get_weather, agents.WebSearchTool()],
+        )
+        agent = agents.Agent("weather", instructions="Be brief.", model=model, tools=tools)
+        items, response_id = [], None
+        for city in CITIES:
+            items.append({"role": "user", "content": city})
+            if is_streamed:
+                result = agents.Runner.run_streamed(agent, items, previous_response_id=response_id)
+                assert [event async for event in result.stream_events()]
+            else:
+                result = await agents.Runner.run(agent, items, previous_response_id=response_id)
+            assert result.final_output == f"{city} is sunny."
+            response_id = result.last_response_id if uses_response_id else None
+            items = [] if uses_response_id else result.to_input_list()
+    assert script.requests[-1]["messages"] == expected_messages
+
+
+@pytest.mark.parametrize("cause", ["deleted", "not stored", "other tenant"])
+def test_unavailable_response_cannot_be_continued_or_referred_to(cluster, client, engine, cause):
+    script = set_replies(engine, build_reply({"content": "secret"}))
+    first = create_response(client, "Hello", store=cause != "not stored")
+    if cause == "deleted":
+        client.responses.delete(first.id)
+    with cluster.create_client(1, tenant_index=cause == "other tenant") as second_client:
+        with expect_error(400, "previous_response_not_found"):
+            create_response(second_client, "More", previous_response_id=first.id)
+        with expect_error(404, "item_not_found"):
+            create_response(second_client, [build_reference(first.output[0].id)])
+    assert len(script.requests) == 1
+
+
+def test_chat_goes_on_after_a_stopped_answer(client, engine):
+    is_released = threading.Event()
+    reply = build_reply({"content": "Once"})
+    script = set_replies(engine, [*reply[:2], is_released.wait], reply)
+    with create_response(client, "Tell a story", stream=True) as stream:
+        response_id, item_id = next(stream).response.id, next(stream).item.id
+    client.responses.cancel(response_id)
+    is_released.set()
+    question = {"role": "user", "content": "Tell a story"}
+    create_response(client, [question, build_reference(item_id), question])
+    assert get_last_contents(script) == ["Tell a story", "", "Tell a story"]
+    with expect_error(400, "previous_response_not_found") as raised:
+        create_response(client, "More", previous_response_id=response_id)
+    assert "request_cancelled" in raised.value.message
+
+
+def test_references_cannot_exceed_the_size_of_a_body(client, engine):
+    set_replies(engine, build_reply({"content": "x" * 10_000}))
+    reference = build_reference(create_response(client, "Hello").output[0].id)
+    with expect_error(400, "context_length_exceeded"):
+        create_response(client, "", extra_body={"input": [reference] * 4000})
