@@ -19,3 +19,16 @@ file or from format 1 never replaces another, since nothing says which is later.
 
 The first repair of a corrupt entry made every router scan again, which takes seconds with 100,000 keys, during which it refuses
 requests. The log now names the entry instead.
+
+## Results
+
+`scripts/operations-benchmark registry`, four runs on real processes, on 32 cores at load averages of 30 to 90. Every stream completed.
+
+| First token at p99, ms | Run 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Empty registry | 21 | 45 | 20 | 32 |
+| 100,000 keys, and eight operators who never pause | 242 | 68 | 82 | 40 |
+| Their changes per second | 115 | 57 | 41 | 74 |
+
+Run 1 identified entries by tuples, which count toward the router's garbage collection. We suspect that, but did not confirm it: run 2 changed
+them to strings, and logged no collection. Run 3 overlapped the export's benchmark.

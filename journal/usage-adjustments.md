@@ -21,3 +21,14 @@ The delivery now has its own key, and the held value remains for the expiry.
 Batch numbers repeat after a restore, so an old cursor once deleted records unread. A cluster ID in the cursor would also refuse a cursor that
 the backup still covers. The cursor has a checksum of all earlier batches instead, with a one in a million chance of a false match.
 It stays an integer, so other exporters get the 409 unchanged. The cluster ID only warns an export that has no cursor.
+
+## The export's rate
+
+`scripts/operations-benchmark export`: one metro over a 30 ms link, one run each, on 32 shared cores. The load differs too much to rank the steps.
+
+| Version | Backlog | Load average | Records/s |
+|---|---|---|---|
+| Pages of 30,000, no search for the oldest batch in each | 1 million | 100 | 26,900 |
+| Pages of 100,000, sent while they are read | 26 million | 60 | 25,500 |
+| 32 batches in each read, not 8 | 2 million | 35 | 43,100 |
+| The same | 26 million | 50 | 32,800 |
