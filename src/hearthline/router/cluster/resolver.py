@@ -114,7 +114,12 @@ class Resolver:
                 if not self._readiness.is_stopping:
                     raise
         elif request := self._requests.by_id.get(query.request_id):
-            return await _query_owned_request(request, query, sink)
+            answer = await _query_owned_request(request, query, sink)
+            # If this fails, the caller asks again by ID.
+            with contextlib.suppress(StoreUnavailableError):
+                if answer.outcome and query.is_from_submitter:
+                    await self._settle_outcome(query, answer.outcome)
+                return answer
         raise OwnershipLostError
 
     async def _settle_outcome(self, query: Query, outcome: Outcome) -> None:

@@ -93,7 +93,7 @@ class Forwarder:
         if now - self._busy_since > _BUSY_MEMORY_S:
             self._busy, self._busy_since = set(), now
         failure: Failure | None = None
-        silence: Failure | None = None
+        unavailability: Failure | None = None
         refusing_metros: list[str] = []
         tried: list[RemoteRouter] = []
         for _ in range(MAX_CALL_COUNT):
@@ -109,8 +109,8 @@ class Forwarder:
                 return await self.owner.submit_keyed(submission)
             except RequestError as error:
                 failure = error.failure
-            if failure.code == failures.METRO_UNAVAILABLE.code:
-                silence = failure
+            if router and failure.code in _ROUTER_FAILURE_CODES:
+                unavailability = failures.describe_unavailable_metro(metro)
             if not self._may_try_again(submission, failure):
                 break
             if router:
@@ -121,10 +121,9 @@ class Forwarder:
                 refusing_metros.append(metro)
                 self._busy.add((metro, tenant, submission.model))
         assert failure
-        if silence and failure.status in _REFUSAL_STATUSES:
-            failure = (
-                silence  # A busy reply promises that nothing ran, and a silent router may have.
-            )
+        # A busy reply promises that nothing ran, and a silent router may have started the request.
+        if unavailability and failure.status in _REFUSAL_STATUSES:
+            failure = unavailability
         raise failures.create_client_error(failure, self._runtime.add_jitter)
 
     def _select_target(
