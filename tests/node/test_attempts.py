@@ -226,6 +226,9 @@ async def test_another_requests_long_prefill_is_not_a_stall(home):
     handle = home.router.start_attempt()
     home.engine.calls[0].emit_text()
     home.router.start_attempt(prompt_tokens=16_000, time_left_ms=40_000)
+    while len(home.engine.calls) < 2:
+        home.engine.calls[0].emit_text()
+        await sleep(0.01)
     await sleep(25)
     home.engine.calls[1].emit_text()
     await sleep(5)
