@@ -80,13 +80,11 @@ TARGET_LOOP_LAG_S = 0.03
 TARGET_COMMIT_LAG_S = 0.25
 """Admission limits the rate of work so that neither lag stays above its target."""
 LAG_GAIN_PER_S = 0.5
-"""Relative change of that limit per second, for each unit of ln(target / lag), up to 1."""
+"""Relative change of that limit per second, for each unit of ln(target / lag)."""
 MIN_WORK_RATE = 100
 """Work per second that no lag limits."""
-PARSING_WORK = 0.2
-"""The part of a small request's work that precedes admission."""
 BYTES_PER_WORK_UNIT = 32 << 10
-"""Parsing this many bytes is as much work as a small request, and so is committing them."""
+"""Parsing and committing this many bytes is as much work as a small request."""
 
 # The agent's prefill scheduler.
 

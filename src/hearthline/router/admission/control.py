@@ -16,7 +16,12 @@ from hearthline.router import failures
 from hearthline.router.admission.counters import MetroCounters
 from hearthline.router.admission.refusals import MIN_RETRY_AFTER_S
 from hearthline.router.admission.saturation import CommitLag, WorkLimiter
-from hearthline.router.admission.tickets import MIN_REQUEST_MEMORY_BYTES, Holdings, Ticket
+from hearthline.router.admission.tickets import (
+    MIN_REQUEST_MEMORY_BYTES,
+    Holdings,
+    Ticket,
+    compute_work,
+)
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.cost import get_spill_reserve_fraction
@@ -63,7 +68,7 @@ class AdmissionControl:
     def check_headers(
         self, tenant: str, byte_count: int, now: float, *, is_retry: bool = False
     ) -> Failure | None:
-        """Return a refusal that needs no body. Otherwise, charge the tenant for parsing it."""
+        """Return a refusal that needs no body. Otherwise, charge the tenant for the request."""
         if wait_s := self._counters.rate_limits.get_wait_s(tenant, now):
             return self._describe_rate_limit(wait_s)
         holdings = self._holdings
@@ -71,12 +76,8 @@ class AdmissionControl:
             return None  # Only the body shows whether this is more flex work, which waits instead.
         if is_retry and not self._has_room_for_retry(tenant, now):
             return self._add_retry_delay(failures.RETRY_REFUSED, tenant, now)
-        byte_work, weight = byte_count / parameters.BYTES_PER_WORK_UNIT, self._get_weight(tenant)
-        is_limited = self._limiter.is_limited(tenant, weight, now)
-        if is_limited or not holdings.starting_work.has_room(tenant, 1 + int(byte_work)):
-            return self._refuse_request(failures.ROUTER_BUSY, tenant, now)
-        self._limiter.record_work(tenant, parameters.PARSING_WORK + byte_work, weight, now)
-        return None
+        failure = self._charge_work(tenant, byte_count, now)
+        return failure and self._refuse_request(failure, tenant, now)
 
     def admit_request(
         self,
@@ -179,17 +180,26 @@ class AdmissionControl:
             return failures.FLEET_BUSY
         return check_context(token_count, pool.max_context_tokens) or pool
 
+    def _charge_work(self, tenant: str, byte_count: int, now: float) -> Failure | None:
+        work, weight = compute_work(byte_count), self._get_weight(tenant)
+        has_room = self._holdings.starting_work.has_room(tenant, work)
+        if self._limiter.is_limited(tenant, weight, now) or not has_room:
+            return failures.ROUTER_BUSY
+        self._limiter.record_work(tenant, work, weight, now)
+        return None
+
     def _check_interactive_load(
         self, pool: Pool, demand: Demand, byte_count: int, now: float
     ) -> Failure | None:
-        tenant, holdings, limiter = demand.tenant, self._holdings, self._limiter
+        tenant, holdings = demand.tenant, self._holdings
         if not holdings.memory.has_room(tenant, max(byte_count, MIN_REQUEST_MEMORY_BYTES)):
             return failures.ROUTER_BUSY
         if not self._sheds_load:
             return None
-        byte_work, weight = byte_count / parameters.BYTES_PER_WORK_UNIT, self._get_weight(tenant)
-        is_limited = limiter.is_limited(tenant, weight, now, prepaid_work=2 * (1 + byte_work))
-        if is_limited or not holdings.starting_work.has_room(tenant, 1 + int(byte_work)):
+        if not holdings.starting_work.has_room(tenant, compute_work(byte_count)):
+            return failures.ROUTER_BUSY
+        # `check_headers` has charged every other tenant.
+        if tenant in holdings.flex_memory.amounts and self._charge_work(tenant, byte_count, now):
             return failures.ROUTER_BUSY
         if holdings.search_throttle.is_throttled(demand, now):
             return failures.FLEET_BUSY
@@ -197,7 +207,6 @@ class AdmissionControl:
         if demand.is_above_share and not _can_spill(pool, now):
             self._full_models[tenant] = demand.model
             return failures.FLEET_BUSY
-        limiter.record_work(tenant, 1 - parameters.PARSING_WORK + byte_work, weight, now)
         return None
 
     def _is_above_share(

@@ -12,6 +12,7 @@ _IGNORED_WRITE_COUNT = 4
 _RATE_TIME_CONSTANT_S = 1.0
 _MAX_RATE_TO_UNUSED_RATIO = 4
 _UPDATE_INTERVAL_S = 0.01
+_NEGLIGIBLE_LAG_RATIO = 0.05
 _MAX_STEP_S = 0.25
 
 
@@ -66,15 +67,14 @@ class WorkLimiter:
         self._mean_weight = 1.0
         self._updated_at = -math.inf
 
-    def is_limited(self, tenant: str, weight: float, now: float, prepaid_work: float = 0.0) -> bool:
-        """`prepaid_work` has been recorded for the same request, and does not count."""
+    def is_limited(self, tenant: str, weight: float, now: float) -> bool:
         if now >= self._updated_at + _UPDATE_INTERVAL_S:
             self._update_limit(now)
         if self._limit == math.inf:
             return False
-        unused_rate = self._limit - self._total_rate.get_value(now) + prepaid_work
+        unused_rate = self._limit - self._total_rate.get_value(now)
         max_rate = _MAX_RATE_TO_UNUSED_RATIO * unused_rate * weight / self._mean_weight
-        return self._rates.get_value(tenant, now) - prepaid_work >= max_rate
+        return self._rates.get_value(tenant, now) >= max_rate
 
     def record_work(self, tenant: str, work: float, weight: float, now: float) -> None:
         self._rates.add_amount(tenant, work, now)
@@ -83,13 +83,13 @@ class WorkLimiter:
 
     def _update_limit(self, now: float) -> None:
         step_s, self._updated_at = min(now - self._updated_at, _MAX_STEP_S), now
-        error = -math.log(max(self._get_lag_ratio(now), 1 / math.e))
+        error = -math.log(max(self._get_lag_ratio(now), _NEGLIGIBLE_LAG_RATIO))
         if error >= 0 and self._limit == math.inf:
             return
-        # The limit that would just admit the present rate, if one tenant sent all of it.
-        reached_limit = self._total_rate.get_value(now) * (1 + 1 / _MAX_RATE_TO_UNUSED_RATIO)
-        limit = reached_limit if self._limit == math.inf else self._limit
+        # From this limit, a short stall refuses nothing and lasting lag soon has an effect.
+        distant_limit = 2 * self._total_rate.get_value(now)
+        limit = min(self._limit, distant_limit) if error < 0 else self._limit
         limit *= math.exp(parameters.LAG_GAIN_PER_S * error * step_s)
         # Little work does not saturate a core, so refusing some would not reduce the lag.
         limit = max(limit, parameters.MIN_WORK_RATE)
-        self._limit = math.inf if limit > 2 * reached_limit and error > 0 else limit
+        self._limit = math.inf if limit > distant_limit and error > 0 else limit

@@ -18,8 +18,13 @@ MAX_MEMORY_BYTES = 1000 << 20
 """For the prompts of interactive requests. Flex requests have the same again."""
 MIN_REQUEST_MEMORY_BYTES = 50 << 10
 """A smaller request counts as this, which limits a router to 20,480 of each kind."""
-MAX_STARTING_WORK = 1000
+MAX_STARTING_WORK = 800
 """For requests that are admitted and not yet committed, in small requests."""
+
+
+def compute_work(byte_count: int) -> int:
+    """Return the work that a request causes the router and the journal, in small requests."""
+    return 1 + byte_count // parameters.BYTES_PER_WORK_UNIT
 
 
 class Holdings:
@@ -62,7 +67,7 @@ class Ticket:
         self._starting_work = 0
         self._flex_gpu_s = 0.0
         if demand.priority is Priority.NEW:
-            self._starting_work = 1 + byte_count // parameters.BYTES_PER_WORK_UNIT
+            self._starting_work = compute_work(byte_count)
             holdings.starting_work.add_amount(demand.tenant, self._starting_work)
         elif demand.priority is Priority.FLEX and pool.reference.slot_count:
             self._flex_gpu_s = estimate_gpu_s(pool, demand.prompt.token_count)
