@@ -83,6 +83,9 @@ LAG_GAIN_PER_S = 0.5
 """Relative change of that limit per second, for each unit of ln(target / lag)."""
 MIN_WORK_RATE = 100
 """Work per second that no lag limits."""
+MAX_STARTING_WORK = 450
+LAGGING_STARTING_WORK = 180
+"""Limit on work between admission and commit, without and with lag. One tenant can take half."""
 BYTES_PER_WORK_UNIT = 32 << 10
 """Parsing and committing this many bytes is as much work as a small request."""
 

@@ -24,7 +24,7 @@ from hearthline.router.admission.tickets import (
 )
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.pools import Pool
-from hearthline.router.placement.cost import get_spill_reserve_fraction
+from hearthline.router.placement.cost import SPILL_RESERVE_FACTOR
 from hearthline.router.placement.demand import Demand, compute_deadline_s, get_flex_deadline_s
 
 _CERTAIN_OVERFLOW_RATIO = 2
@@ -180,9 +180,15 @@ class AdmissionControl:
             return failures.FLEET_BUSY
         return check_context(token_count, pool.max_context_tokens) or pool
 
+    def _can_start_work(self, tenant: str, work: int) -> bool:
+        """A rate limit follows the lag within a second. This one bounds the lag at once."""
+        if self._limiter.is_active:
+            work += parameters.MAX_STARTING_WORK - parameters.LAGGING_STARTING_WORK
+        return self._holdings.starting_work.has_room(tenant, work)
+
     def _charge_work(self, tenant: str, byte_count: int, now: float) -> Failure | None:
         work, weight = compute_work(byte_count), self._get_weight(tenant)
-        has_room = self._holdings.starting_work.has_room(tenant, work)
+        has_room = self._can_start_work(tenant, work)
         if self._limiter.is_limited(tenant, weight, now) or not has_room:
             return failures.ROUTER_BUSY
         self._limiter.record_work(tenant, work, weight, now)
@@ -196,7 +202,7 @@ class AdmissionControl:
             return failures.ROUTER_BUSY
         if not self._sheds_load:
             return None
-        if not holdings.starting_work.has_room(tenant, compute_work(byte_count)):
+        if not self._can_start_work(tenant, compute_work(byte_count)):
             return failures.ROUTER_BUSY
         # `check_headers` has charged every other tenant.
         if tenant in holdings.flex_memory.amounts and self._charge_work(tenant, byte_count, now):
@@ -264,4 +270,5 @@ class AdmissionControl:
 
 
 def _can_spill(pool: Pool, now: float) -> bool:
-    return pool.neighbours.get_occupancy(now) < 1 - get_spill_reserve_fraction()
+    reserve_fraction = SPILL_RESERVE_FACTOR * parameters.MAX_SLOT_RESERVE_FRACTION
+    return pool.neighbours.get_occupancy(now) < 1 - reserve_fraction

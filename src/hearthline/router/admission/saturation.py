@@ -67,6 +67,10 @@ class WorkLimiter:
         self._mean_weight = 1.0
         self._updated_at = -math.inf
 
+    @property
+    def is_active(self) -> bool:
+        return self._limit < math.inf
+
     def is_limited(self, tenant: str, weight: float, now: float) -> bool:
         if now >= self._updated_at + _UPDATE_INTERVAL_S:
             self._update_limit(now)

@@ -18,8 +18,6 @@ MAX_MEMORY_BYTES = 1000 << 20
 """For the prompts of interactive requests. Flex requests have the same again."""
 MIN_REQUEST_MEMORY_BYTES = 50 << 10
 """A smaller request counts as this, which limits a router to 20,480 of each kind."""
-MAX_STARTING_WORK = 800
-"""For requests that are admitted and not yet committed, in small requests."""
 
 
 def compute_work(byte_count: int) -> int:
@@ -32,7 +30,7 @@ class Holdings:
         self.get_time = get_time
         self.memory = SharedBudget(MAX_MEMORY_BYTES)
         self.flex_memory = SharedBudget(MAX_MEMORY_BYTES)
-        self.starting_work = SharedBudget(MAX_STARTING_WORK)
+        self.starting_work = SharedBudget(parameters.MAX_STARTING_WORK)
         self.flex_backlogs: dict[tuple[str, str], FlexBacklog] = {}
         """By tenant and model."""
         self.commit_turns = CommitTurns()

@@ -15,13 +15,11 @@ from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.fleet.pools import Pool, predict_prefill_s
 from hearthline.router.placement.demand import Demand
 
+SPILL_RESERVE_FACTOR = 2
+"""Work leaves this multiple of the largest reserves in another metro, whose tenants come first."""
+
 _MAX_EXPONENT = 50.0
 _get_rank = operator.itemgetter(0)
-
-
-def get_spill_reserve_fraction() -> float:
-    """Return the reserve that work leaves in another metro, whose own tenants come first."""
-    return 2 * parameters.MAX_RESERVE_FRACTION
 
 
 class CostModel:
@@ -91,10 +89,11 @@ class CostModel:
 
     def compute_reserve(self, gpu: Gpu) -> tuple[int, bool]:
         """Return the slots to leave free on `gpu`, and whether its prefill time is reserved."""
-        gpu_fraction = slot_fraction = get_spill_reserve_fraction()
-        if gpu.node.is_local:
-            gpu_fraction = self._reserve_fraction
-            slot_fraction = min(gpu_fraction, parameters.MAX_SLOT_RESERVE_FRACTION)
+        gpu_fraction = self._reserve_fraction
+        slot_fraction = min(gpu_fraction, parameters.MAX_SLOT_RESERVE_FRACTION)
+        if not gpu.node.is_local:
+            gpu_fraction = SPILL_RESERVE_FACTOR * parameters.MAX_RESERVE_FRACTION
+            slot_fraction = SPILL_RESERVE_FACTOR * parameters.MAX_SLOT_RESERVE_FRACTION
         kept_slots = math.ceil(slot_fraction * gpu.state.allowed_slots - gpu.reserve_rank)
         return max(0, kept_slots), gpu.reserve_rank < gpu_fraction
 
