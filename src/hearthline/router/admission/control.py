@@ -14,7 +14,7 @@ from hearthline.protocol.messages import Priority
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.counters import MetroCounters
-from hearthline.router.admission.refusals import MIN_RETRY_AFTER_S
+from hearthline.router.admission.refusals import MAX_RETRY_AFTER_S, MIN_RETRY_AFTER_S
 from hearthline.router.admission.saturation import CommitLag, WorkLimiter
 from hearthline.router.admission.tickets import (
     MIN_REQUEST_MEMORY_BYTES,
@@ -122,8 +122,12 @@ class AdmissionControl:
             waited_s=waited_s,
             backlog_wait_s=backlog_wait_s,
         )
-        check_load = self._check_flex_load if is_flex else self._check_interactive_load
-        if failure := check_load(pool, demand, byte_count, now):
+        if is_flex:
+            if failure := self._check_flex_load(pool, demand, byte_count, now):
+                return replace(failure, retry_after_ms=self._draw_delay_ms(MAX_RETRY_AFTER_S))
+        elif failure := self._check_interactive_load(
+            pool, demand, byte_count, is_rate_counted, now
+        ):
             return self._refuse_request(failure, tenant, now)
         if not is_rate_counted:
             rate_limits.record_request(tenant, now)
@@ -144,9 +148,6 @@ class AdmissionControl:
             if wait_s := rate_limits.get_wait_s(tenant, now):
                 raise RequestError(self._describe_rate_limit(wait_s))
             rate_limits.record_request(tenant, now)
-        self._limiter.record_work(
-            tenant, 1 - parameters.PARSING_WORK, self._get_weight(tenant), now
-        )
         memory.add_amount(tenant, byte_count)
         try:
             yield
@@ -195,7 +196,7 @@ class AdmissionControl:
         return None
 
     def _check_interactive_load(
-        self, pool: Pool, demand: Demand, byte_count: int, now: float
+        self, pool: Pool, demand: Demand, byte_count: int, is_forwarded: bool, now: float
     ) -> Failure | None:
         tenant, holdings = demand.tenant, self._holdings
         if not holdings.memory.has_room(tenant, max(byte_count, MIN_REQUEST_MEMORY_BYTES)):
@@ -204,8 +205,8 @@ class AdmissionControl:
             return None
         if not self._can_start_work(tenant, compute_work(byte_count)):
             return failures.ROUTER_BUSY
-        # `check_headers` has charged every other tenant.
-        if tenant in holdings.flex_memory.amounts and self._charge_work(tenant, byte_count, now):
+        is_charged = not is_forwarded and tenant not in holdings.flex_memory.amounts
+        if not is_charged and self._charge_work(tenant, byte_count, now):
             return failures.ROUTER_BUSY
         if holdings.search_throttle.is_throttled(demand, now):
             return failures.FLEET_BUSY
@@ -260,9 +261,12 @@ class AdmissionControl:
         return self._add_retry_delay(failure, tenant, now)
 
     def _add_retry_delay(self, failure: Failure, tenant: str, now: float) -> Failure:
-        """SDKs obey the delay exactly, so it carries the jitter."""
         delay_s = self._holdings.refusals.get_retry_after_s(tenant, now)
-        return replace(failure, retry_after_ms=round(1000 * delay_s * (0.5 + self._rng.random())))
+        return replace(failure, retry_after_ms=self._draw_delay_ms(delay_s))
+
+    def _draw_delay_ms(self, mean_s: float) -> int:
+        """SDKs obey the delay exactly, so it carries the jitter."""
+        return round(1000 * mean_s * (0.5 + self._rng.random()))
 
     def _describe_rate_limit(self, wait_s: float) -> Failure:
         delay_s = max(wait_s, MIN_RETRY_AFTER_S / 2) + MIN_RETRY_AFTER_S * self._rng.random()
