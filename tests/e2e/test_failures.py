@@ -1,5 +1,6 @@
 """What customers see when a home loses power or a router stops."""
 
+import asyncio
 import contextlib
 import os
 import signal
@@ -8,10 +9,11 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import agents
 import openai
 import pytest
 
-from hearthline.client import Client, Reconnect, Restart
+from hearthline.client import AsyncResumingHttpClient, Client, Reconnect, Restart
 from hearthline.router.config import RouterConfig
 from tests.support.cluster import override_config
 from tests.support.sdk import (
@@ -137,6 +139,28 @@ def test_blocking_call_of_the_wrapper_survives_a_router_kill(cluster, wrapper, f
         completion = call.result()
     assert_single_run(completion.choices[0].message.content, 150)
     assert completion.hearthline == {"attempt": 1}
+
+
+async def test_agent_framework_does_not_notice_a_router_kill(cluster, first_router):
+    base_urls = [f"{router.url}/v1" for router in cluster.description.routers]
+    api_key, http_client = cluster.description.api_keys[0], AsyncResumingHttpClient(base_urls)
+    agents.set_tracing_disabled(True)
+    async with openai.AsyncOpenAI(
+        base_url=base_urls[0], api_key=api_key, http_client=http_client
+    ) as sdk:
+        agent = agents.Agent(
+            "writer",
+            model=agents.OpenAIResponsesModel(cluster.description.model, sdk),
+            model_settings=agents.ModelSettings(extra_body={"fake_output_tokens": 150}),
+        )
+        result, deltas = agents.Runner.run_streamed(agent, "Hello"), []
+        async for event in result.stream_events():
+            if event.type == "raw_response_event" and event.data.type.endswith("text.delta"):
+                deltas.append(event.data.delta)
+                if len(deltas) == 1:
+                    await asyncio.to_thread(cluster.kill_member, "router", first_router.id)
+    assert_single_run(result.final_output, 150)
+    assert "".join(deltas) == result.final_output
 
 
 def test_sigterm_drains_without_cutting_a_stream(client, other_client, first_router):

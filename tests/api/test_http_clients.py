@@ -1,0 +1,131 @@
+"""The resuming HTTP clients, on the real API with a scripted service and a faulty connection."""
+
+import asyncio
+import random
+
+import httpx2
+import openai
+import pytest
+
+from hearthline.client import AsyncResumingHttpClient, ResumingHttpClient, calls
+from hearthline.protocol.errors import RequestError
+from hearthline.router import failures
+from tests.support.api import API_KEY, MESSAGES, MODEL, REQUEST_ID, build_chunk, build_text_events
+
+HEADERS = {"Authorization": f"Bearer {API_KEY}"}
+BODIES = {
+    "chat/completions": {"messages": MESSAGES, "stream_options": {"include_usage": True}},
+    "responses": {"input": "Hello"},
+}
+BASE_URLS = ["http://127.0.0.1:1/v1", "http://127.0.0.1:2/v1"]
+"""For mock transports, which open no socket."""
+
+
+@pytest.fixture(autouse=True)
+def short_backoff(monkeypatch):
+    monkeypatch.setattr(calls, "_MAX_RETRY_DELAY_S", 0.001)
+
+
+class CutStream(httpx2.SyncByteStream, httpx2.AsyncByteStream):
+    """Delivers `body` in random pieces, and often ends early, with or without an error."""
+
+    def __init__(self, body, rng):
+        self._body, self._rng = body, rng
+
+    def __iter__(self):
+        rng, body = self._rng, self._body
+        end = rng.choice([len(body), *rng.choices(range(len(body) + 1), k=3)])
+        middle = rng.randint(0, end)
+        yield from (body[:middle], body[middle:end])
+        if rng.random() < 0.5:
+            raise httpx2.ReadError("connection reset")
+
+    async def __aiter__(self):
+        for data in self:
+            yield data
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+@pytest.mark.parametrize("path", BODIES)
+async def test_stream_that_is_cut_anywhere_equals_the_whole_one(port, service, path, is_async):
+    first = build_chunk({"role": "assistant", "content": "é"}, logprobs={"content": []})
+    first = type(first)(first.json.replace(b": ", b":"))
+    service.events = [first, *build_text_events("data: ", "\n\n", "😀")]
+    url, rng = f"http://127.0.0.1:{port}/v1/{path}", random.Random(1)
+    options = {"json": {"model": MODEL, "stream": True, **BODIES[path]}, "headers": HEADERS}
+    loop = asyncio.get_running_loop()
+    async with httpx2.AsyncClient() as plain:
+
+        async def relay_request(request):
+            response = await plain.send(request)
+            stream = CutStream(response.content, rng)
+            return httpx2.Response(200, headers=response.headers, stream=stream)
+
+        def relay_from_thread(request):
+            return asyncio.run_coroutine_threadsafe(relay_request(request), loop).result()
+
+        expected = (await plain.post(url, **options)).content
+        async_client = AsyncResumingHttpClient(transport=httpx2.MockTransport(relay_request))
+        sync_client = ResumingHttpClient(transport=httpx2.MockTransport(relay_from_thread))
+        for _ in range(40):
+            if is_async:
+                response = await async_client.post(url, **options)
+            else:
+                response = await asyncio.to_thread(sync_client.post, url, **options)
+            assert response.content in (expected, expected.removesuffix(b"data: [DONE]\n\n"))
+    assert len(service.submissions) == 41
+
+
+async def test_restart_after_output_is_an_error_for_the_end_user(sdk, service):
+    service.interruption = RequestError(failures.describe_abandonment(REQUEST_ID, 1, 2))
+    async with sdk.with_options(http_client=AsyncResumingHttpClient()) as client:
+        stream = await client.chat.completions.create(model=MODEL, messages=MESSAGES, stream=True)
+        with pytest.raises(openai.APIError, match="This answer is incomplete") as raised:
+            async for _ in stream:
+                pass
+    assert (raised.value.code, len(service.sinks)) == ("attempt_abandoned", 1)
+
+
+def call_mock(replies, expected_error, base_url=BASE_URLS[0], **options):
+    """Return the requests that one call makes, with the SDK's default retries."""
+    requests = []
+
+    def handle_request(request):
+        reply = replies[min(len(requests), len(replies) - 1)]
+        requests.append(request)
+        if isinstance(reply, Exception):
+            raise reply
+        error = {"is_transient": reply != 400}
+        return httpx2.Response(reply, json={"error": error}, headers={"retry-after-ms": "1"})
+
+    transport = httpx2.MockTransport(handle_request)
+    http_client = ResumingHttpClient(BASE_URLS, recovery_timeout_s=0.2, transport=transport)
+    sdk = openai.OpenAI(base_url=base_url, api_key=API_KEY, http_client=http_client, **options)
+    with sdk, pytest.raises(expected_error):
+        sdk.chat.completions.create(model=MODEL, messages=MESSAGES)
+    return requests
+
+
+@pytest.mark.parametrize(
+    ("last_reply", "expected_error"),
+    [
+        (httpx2.ConnectError("refused"), openai.APIConnectionError),
+        (503, openai.InternalServerError),
+        (429, openai.RateLimitError),
+    ],
+)
+def test_call_that_may_be_accepted_never_gets_a_second_key(last_reply, expected_error):
+    requests = call_mock([httpx2.ReadError("reset"), last_reply], expected_error)
+    assert len({request.headers["Idempotency-Key"] for request in requests}) == 1
+    assert [request.headers["Host"] for request in requests[:2]] == ["127.0.0.1:1", "127.0.0.1:2"]
+
+
+def test_callers_timeout_and_max_retries_apply():
+    timeout = httpx2.ReadTimeout("timed out")
+    assert len(call_mock([timeout], openai.APITimeoutError, timeout=5)) == 1
+    assert len(call_mock([429], openai.RateLimitError, max_retries=4)) == 5
+
+
+def test_call_to_an_unlisted_server_is_never_sent_to_a_router():
+    requests = call_mock([503, 400], openai.BadRequestError, base_url="http://127.0.0.1:3/v1")
+    assert [request.url.port for request in requests] == [3, 3]
