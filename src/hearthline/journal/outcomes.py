@@ -114,7 +114,7 @@ class OutcomeStore:
         return build_corrupt_outcome(build_unknown_info(request_id, tenant))
 
     async def record_delivery(self, outcome: Outcome, wall_time: float) -> bool:
-        """Bill the adjustment of `outcome`, exactly once. Return False if the outcome has expired.
+        """Bill the adjustment of `outcome`, exactly once. Return False if the outcome is gone.
 
         The record gets `wall_time`, because the outcome's time may be in a closed billing period.
         """
@@ -141,7 +141,7 @@ class OutcomeStore:
         await self._rewrite_outcome(outcome.info, lambda each, _: (_build_tombstone(each), []))
 
     async def _rewrite_outcome(self, info: RequestInfo, modify: _Modify) -> bool:
-        """Commit the result of the idempotent `modify`. Return False if there is no outcome."""
+        """Commit the result of the idempotent `modify`. Return False if it is absent or erased."""
         pending_key = keys.PENDING_USAGE + info.request_id.encode()
         read = _select_outcome(info.request_id, info.tenant, [pending_key])
         async with self._pack_locks.setdefault(packs.get_pack_key(info.request_id), asyncio.Lock()):
@@ -153,7 +153,7 @@ class OutcomeStore:
                 before = decode_entry(stored, Outcome) or build_corrupt_outcome(info)
                 after, puts = modify(before, decode_entry(entry, PendingUsage) if entry else None)
                 if after == before:
-                    return True
+                    return not before.is_deleted
                 if (await self._store.transact(_plan_rewrite(result, after, puts))).is_applied:
                     return True
         raise StoreUnavailableError(f"{_MAX_CONFLICT_COUNT} other rewrites of a pack came first")

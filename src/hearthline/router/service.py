@@ -19,11 +19,14 @@ from hearthline.router.cluster.queries import Operation, Query
 from hearthline.router.cluster.resolver import Resolver
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
-from hearthline.router.requests.idempotency import KeyLookups, hash_idempotency_key
+from hearthline.router.requests.idempotency import KeyLookup, LookupBudget, hash_idempotency_key
 from hearthline.router.requests.interfaces import Cursor, RequestHandle, Sink, Submission
 from hearthline.router.requests.outcomes import was_refused
 from hearthline.router.requests.readers import Stream, find_cursor_conflict
 from hearthline.router.requests.table import RequestTable
+
+_MIN_OUTAGE_S = 0.5
+_OUTAGE_RETRY_RANGE_S = (2.0, 3.0)
 
 
 class RouterService:
@@ -44,9 +47,10 @@ class RouterService:
         self._readiness = dependencies.readiness
         self._membership = dependencies.membership
         self._admission = dependencies.admission
+        self._journal = dependencies.journal
         self._fleet = dependencies.fleet
         self._metrics = dependencies.metrics
-        self._key_lookups = KeyLookups(dependencies.runtime, dependencies.journal)
+        self._lookup_budget = LookupBudget(dependencies.runtime)
         self._tenants = tenants
         self._requests = requests
         self._resolver = resolver
@@ -89,7 +93,7 @@ class RouterService:
             failure := self._admission.check_headers(tenant, byte_count, now, is_retry=is_retry)
         ):
             return None
-        if is_keyed and self._key_lookups.take_reading_budget(byte_count):
+        if is_keyed and self._lookup_budget.take_reading_budget(byte_count):
             return None  # It may repeat an accepted request, which only its body can show.
         self._metrics.refusals.labels(failure.code).inc()
         return failure
@@ -112,23 +116,42 @@ class RouterService:
         self.submitted_at, key = submission.received_at, submission.idempotency_key
         idempotency_hash = b"" if key is None else hash_idempotency_key(submission.tenant, key)
         request = self._requests.submit_request(submission, idempotency_hash, conditions)
-        if isinstance(request, OwnedRequest):
-            try:
-                if not (failure := await request.answer):
-                    return _Handle(self, request.info, request.info, request)
-            except asyncio.CancelledError:
+        lookup = None
+        if key is not None and (
+            isinstance(request, OwnedRequest) or self._lookup_budget.take_budget()
+        ):
+            lookup = KeyLookup(
+                self._runtime, self._journal, idempotency_hash, submission.received_at
+            )
+        try:
+            if not isinstance(request, OwnedRequest):
+                failure = request
+            elif refusal := await request.answer:
+                failure = refusal
+            else:
+                return _Handle(self, request.info, request.info, request)
+            failure = self._readiness.classify_refusal(failure)
+            found = await lookup.resolve_refusal(failure) if lookup else failure
+        except asyncio.CancelledError:
+            if isinstance(request, OwnedRequest):
                 request.abandon()
-                raise
-            may_be_repeat = key is not None
-        else:
-            failure, may_be_repeat = request, key is not None and self._key_lookups.take_budget()
-        failure = self._readiness.classify_refusal(failure)
-        if may_be_repeat:
-            found = await self._key_lookups.resolve_refusal(submission, idempotency_hash, failure)
-            if isinstance(found, IdempotencyClaim):
-                return await self.open_repeat(submission, found)
-            failure = found
-        raise self._create_refusal(failure)
+            raise
+        finally:
+            if lookup:
+                lookup.cancel()
+        if isinstance(found, IdempotencyClaim):
+            return await self.open_repeat(submission, found)
+        raise self._create_refusal(self._delay_retry(found))
+
+    def _delay_retry(self, failure: Failure) -> Failure:
+        """While no home answers, the SDKs' two quick retries would both fall into the outage."""
+        if failure.code != failures.FLEET_BUSY.code or not self._fleet.nodes:
+            return failure
+        heard_after = self._runtime.get_time() - _MIN_OUTAGE_S
+        if any(node.gpus[0].state_at > heard_after for node in self._fleet.nodes.values()):
+            return failure
+        delay_ms = round(1000 * self._runtime.rng.uniform(*_OUTAGE_RETRY_RANGE_S))
+        return replace(failure, retry_after_ms=max(delay_ms, failure.retry_after_ms or 0))
 
     async def open_repeat(self, submission: Submission, claim: IdempotencyClaim) -> RequestHandle:
         if claim.body_hash != submission.body_hash:

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import math
 from http import HTTPStatus
 
 from hearthline.journal.records import IdempotencyClaim
@@ -11,7 +12,6 @@ from hearthline.protocol.errors import Failure
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.rate_limits import TokenBucket
-from hearthline.router.requests.interfaces import Submission
 from hearthline.runtime import Runtime
 
 MAX_LOOKUPS_PER_S = 50
@@ -20,8 +20,10 @@ MAX_LOOKUPS_PER_S = 50
 _LOOKUP_BURST = 200
 _MAX_READ_BYTES_PER_S = 1 << 20
 """Of the bodies of keyed requests that their headers alone would have refused."""
+_LEAD_S = 0.3
+"""A lookup starts this long before a busy reply is due, even if the search is still running."""
 _MIN_TIMEOUT_S = 0.1
-"""A search that leaves a lookup less time than this does not show that the journal is down."""
+"""Only a stall of the router leaves a lookup less time than this."""
 _ROUTER_FAILURES = (failures.ROUTER_STALLED, failures.NOT_READY, failures.DRAINING)
 """They send the client to another router, so they are due as soon as a busy reply."""
 
@@ -30,10 +32,9 @@ def hash_idempotency_key(tenant: str, key: str) -> bytes:
     return hashlib.sha256(f"{tenant}\n{key}".encode(errors="surrogatepass")).digest()
 
 
-class KeyLookups:
-    def __init__(self, runtime: Runtime, journal: RequestJournal) -> None:
+class LookupBudget:
+    def __init__(self, runtime: Runtime) -> None:
         self._get_time = runtime.get_time
-        self._journal = journal
         self._budget = TokenBucket()
         self._reading_budget = TokenBucket()
 
@@ -44,20 +45,53 @@ class KeyLookups:
     def take_budget(self) -> bool:
         return self._budget.take_token(MAX_LOOKUPS_PER_S, _LOOKUP_BURST, self._get_time())
 
-    async def resolve_refusal(
-        self, submission: Submission, idempotency_hash: bytes, failure: Failure
-    ) -> IdempotencyClaim | Failure:
+
+class KeyLookup:
+    """Most requests are accepted before its read starts. The caller must call `cancel`."""
+
+    def __init__(
+        self, runtime: Runtime, journal: RequestJournal, idempotency_hash: bytes, received_at: float
+    ) -> None:
+        self._get_time = runtime.get_time
+        self._journal = journal
+        self._idempotency_hash = idempotency_hash
+        self._refuse_at = received_at + TARGET_FIRST_TOKEN_S
+        self._started_at = math.inf
+        self._task: asyncio.Task[IdempotencyClaim | Failure | None] | None = None
+        delay_s = self._refuse_at - _LEAD_S - runtime.get_time()
+        self._timer = asyncio.get_running_loop().call_later(delay_s, self._start_read)
+
+    def cancel(self) -> None:
+        self._timer.cancel()
+        if self._task:
+            self._task.cancel()
+            self._task = None
+
+    async def resolve_refusal(self, failure: Failure) -> IdempotencyClaim | Failure:
         """Return the key's claim, or the failure to report."""
         if failure in (failures.JOURNAL_UNAVAILABLE, failures.KEY_RELEASED):
             return failure
-        is_busy = failure.status == HTTPStatus.TOO_MANY_REQUESTS
-        time_left_s = submission.received_at + TARGET_FIRST_TOKEN_S - self._get_time()
+        if failure is failures.KEY_EXPIRED:
+            self.cancel()  # The creation has found a claim that an earlier read may have missed.
+        task, is_busy = self._start_read(), failure.status == HTTPStatus.TOO_MANY_REQUESTS
         is_urgent = is_busy or failure in _ROUTER_FAILURES
+        await asyncio.wait(
+            [task], timeout=self._refuse_at - self._get_time() if is_urgent else None
+        )
+        if task.done():
+            return task.result() or failure
+        if not is_busy:
+            return failure
+        had_time = self._refuse_at - self._started_at >= _MIN_TIMEOUT_S
+        return failures.JOURNAL_UNAVAILABLE if had_time else failures.ROUTER_STALLED
+
+    def _start_read(self) -> asyncio.Task[IdempotencyClaim | Failure | None]:
+        if not self._task:
+            self._started_at, self._task = self._get_time(), asyncio.create_task(self._read_claim())
+        return self._task
+
+    async def _read_claim(self) -> IdempotencyClaim | Failure | None:
         try:
-            async with asyncio.timeout(max(time_left_s, _MIN_TIMEOUT_S) if is_urgent else None):
-                claim = await self._journal.read_claim(idempotency_hash)
-        except TimeoutError:
-            return failures.JOURNAL_UNAVAILABLE if is_busy else failure
+            return await self._journal.read_claim(self._idempotency_hash)
         except StoreUnavailableError:
             return failures.JOURNAL_UNAVAILABLE
-        return claim or failure
