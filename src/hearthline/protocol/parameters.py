@@ -19,7 +19,7 @@ MIN_INFLOW_FRACTION = 0.15
 """A GPU's inflow is priced as at least this fraction of its prefill rate."""
 OCCUPANCY_WEIGHT = 0.15
 """Weight of the square of the GPU's occupancy, including the request."""
-LATENCY_WEIGHT = 0.1
+LATENCY_WEIGHT = 0.075
 """Cost of each second until the first token."""
 DURATION_WEIGHT = 0.1
 """Cost of each second of streaming during a reclaim, and for each recent cut of the home."""
