@@ -160,3 +160,10 @@ async def test_unstored_text_is_erased_a_minute_after_its_delivery(journal, stor
     entries = await read_all_entries(store)
     assert [entry.key for entry in entries if b"private" in entry.value] == []
     assert (await read_usage(store))[0] == [ending[1]]
+
+
+async def test_delivery_that_loses_a_race_with_a_delete_is_refused(store):
+    journal = create_journal(store)
+    outcome = await finish_undelivered(journal, build_work("r0"))
+    await journal.erase_outcome(outcome)
+    assert not await journal.record_delivery(outcome, 300.0)
