@@ -28,7 +28,7 @@ from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.events import Completed
 from hearthline.runtime import Runtime
 
-EXAMINATION_INTERVAL_S = 30.0
+EXAMINATION_INTERVAL_S = 20.0
 """The mean, for the one router that is assigned to a home. It varies by half of that."""
 
 _TICK_INTERVAL_S = 1.0
