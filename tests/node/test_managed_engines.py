@@ -17,6 +17,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.router.config import ModelConfig, RouterConfig
 from tests.support.cluster import start_cluster
 from tests.support.commands import run_hearthline
 from tests.support.managed_home import ManagedHome
@@ -40,6 +41,8 @@ def has_exited(process):
 @pytest.fixture(scope="module")
 def homes(tmp_path_factory):
     def adjust_config(member_id, config):
+        if isinstance(config, RouterConfig):
+            return replace(config, models={f"mock-{kind}": ModelConfig() for kind in KINDS})
         if not isinstance(config, NodeConfig):
             return config
         kind = KINDS[int(member_id[-1])]
