@@ -22,6 +22,7 @@ from hearthline.journal.config import JournalConfig
 from hearthline.journal.etcd.maintenance import call_method
 from hearthline.journal.store import (
     ABSENT,
+    BATCH_DELAY_S,
     Store,
     StoreUnavailableError,
     Transaction,
@@ -173,10 +174,11 @@ class ReplicaGroup:
 
     async def wait_for_phase(self, name: str, phase: Phase, reason: str = "") -> SupervisorStatus:
         async def fetch_matching_status() -> SupervisorStatus | None:
-            status = await self.fetch_status(name)
+            status = await group.fetch_supervisor_status(self.config.get_replica(name))
             return status if status and status.phase is phase and reason in status.reason else None
 
-        return await wait_for_result(fetch_matching_status)
+        async with Group(self.config) as group:
+            return await wait_for_result(fetch_matching_status)
 
     async def wait_for_voters(self) -> None:
         for name in self.processes:
@@ -232,7 +234,8 @@ def run_replica_group(
 class WriteLoad:
     """Concurrent writers of new keys, which record every acknowledgement."""
 
-    def __init__(self, store: Store, writer_count: int = 4) -> None:
+    def __init__(self, store: Store, writer_count: int = 4, max_delay_s: float = 0.0) -> None:
+        self._max_delay_s = max_delay_s
         self.store = store
         self.acknowledged: dict[bytes, bytes] = {}
         self.acknowledged_at: list[float] = []
@@ -242,7 +245,9 @@ class WriteLoad:
     async def _write_keys(self) -> None:
         while True:
             key, value = b"load/%09d" % next(self._key_numbers), os.urandom(200)
-            transaction = Transaction([(key, ABSENT)], [(key, value)], conflict_reads=[key])
+            transaction = Transaction(
+                [(key, ABSENT)], [(key, value)], conflict_reads=[key], max_delay_s=self._max_delay_s
+            )
             with contextlib.suppress(StoreUnavailableError):
                 result = await self.store.transact(transaction)
                 assert result.is_applied or result.entries[0].value == value
@@ -286,9 +291,9 @@ class WriteLoad:
         await self.store.close()
 
 
-async def start_router_load(group: ReplicaGroup) -> WriteLoad:
+async def start_router_load(group: ReplicaGroup, max_delay_s: float = BATCH_DELAY_S) -> WriteLoad:
     """Return a load whose store every supervisor has counted as a witness."""
-    load = WriteLoad(await group.open_store(router_id="router"))
+    load = WriteLoad(await group.open_store(router_id="router"), max_delay_s=max_delay_s)
     await wait_for_result(lambda: len(load.store.witness.statuses) == len(group.names))
     await asyncio.sleep(TICK_INTERVAL_S)
     await load.wait_for_writes()

@@ -46,7 +46,7 @@ async def run_campaign(directory: Path, settings: CampaignSettings) -> AsyncIter
         stack.callback(shutil.rmtree, directory / "backups", ignore_errors=True)
         stack.callback(group.close)
         await group.bootstrap()
-        load = await start_router_load(group)
+        load = await start_router_load(group, max_delay_s=0)
         stack.push_async_callback(load.close)
         client = await stack.enter_async_context(Group(group.config))
         campaign = _Campaign(group, client, load, random.Random(settings.seed))
