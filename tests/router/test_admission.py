@@ -91,6 +91,14 @@ def test_limiter_admits_everything_soon_after_a_flood():
     assert run_limiter({"flood": 5000}, 10, flood_s=2)[0]["flood"] == pytest.approx(200)
 
 
+def test_small_tenant_passes_while_a_burst_exceeds_the_limit():
+    limiter = WorkLimiter(lambda now: 100.0)
+    limiter.record_work("burst", 1000, 1, 0.0)
+    limiter.record_work("light", 5, 1, 0.0)
+    assert not any(limiter.is_limited("light", 1, step / 10) for step in range(12))
+    assert limiter.is_limited("burst", 1, 1.2)
+
+
 def test_lag_limits_no_tenant_of_a_router_with_little_work():
     limiter = WorkLimiter(lambda now: 100.0)
     for step in range(500):

@@ -34,12 +34,13 @@ class DecayingSums:
     def get_value(self, key: str, now: float) -> float:
         return self._sums[key].get_value(now) if key in self._sums else 0.0
 
-    def add_amount(self, key: str, amount: float, now: float) -> None:
+    def add_amount(self, key: str, amount: float, now: float) -> float:
+        """Return the new value."""
         if key not in self._sums:
             if len(self._sums) >= self._sweep_size:
                 self.collect_values(now)
             self._sums[key] = DecayingSum(self._time_constant_s)
-        self._sums[key].add_amount(amount, now)
+        return self._sums[key].add_amount(amount, now)
 
     def collect_values(self, now: float) -> dict[str, float]:
         """Drop the negligible sums, and return the others."""

@@ -10,7 +10,7 @@ from hearthline.router.decay import DecayingSum, DecayingSums
 _IGNORED_WRITE_COUNT = 4
 """The oldest pending writes, which may be slow only because they are large."""
 _RATE_TIME_CONSTANT_S = 1.0
-_MAX_RATE_TO_UNUSED_RATIO = 4
+_RATE_RATIO = 4
 _UPDATE_INTERVAL_S = 0.01
 _NEGLIGIBLE_LAG_RATIO = 0.05
 _MAX_STEP_S = 0.25
@@ -64,7 +64,8 @@ class WorkLimiter:
         self._get_lag_ratio = get_lag_ratio
         self._rates = DecayingSums(_RATE_TIME_CONSTANT_S)
         self._total_rate = DecayingSum(_RATE_TIME_CONSTANT_S)
-        self._mean_weight = 1.0
+        self._mean_weight = self._mean_rate = 1.0
+        """Of the tenants, weighted by their recent work."""
         self._updated_at = -math.inf
 
     @property
@@ -77,13 +78,14 @@ class WorkLimiter:
         if self._limit == math.inf:
             return False
         unused_rate = self._limit - self._total_rate.get_value(now)
-        max_rate = _MAX_RATE_TO_UNUSED_RATIO * unused_rate * weight / self._mean_weight
-        return self._rates.get_value(tenant, now) >= max_rate
+        # Beyond the limit, a tenant that is far smaller than those who caused it goes on.
+        max_rate = max(_RATE_RATIO * unused_rate, self._mean_rate / _RATE_RATIO - 1)
+        return self._rates.get_value(tenant, now) >= max_rate * weight / self._mean_weight
 
     def record_work(self, tenant: str, work: float, weight: float, now: float) -> None:
-        self._rates.add_amount(tenant, work, now)
-        total_rate = self._total_rate.add_amount(work, now)
-        self._mean_weight += (weight - self._mean_weight) * work / total_rate
+        fraction = work / self._total_rate.add_amount(work, now)
+        self._mean_weight += fraction * (weight - self._mean_weight)
+        self._mean_rate += fraction * (self._rates.add_amount(tenant, work, now) - self._mean_rate)
 
     def _update_limit(self, now: float) -> None:
         step_s, self._updated_at = min(now - self._updated_at, _MAX_STEP_S), now

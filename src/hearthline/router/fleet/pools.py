@@ -14,6 +14,8 @@ _REFRESH_INTERVAL_S = 1.0
 _REFRESH_CHANGE_FRACTION = 0.1
 _BEST_RATE_QUANTILE = 0.98
 """Rates above this quantile count as that quantile, so a few false reports change nothing."""
+_FAST_RATE_RATIO = 1.25
+"""Of the mean prefill rate. It is beyond the variation among GPUs of one model."""
 _OUTPUT_SAMPLE_COUNT = 100
 
 
@@ -51,9 +53,6 @@ class GpuSet:
         self._sampled_gpus = gpus = sorted(self.slots_by_gpu, key=operator.attrgetter("id_hash"))
         if not gpus:
             return
-        # Evenly spaced ranks give a small fleet the same reserve as a large one.
-        for position, gpu in enumerate(gpus, start=1):
-            gpu.reserve_rank = position / (len(gpus) + 1)
         states = sorted(
             [gpu.state for gpu in gpus], key=operator.attrgetter("prefill_tokens_per_s")
         )
@@ -62,6 +61,7 @@ class GpuSet:
         rates = [min(gpu.state.prefill_tokens_per_s, best_rate) for gpu in gpus]
         self._cumulative_weights = list(itertools.accumulate(rates))
         self.mean_prefill_rate = self._cumulative_weights[-1] / len(gpus)
+        _assign_reserve_ranks(gpus, self.mean_prefill_rate)
         self.typical_output_rate = statistics.median(map(_compute_output_rate, states))
         self.flex_gpu_count = sum([gpu.node.link.version > 1 for gpu in gpus])
         self.typical_rtt_s = statistics.median([gpu.node.health.rtt_s for gpu in gpus])
@@ -127,6 +127,19 @@ class Pool:
 def predict_prefill_s(state: GpuState, prompt_tokens: int, cached_tokens: int = 0) -> float:
     slowdown = 1 + state.prefill_slowdown * (prompt_tokens + cached_tokens) / 1000
     return (prompt_tokens - cached_tokens) * slowdown / state.prefill_tokens_per_s
+
+
+def _assign_reserve_ranks(gpus: Sequence[Gpu], mean_rate: float) -> None:
+    """Space the ranks evenly, so that a small fleet too has a reserve, and a fast GPU in it."""
+    fast: list[Gpu] = []
+    others: list[Gpu] = []
+    for gpu in gpus:
+        is_fast = gpu.state.prefill_tokens_per_s > _FAST_RATE_RATIO * mean_rate
+        (fast if is_fast else others).append(gpu)
+    for index, gpu in enumerate(fast):
+        gpu.reserve_rank = (index + 0.5) / len(fast)
+    for index, gpu in enumerate(others):
+        gpu.reserve_rank = (index + 1) / (len(others) + 1)
 
 
 def _compute_output_rate(state: GpuState) -> float:
