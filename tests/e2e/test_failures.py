@@ -164,7 +164,7 @@ async def test_agent_framework_does_not_notice_a_router_kill(cluster, first_rout
 
 
 def test_sigterm_drains_without_cutting_a_stream(client, other_client, first_router):
-    stream = client.chat.completions.create(**build_chat_request(900, stream=True))
+    stream = client.chat.completions.create(**build_chat_request(1100, stream=True))
     chunks = [next(stream)]
     os.kill(first_router.pid, signal.SIGTERM)
     wait_until(lambda: is_draining(client))
@@ -172,7 +172,7 @@ def test_sigterm_drains_without_cutting_a_stream(client, other_client, first_rou
     with expect_error(503, "router_draining"):
         wait_until(lambda: not client.chat.completions.create(**build_chat_request(20)))
     chunks += stream
-    assert_single_run(join_text(chunks), 900)
+    assert_single_run(join_text(chunks), 1100)
     assert fetch_text(other_client, chunks[0].id) == join_text(chunks)
 
 

@@ -200,7 +200,7 @@ def test_draining_router_turns_unready_first_and_waits_only_for_connected_client
         await asyncio.sleep(2)
         observations.append(program.router.service.is_ready)
         stream = asyncio.create_task(submit_request(cluster, router_id, output_tokens=2400))
-        await asyncio.sleep(4)
+        await asyncio.sleep(6)
         observations.append((await submit_request(cluster, router_id)).calls[0].error_code)
         observations.append((await stream).calls[0].result)
         await asyncio.sleep(1)

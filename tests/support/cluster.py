@@ -22,6 +22,7 @@ from hearthline.testbed.cluster.local import (
     resize_scenario,
     run_local_cluster,
 )
+from hearthline.testbed.cluster.processes import Process
 from hearthline.testbed.cluster.settings import ClusterSettings, JournalKind
 from hearthline.testbed.history import TargetRole
 from hearthline.testbed.links import open_links
@@ -69,6 +70,13 @@ class RunningCluster:
 
     def set_panel_silent(self, node_id: str, is_silent: bool) -> None:
         self._run_coroutine(self._injector.set_panel_silent(node_id, is_silent))
+
+    def find_router_process(self, router_id: str) -> Process:
+        return self._cluster.table.select_processes(router_id, "router")[0]
+
+    def wait_for_exit(self, process: Process, timeout_s: float) -> None:
+        self._run_coroutine(self._cluster.table.wait_for_exits([process], timeout_s))
+        assert process.exit_code == 0
 
     def kill_member(self, role: TargetRole, member_id: str) -> None:
         self._run_coroutine(self._injector.kill(role, member_id))

@@ -186,6 +186,8 @@ class Counters(Fields, frozen=True):
     """Requests of each tenant with a rate limit, since the previous `Counters`."""
     crash_counts: dict[str, float]
     """Recent engine crashes that each tenant has caused."""
+    absent_models: tuple[str, ...] = ()
+    """Without a catalogue: the models whose homes have left, which a new router cannot know."""
 
 
 class Ping(Fields, frozen=True, tag=5):

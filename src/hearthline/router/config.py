@@ -1,5 +1,6 @@
 """The configuration file of `hearthline router`."""
 
+import re
 from pathlib import Path
 from typing import Annotated
 
@@ -10,6 +11,8 @@ from hearthline.journal.config import JournalConfig
 from hearthline.journal.models import Model
 from hearthline.protocol.addresses import check_addresses, split_address
 from hearthline.protocol.engine_request import ModelName
+
+_ORIGIN = re.compile(r"\*|(?!http:.*:80$|https:.*:443$)[a-z-]+://[a-z0-9._:\[\]-]+")
 
 
 class TenantConfig(Config, frozen=True):
@@ -62,6 +65,8 @@ class RouterConfig(Config, frozen=True):
     api_certificate_path: Path | None = None
     """With `api_key_path`, serves the public API over TLS."""
     api_key_path: Path | None = None
+    cors_origins: tuple[str, ...] = ()
+    """The origins whose pages may call the public API, or `*`."""
     admin_token_hashes: tuple[SecretHash, ...] = ()
     """With none, the admin port serves only the routes that need no token."""
     enrolment: EnrolmentConfig | None = None
@@ -85,6 +90,12 @@ class RouterConfig(Config, frozen=True):
             raise ValueError("set both `api_certificate_path` and `api_key_path`, or neither")
         if self.forwarding_weights and not any(self.forwarding_weights.values()):
             raise ValueError("`forwarding_weights` needs at least one weight above 0")
+        for origin in self.cors_origins:
+            if not _ORIGIN.fullmatch(origin):
+                raise ValueError(
+                    f"{origin!r} in `cors_origins` must be as a browser sends it, such as "
+                    "'https://app.example': in lower case, without a path or a default port"
+                )
         check_addresses(self.api_address, self.admin_address, self.link_address)
         address = self.advertised_link_address or self.link_address
         if split_address(address)[0] in ("0.0.0.0", "::"):

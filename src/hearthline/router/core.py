@@ -2,7 +2,7 @@
 
 import asyncio
 import functools
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any
 
 from msgspec.structs import replace
@@ -49,8 +49,8 @@ from hearthline.runtime import Runtime
 
 _KEEP_ALIVE_INTERVAL_S = LINK_TIMEOUT_S / 4
 """While every tick is late. Homes close a silent link, and a handshake costs a hundred pings."""
-_DRAIN_NOTICE_S = 5.0
-"""Time for two health checks of a balancer. A router without recent requests skips it."""
+_DRAIN_NOTICE_S = 7.0
+"""By default HAProxy needs 6 s to notice. A router without clients or recent requests skips it."""
 
 
 class Router:
@@ -88,6 +88,7 @@ class Router:
             Holdings(runtime.get_time),
             commit_lag,
             self.tenants.get_weight,
+            self._has_fixed_metro,
             runtime.rng,
             sheds_load=self.placer.sheds_load,
         )
@@ -208,22 +209,26 @@ class Router:
             link.close(f"a certificate with the role {link.peer.role} cannot open a link")
         return node
 
-    async def drain(self) -> None:
+    async def drain(self, close_idle_connections: Callable[[], bool] = bool) -> None:
         """Turn unready, refuse new requests once balancers have noticed, and finish the calls.
 
         Requests without a connected client are left for other routers to adopt.
+        `close_idle_connections` returns whether the API still has a call in progress.
         """
         get_time, timeout_s = self.runtime.get_time, self.config.drain_timeout_s
         timeout_at = get_time() + timeout_s
         refuse_at = get_time() + min(_DRAIN_NOTICE_S, timeout_s / 2)
         self.readiness.is_withdrawn = True
-        while get_time() < min(refuse_at, self.service.submitted_at + _DRAIN_NOTICE_S):
+        while get_time() < refuse_at and (
+            self._has_clients() or get_time() < self.service.submitted_at + _DRAIN_NOTICE_S
+        ):
             await asyncio.sleep(TICK_INTERVAL_S / 4)
         self.readiness.is_draining = True
-        while (
-            self._resolver.active_count or self.requests.has_clients()
-        ) and get_time() < timeout_at:
+        while (close_idle_connections() or self._has_clients()) and get_time() < timeout_at:
             await asyncio.sleep(TICK_INTERVAL_S / 4)
+
+    def _has_clients(self) -> bool:
+        return bool(self._resolver.active_count) or self.requests.has_clients()
 
     async def stop(self) -> None:
         """Hand the remaining requests to the other routers, and end their clients' calls."""
@@ -271,11 +276,17 @@ class Router:
         if self.registry.is_loaded:
             self.auditor.apply_changes()
 
+    def _has_fixed_metro(self, tenant: str) -> bool:
+        routing = self.forwarding.routing
+        return routing is not None and tenant in routing.tenant_metros
+
     def _handle_session_end(self) -> None:
         self.requests.disown_requests()
 
     def _handle_member_change(self) -> None:
         self._recovery.request_sweep()
+        if not self.catalogue.has_entries:
+            self._counters.announce_absent_models()
         self._publish_directory()
 
     def _publish_directory(self) -> None:

@@ -54,7 +54,8 @@ async def serve_router(
             stack.push_async_callback(store.close)
             router = Router(config, runtime, store, network, create_placer)
             router.metrics.registry.register(create_replica_collector(store))
-            await _serve_api(stack, router)
+            api_context = _create_api_context(config)
+            api_server = await _serve_api(stack, router, api_context)
             await _serve_http(stack, create_admin_application(router), config.admin_address, None)
             if config.enrolment:
                 enrolment, ssl_context = create_enrolment_server(router, config.enrolment)
@@ -70,12 +71,16 @@ async def serve_router(
         stack.push_async_callback(router.stop)
         stack.callback(link_listener.close)
         loop = asyncio.get_running_loop()
-        loop.add_signal_handler(signal.SIGHUP, _reload_config, router, read_config)
+        loop.add_signal_handler(
+            signal.SIGHUP, _reload_config, router, api_server, api_context, read_config
+        )
         _logger.info("router started", extra={"router": config.router_id})
-        await _wait_for_stop(router, stop_signals)
+        await _wait_for_stop(router, api_server, stop_signals)
 
 
-async def _wait_for_stop(router: Router, stop_signals: asyncio.Queue[signal.Signals]) -> None:
+async def _wait_for_stop(
+    router: Router, api_server: ApiServer, stop_signals: asyncio.Queue[signal.Signals]
+) -> None:
     spawn_task = router.runtime.spawn_task
     crash, first_signal = spawn_task(router.wait_for_crash()), spawn_task(stop_signals.get())
     await asyncio.wait([crash, first_signal], return_when=asyncio.FIRST_COMPLETED)
@@ -83,13 +88,24 @@ async def _wait_for_stop(router: Router, stop_signals: asyncio.Queue[signal.Sign
         raise RuntimeError("a background loop of the router ended")
     if first_signal.result() == signal.SIGTERM:
         _logger.info("router is draining")
-        drain, second_signal = spawn_task(router.drain()), spawn_task(stop_signals.get())
+        drain = spawn_task(router.drain(api_server.close_idle_connections))
+        second_signal = spawn_task(stop_signals.get())
         await asyncio.wait([drain, second_signal], return_when=asyncio.FIRST_COMPLETED)
 
 
-def _reload_config(router: Router, read_config: Callable[[], RouterConfig]) -> None:
+def _reload_config(
+    router: Router,
+    api_server: ApiServer,
+    api_context: ssl.SSLContext | None,
+    read_config: Callable[[], RouterConfig],
+) -> None:
     try:
-        router.apply_config(read_config())
+        config = read_config()
+        # A failed load can leave a context without a key, so a new one tests the files first.
+        if api_context and _create_api_context(config):
+            _load_api_certificate(api_context, config)
+        api_server.set_cors_origins(config.cors_origins)
+        router.apply_config(config)
         _logger.info("configuration reloaded")
     except ConfigError as error:
         _logger.warning("configuration not reloaded", extra={"error": str(error)})
@@ -99,25 +115,34 @@ def _create_api_context(config: RouterConfig) -> ssl.SSLContext | None:
     if not config.api_certificate_path:
         return None
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    _load_api_certificate(context, config)
+    return context
+
+
+def _load_api_certificate(context: ssl.SSLContext, config: RouterConfig) -> None:
+    assert config.api_certificate_path
     try:
         context.load_cert_chain(config.api_certificate_path, config.api_key_path)
     except OSError as error:
         paths = f"{config.api_certificate_path} and {config.api_key_path}"
         raise ConfigError(f"cannot load the API's certificate from {paths}: {error}") from error
-    return context
 
 
-async def _serve_api(stack: contextlib.AsyncExitStack, router: Router) -> None:
+async def _serve_api(
+    stack: contextlib.AsyncExitStack, router: Router, ssl_context: ssl.SSLContext | None
+) -> ApiServer:
     config = router.config
     limits = config.api_connection_limit, config.api_memory_limit_mib << 20
     server = ApiServer(router.service, router.catalogue, router.runtime, *limits)
+    server.set_cors_origins(config.cors_origins)
     await server.start()
     listener = Listener(
-        config.api_address, server.create_connection, _create_api_context(config), _API_ACCEPT_LIMIT
+        config.api_address, server.create_connection, ssl_context, _API_ACCEPT_LIMIT
     )
     stack.push_async_callback(abort_transports, listener.transports)
     stack.push_async_callback(server.stop)
     stack.callback(listener.close)
+    return server
 
 
 async def _serve_http(

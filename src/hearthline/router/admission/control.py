@@ -47,6 +47,7 @@ class AdmissionControl:
         holdings: Holdings,
         commit_lag: CommitLag,
         get_weight: Callable[[str], float],
+        has_fixed_metro: Callable[[str], bool],
         rng: random.Random,
         *,
         sheds_load: bool,
@@ -59,6 +60,7 @@ class AdmissionControl:
         self._holdings = holdings
         self._commit_lag = commit_lag
         self._get_weight = get_weight
+        self._has_fixed_metro = has_fixed_metro
         self._rng = rng
         self._sheds_load = sheds_load
         self._limiter = WorkLimiter(self._get_lag_ratio)
@@ -121,6 +123,7 @@ class AdmissionControl:
             is_tenant_overloaded=self._holdings.refusals.is_overloaded(tenant, now),
             waited_s=waited_s,
             backlog_wait_s=backlog_wait_s,
+            may_spill=not self._has_fixed_metro(tenant),
         )
         if is_flex:
             if failure := self._check_flex_load(pool, demand, byte_count, now):
@@ -167,6 +170,7 @@ class AdmissionControl:
     ) -> Ticket:
         priority = Priority.FLEX if is_flex else Priority.ACCEPTED
         demand = Demand(tenant, model, prompt, now, math.inf, priority, mode is Mode.STREAMING)
+        demand.may_spill = not self._has_fixed_metro(tenant)
         pool, shares = (
             self._fleet.get_pool(model) or Pool(),
             self._counters.get_shares(model, is_flex),
@@ -211,7 +215,7 @@ class AdmissionControl:
         if holdings.search_throttle.is_throttled(demand, now):
             return failures.FLEET_BUSY
         demand.is_above_share = self._is_above_share(tenant, demand.model, pool, 1.0, now)
-        if demand.is_above_share and not _can_spill(pool, now):
+        if demand.is_above_share and not (demand.may_spill and _can_spill(pool, now)):
             self._full_models[tenant] = demand.model
             return failures.FLEET_BUSY
         return None
@@ -231,7 +235,7 @@ class AdmissionControl:
         factor = parameters.RETRY_OCCUPANCY_FACTOR
         return (
             not pool
-            or _can_spill(pool, now)
+            or (_can_spill(pool, now) and not self._has_fixed_metro(tenant))
             or not self._is_above_share(tenant, model, pool, factor, now)
         )
 

@@ -36,6 +36,7 @@ class MetroCounters:
         """The latest counters of each other router, and when they arrived."""
         self._remote_scale = 1.0
         self._has_sent_slots = False
+        self._unsent_models: tuple[str, ...] = ()
 
     def get_shares(self, model: str, is_flex: bool) -> SlotShares:
         return (self.flex_shares_by_model if is_flex else self.shares_by_model)[model]
@@ -49,6 +50,12 @@ class MetroCounters:
         for counters, _ in self._reports.values():
             count += counters.crash_counts.get(tenant, 0.0)
         return count
+
+    def announce_absent_models(self) -> None:
+        fleet = self._fleet
+        self._unsent_models = tuple(
+            name for name in fleet.list_models() if not fleet.get_pool(name)
+        )
 
     def take_local_counters(self, router_count: int, now: float) -> Counters | None:
         """Return what the other routers need to know, if anything. Call this on every tick."""
@@ -65,13 +72,16 @@ class MetroCounters:
             slots or requests or crashes or self._has_sent_slots,
             bool(slots),
         )
-        return Counters(slots, requests, crashes) if has_news else None
+        models, self._unsent_models = self._unsent_models, ()
+        return Counters(slots, requests, crashes, models) if has_news or models else None
 
     def record_remote_counters(self, router_id: str, counters: Counters, now: float) -> None:
         if previous := self._reports.get(router_id):
             self._add_slots(previous[0], -1)
         self._reports[router_id] = counters, now
         self._add_slots(counters, 1)
+        if counters.absent_models:
+            self._fleet.add_claimed_models(counters.absent_models)
         self.rate_limits.record_remote_requests(counters.request_counts, self._remote_scale, now)
 
     def _list_slots(self, *, is_flex: bool) -> Iterator[SlotCounts]:

@@ -10,6 +10,7 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.api.chat import ChatEndpoints
 from hearthline.router.api.connection import get_connection
+from hearthline.router.api.cors import answer_preflight, build_cors_headers
 from hearthline.router.api.endpoints import authenticate
 from hearthline.router.api.errors import INTERNAL_ERROR, create_error_response, is_safe_to_log
 from hearthline.router.api.event_stream import write_body_end
@@ -19,6 +20,7 @@ from hearthline.router.catalogue import Catalogue
 from hearthline.router.requests.interfaces import RequestService
 from hearthline.runtime import Runtime
 
+_GATE = web.AppKey("gate", Gate)
 _logger = logging.getLogger(__name__)
 
 
@@ -28,6 +30,9 @@ def create_application(gate: Gate, catalogue: Catalogue, runtime: Runtime) -> we
     async def add_headers(request: web.Request, response: web.StreamResponse) -> None:
         if request.transport and (call := get_connection(request).call):
             response.headers.update(gate.service.get_rate_limit_headers(call.tenant))
+        if gate.cors_origins:
+            origin = request.headers.get("Origin", "")
+            response.headers.update(build_cors_headers(origin, gate.cors_origins))
         if gate.service.is_draining:
             response.headers["Connection"] = "close"
             response.force_close()
@@ -36,6 +41,7 @@ def create_application(gate: Gate, catalogue: Catalogue, runtime: Runtime) -> we
     application = web.Application(
         middlewares=[_send_response], handler_args={"auto_decompress": False, "logger": _logger}
     )
+    application[_GATE] = gate
     application.on_response_prepare.append(add_headers)
     application.add_routes(ChatEndpoints(gate.service, catalogue, runtime).get_routes())
     application.add_routes(ResponsesEndpoints(gate.service, catalogue, runtime).get_routes())
@@ -84,7 +90,11 @@ async def _send_response(request: web.Request, handler: Handler) -> web.StreamRe
     try:
         connection = get_connection(request)
         try:
-            response = await handler(request)
+            response: web.StreamResponse
+            if request.method == "OPTIONS" and "Origin" in request.headers:
+                response = answer_preflight(request, request.app[_GATE].cors_origins)
+            else:
+                response = await handler(request)
         except ConnectionError:
             raise
         except Exception as error:

@@ -135,6 +135,16 @@ class ClientConnection(asyncio.Protocol):
         self._release_resources()
         self._transport.abort()
 
+    @property
+    def is_busy(self) -> bool:
+        return bool(self.call or self._transport.get_write_buffer_size())
+
+    def close_if_idle(self) -> None:
+        """A connection that has not had a handler is new, and its first call is on the way."""
+        if self._handler and not (self.call or self._buffer or self._transport.is_closing()):
+            self._is_keep_alive = False
+            self._await_next_call()
+
     def handle_timeout(self) -> None:
         if not self.call or self.call.reply:
             self.abort()

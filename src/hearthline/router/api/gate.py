@@ -9,6 +9,7 @@ import msgspec
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.api.accounts import Account, Accounts
+from hearthline.router.api.cors import build_cors_headers
 from hearthline.router.api.errors import build_error_headers, render_error
 from hearthline.router.api.inputs import (
     BODY_TOO_LARGE,
@@ -122,6 +123,7 @@ class Gate:
     def __init__(self, service: RequestService, runtime: Runtime, accounts: Accounts) -> None:
         self.service = service
         self.accounts = accounts
+        self.cors_origins: frozenset[str] = frozenset()
         self.get_time = runtime.get_time
         self._add_jitter = runtime.add_jitter
 
@@ -200,6 +202,9 @@ class Gate:
                 )
         else:
             head, body = _render_json(HTTPStatus.OK, {}, {"status": reply})
+        if self.cors_origins:
+            origin = call.head.headers.get(b"origin", b"").decode("latin-1")
+            headers |= build_cors_headers(origin, self.cors_origins)
         for name, value in headers.items():
             head += f"{name}: {value}\r\n".encode()
         connection = b"keep-alive" if is_keep_alive else b"close"

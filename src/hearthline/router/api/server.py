@@ -2,6 +2,8 @@
 
 import asyncio
 import resource
+from collections.abc import Iterable
+from typing import cast
 
 from aiohttp import web
 
@@ -46,6 +48,16 @@ class ApiServer:
     async def stop(self) -> None:
         self._sweep_timer.cancel()
         await self._runner.cleanup()
+
+    def set_cors_origins(self, origins: Iterable[str]) -> None:
+        self._gate.cors_origins = frozenset(origins)
+
+    def close_idle_connections(self) -> bool:
+        """Make keep-alive clients reconnect. Return whether any call is still in progress."""
+        connections = cast(list[ClientConnection], self.accounts.list_connections())
+        for connection in connections:
+            connection.close_if_idle()
+        return any(connection.is_busy for connection in connections)
 
     def create_connection(self) -> ClientConnection:
         assert self._runner.server, "create_connection before start"

@@ -1,6 +1,7 @@
 """Calls between routers, which let any router answer for any request."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
@@ -242,6 +243,8 @@ class Peers:
         self._runtime = runtime
         self._callers: dict[str, _CallerLink] = {}
         self._dials: dict[str, asyncio.Task[None]] = {}
+        self._waiting_counters: dict[str, Counters] = {}
+        """By address, until its dial ends."""
         self._links: list[_CallerLink | _CalleeLink] = []
 
     def accept_link(
@@ -306,10 +309,12 @@ class Peers:
         return msgspec.msgpack.decode(answer, type=bool) if answer else None
 
     def send_counters(self, address: str, counters: Counters) -> None:
-        """Add `counters` to this tick's ping. Without a link, drop them and open one."""
+        """Add `counters` to this tick's ping, or to the first one on a new link."""
         if caller := self._get_open_caller(address):
-            caller.unsent_counters = counters
+            caller.unsent_counters = _merge_counters(caller.unsent_counters, counters)
         else:
+            earlier = self._waiting_counters.get(address)
+            self._waiting_counters[address] = _merge_counters(earlier, counters)
             self._start_dial(address)
 
     def handle_tick(self) -> None:
@@ -343,6 +348,7 @@ class Peers:
     async def _dial(self, address: str) -> None:
         def create_caller(link: Link) -> _CallerLink:
             caller = self._callers[address] = _CallerLink(link)
+            caller.unsent_counters = self._waiting_counters.pop(address, None)
             self._links.append(caller)
             return caller
 
@@ -353,3 +359,12 @@ class Peers:
             pass
         finally:
             del self._dials[address]
+            self._waiting_counters.pop(address, None)
+
+
+def _merge_counters(earlier: Counters | None, later: Counters) -> Counters:
+    if not earlier:
+        return later
+    request_counts = dict(Counter(earlier.request_counts) + Counter(later.request_counts))
+    models = later.absent_models or earlier.absent_models
+    return msgspec.structs.replace(later, request_counts=request_counts, absent_models=models)

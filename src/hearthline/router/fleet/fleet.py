@@ -65,8 +65,7 @@ class Fleet:
         if previous:
             previous.link.close("the node opened a newer link")
             self.update_node(previous)
-        if len(self._known_models) < MAX_MODEL_COUNT:
-            self._known_models.update(gpu.info.model for gpu in node.gpus)
+        self.add_claimed_models(gpu.info.model for gpu in node.gpus)
         self._send_directory(node)
         for listener in self.node_listeners:
             listener(node)
@@ -122,6 +121,10 @@ class Fleet:
 
     def add_known_models(self, names: Iterable[str]) -> None:
         self._known_models.update(names)
+
+    def add_claimed_models(self, names: Iterable[str]) -> None:
+        if len(self._known_models) < MAX_MODEL_COUNT:
+            self._known_models.update(names)
 
     def list_models(self) -> list[str]:
         """Return each model that a node has offered. One whose nodes are gone is merely busy."""

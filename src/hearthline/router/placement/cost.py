@@ -138,7 +138,7 @@ class CostModel:
         if gpu := demand.required_gpu:
             return [gpu] if gpu.node.is_open else []
         gpu_sets = [] if demand.is_above_share or not pool.local.slot_count else [pool.local]
-        if pool.neighbours.slot_count and not (is_first_round and gpu_sets):
+        if pool.neighbours.slot_count and demand.may_spill and not (is_first_round and gpu_sets):
             gpu_sets.append(pool.neighbours)
         context_tokens = demand.get_context_tokens(pool)
         sample: dict[Gpu, None] = {}

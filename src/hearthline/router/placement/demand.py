@@ -43,6 +43,8 @@ class Demand:
     """The part of `waited_s` that a stall of the router caused."""
     excluded_node_ids: tuple[str, ...] = ()
     """Nodes that must not be offered, because they have refused the request."""
+    may_spill: bool = True
+    """False if the tenant has a fixed metro: no neighbour's home may get its work."""
     is_suspect: bool = False
     """It may have crashed an engine. See `Reserve.is_suspect`."""
     required_gpu: Gpu | None = None

@@ -107,4 +107,5 @@ def _is_suitable(pool: Pool, gpu: Gpu, demand: Demand) -> bool:
     return (
         gpu.info.context_tokens >= demand.get_context_tokens(pool)
         and gpu.node.node_id not in demand.excluded_node_ids
+        and (gpu.node.is_local or demand.may_spill)
     )
