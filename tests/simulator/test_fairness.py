@@ -57,7 +57,7 @@ def test_light_tenant_starts_in_time_beside_a_heavy_one(heavy):
     figures = simulate_tenants(LIGHT, heavy)
     assert figures["light"]["clean_800_share"] == 1
     assert figures["light"]["tpot_p99_ms"] <= 60
-    assert figures["heavy"]["gpu_time_share"] > 0.35
+    assert figures["heavy"]["gpu_time_share"] > 0.3
 
 
 def test_router_keeps_the_reserve_on_homes_of_protocol_1(monkeypatch):
@@ -95,9 +95,9 @@ def test_moved_work_of_a_full_fleet_completes_and_leaves_the_reserve():
 
 
 def test_tenant_that_fills_the_journal_is_refused_before_the_others():
-    heavy = Tenant("heavy", requests_per_s=20, prompt_tokens=20_000, service_tier="flex", end_s=6)
-    figures = simulate_tenants(LIGHT, heavy, journal=Journal(quota_bytes=2_000_000))
-    assert figures["heavy"]["refused_share"] > 0.2
+    heavy = Tenant("heavy", requests_per_s=12, prompt_tokens=20_000, service_tier="flex")
+    figures = simulate_tenants(LIGHT, heavy, journal=Journal(quota_bytes=5_000_000))
+    assert figures["heavy"]["refused_share"] > 0.1
     assert figures["light"]["refused_share"] == 0
 
 

@@ -15,7 +15,7 @@ PREDICTION_ERROR = 0.08
 """Scale of the logistic error of a predicted engine time, as a fraction of that time."""
 INFLOW_WEIGHT = 0.5
 """Weight of new tokens x the GPU's cache inflow / the square of the mean prefill rate."""
-MIN_INFLOW_FRACTION = 0.15
+MIN_INFLOW_FRACTION = 0.2
 """A GPU's inflow is priced as at least this fraction of its prefill rate."""
 OCCUPANCY_WEIGHT = 0.15
 """Weight of the square of the GPU's occupancy, including the request."""

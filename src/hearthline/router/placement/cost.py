@@ -26,6 +26,7 @@ class CostModel:
     """The prices of one request."""
 
     __slots__ = (
+        "_asked_gpus",
         "_duration_weight",
         "_inflow_weight",
         "_metro_risk",
@@ -55,6 +56,7 @@ class CostModel:
         self.target_at += 2 * max(0.0, pool.reference.typical_rtt_s - GRAY_RTT_S)
         self._reserve_fraction = reserve_fraction
         self._metro_risk = metro_risk
+        self._asked_gpus: set[Gpu] = set()
         self._inflow_weight = parameters.INFLOW_WEIGHT / pool.reference.mean_prefill_rate**2
         output_tokens = pool.estimate_output_tokens(demand.prompt.token_count)
         self._duration_weight = parameters.DURATION_WEIGHT * output_tokens
@@ -119,7 +121,11 @@ class CostModel:
             if gpu not in excluded and (estimate := self._estimate_offer(gpu, now)):
                 cost, full_probability, failure_probability = estimate
                 rank = cost * (1 + parameters.RANK_NOISE * rng.random()) + full_probability
-                rank = 0.0 if gpu in self.cached_tokens else rank
+                if gpu in self.cached_tokens:
+                    rank = 0.0
+                elif gpu in self._asked_gpus:
+                    # Reports omit the holds that spoiled its answer, and half of those are granted.
+                    rank, failure_probability = rank + 0.5, max(failure_probability, 0.5)
                 candidates.append((rank, gpu, cost, failure_probability))
         candidates.sort(key=_get_rank)
         costs: dict[Gpu, float] = {}
@@ -131,6 +137,7 @@ class CostModel:
             hold_budget_s -= gpu.node.health.rtt_s  # A losing pull holds for a round trip.
             if len(costs) > 1 and (probability < max_probability or hold_budget_s < 0):
                 break
+        self._asked_gpus.update(costs)
         return costs
 
     def _sample_gpus(self, is_first_round: bool, now: float, rng: random.Random) -> list[Gpu]:
