@@ -53,6 +53,8 @@ def test_restore_skips_and_repeats_no_usage_and_revives_no_key(create_cluster, t
 
     new_id = wait_until(complete_request)
     assert get_key_status() == 401
+    cluster.wait_until_ready()
+    invoke_command(*status_command)
     with cluster.create_client() as client:
         assert client.chat.completions.retrieve(saved_id).choices[0].message.content
     assert (
@@ -61,8 +63,6 @@ def test_restore_skips_and_repeats_no_usage_and_revives_no_key(create_cluster, t
     )
     wait_until(lambda: new_id in export_request_ids())
     assert sorted(export_request_ids()) == sorted([saved_id, lost_id, new_id])
-    cluster.wait_until_ready()
-    invoke_command(*status_command)
     cluster.kill_member("router", router.id)
     cluster.restart_member("router", router.id)
     cluster.wait_until_ready()
