@@ -287,3 +287,31 @@ async def test_custom_and_namespaced_tools_are_functions_for_the_engine(http, sd
     request = get_engine_request(service)
     assert request["messages"] == [{"role": "assistant", "content": None, "tool_calls": calls}]
     assert [tool["function"]["name"] for tool in request["tools"]] == [call["id"] for call in calls]
+
+
+def mutate_value(value, rng):
+    if rng.random() < 0.03:
+        return rng.choice([None, 0, "", "function", [], {}, [None], [{}], {"type": []}])
+    if isinstance(value, dict):
+        return {key: mutate_value(each, rng) for key, each in value.items() if rng.random() > 0.02}
+    return [mutate_value(each, rng) for each in value] if isinstance(value, list) else value
+
+
+async def test_mutated_request_is_accepted_or_refused_with_400(http):
+    custom = {"type": "custom", "name": "patch", "format": {"syntax": "regex", "definition": "a"}}
+    parts = [{"type": "input_text", "text": "a"}, {"type": "refusal", "refusal": "b"}]
+    request = REQUEST | {
+        "input": [
+            *({"role": role, "content": parts} for role in ("developer", "user", "assistant")),
+            {"type": "reasoning", "summary": [{"text": "a"}], "content": [{"text": "b"}]},
+            {"type": "custom_tool_call", "call_id": "c", "name": "patch", "input": "a"},
+            {"type": "custom_tool_call_output", "call_id": "c", "output": parts},
+        ],
+        "tools": [TOOL, {"type": "namespace", "name": "n", "tools": [custom]}, {"type": "shell"}],
+        "tool_choice": custom,
+    }
+    rng, statuses = random.Random(1), set()
+    for _ in range(400):
+        async with http.post(RESPONSES, json=mutate_value(request, rng)) as response:
+            statuses.add(response.status)
+    assert statuses == {200, 400}

@@ -101,14 +101,18 @@ def run_haproxy(directory, routers, mode):
             yield f"{scheme}://{LOOPBACK_HOST}:{port}/v1", lambda: wait_until(are_routers_up)
 
 
-def run_streams(client, is_stopping, token_count, pause_s):
-    """Return the result of each stream of one client, with a prompt of 5 KB."""
+def run_calls(client, is_stopping, token_count, pause_s):
+    """Return the result of each call of one client. The SDK reuses no stream's connection."""
     results, messages = [], [{"role": "user", "content": "word " * 1000}]
-    request = build_chat_request(token_count, messages=messages, stream=True)
+    request = build_chat_request(token_count, messages=messages)
     with client:
         while not (results and is_stopping.wait(pause_s)):
             try:
-                assert_single_run(join_text(client.chat.completions.create(**request)), token_count)
+                if pause_s > 1:
+                    text = client.chat.completions.create(**request).choices[0].message.content
+                else:
+                    text = join_text(client.chat.completions.create(**request, stream=True))
+                assert_single_run(text, token_count)
                 results.append("completed")
             except openai.APIError as error:
                 results.append(error.code or repr(error))
@@ -143,7 +147,7 @@ def generate_load(description, base_url, trust_path, stream_s, client_count):
             client = openai.OpenAI(
                 base_url=base_url, api_key=api_key, max_retries=0, http_client=http_client
             )
-            futures.append(pool.submit(run_streams, client, is_stopping, token_count, pause_s))
+            futures.append(pool.submit(run_calls, client, is_stopping, token_count, pause_s))
             time.sleep(0.1)
         yield results
     results.update(result for future in futures for result in future.result())

@@ -22,13 +22,7 @@ _CONNECTION_ERRORS = (
 )
 
 
-class ResumingHttpClient(openai.DefaultHttpxClient):
-    """Repeats or resumes each call, for up to `recovery_timeout_s` without progress.
-
-    If the SDK's `base_url` is among `base_urls`, a failure changes to the next of them. Further
-    `options` are those of `httpx2.Client`.
-    """
-
+class _WithRouters:
     def __init__(
         self,
         base_urls: Sequence[str] = (),
@@ -38,6 +32,14 @@ class ResumingHttpClient(openai.DefaultHttpxClient):
     ) -> None:
         self._routers = Routers(base_urls, recovery_timeout_s)
         super().__init__(**options)
+
+
+class ResumingHttpClient(_WithRouters, openai.DefaultHttpxClient):
+    """Repeats or resumes each call, for up to `recovery_timeout_s` without progress.
+
+    If the SDK's `base_url` is among `base_urls`, a failure changes to the next of them. Further
+    `options` are those of `httpx2.Client`.
+    """
 
     def send(
         self, request: httpx2.Request, *, stream: bool = False, **options: Any
@@ -101,18 +103,8 @@ class _Stream(httpx2.SyncByteStream):
         self._response.close()
 
 
-class AsyncResumingHttpClient(openai.DefaultAsyncHttpxClient):
+class AsyncResumingHttpClient(_WithRouters, openai.DefaultAsyncHttpxClient):
     """`ResumingHttpClient` for `openai.AsyncOpenAI`, on asyncio."""
-
-    def __init__(
-        self,
-        base_urls: Sequence[str] = (),
-        *,
-        recovery_timeout_s: float = DEFAULT_RECOVERY_TIMEOUT_S,
-        **options: Any,
-    ) -> None:
-        self._routers = Routers(base_urls, recovery_timeout_s)
-        super().__init__(**options)
 
     async def send(
         self, request: httpx2.Request, *, stream: bool = False, **options: Any

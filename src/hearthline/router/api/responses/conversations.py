@@ -2,7 +2,7 @@
 
 An outcome's `history` holds the request's own input and names the responses that it needs. Now and
 then it is a snapshot, which holds the whole conversation and needs none. See
-journal/conversations.md.
+journal/stored-conversations.md.
 """
 
 import asyncio

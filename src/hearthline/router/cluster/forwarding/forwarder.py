@@ -172,7 +172,7 @@ class Forwarder:
         try:
             with self._admission.hold_forwarded(
                 submission.tenant,
-                len(submission.prompt.body) + len(submission.api_context),
+                len(submission.prompt.body) + len(submission.api_context) + len(submission.history),
                 is_flex=submission.is_flex,
                 is_rate_counted=submission.is_rate_counted,
             ):
