@@ -242,3 +242,9 @@ async def test_large_bodies_beyond_a_budget_are_refused_for_their_tenant_only(ht
         await http.post(CHAT, data=body, headers=headers) for headers in ({}, {}, OTHER_TENANT)
     ]
     assert [reply.status for reply in replies] == [200, 429, 200]
+
+
+@pytest.mark.parametrize("data", [b"\r\n" * 1000, b"\x16\x03\x01", b"GET /" + b"a" * 17_000])
+async def test_input_that_cannot_be_a_request_gets_400_at_once(send_bytes, data):
+    reader, _ = await send_bytes(data)
+    assert await read_status(reader) == 400

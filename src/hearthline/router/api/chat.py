@@ -18,8 +18,6 @@ from hearthline.router.api.inputs import RetrieveQuery
 from hearthline.router.api.parsing import ParsedRequest, RouterOptions
 from hearthline.router.requests.interfaces import Cursor, Submission
 
-DEFAULT_WAIT_S = 30.0
-
 _ROLE_CHUNK = b'"choices":[{"index":0,"delta":{"role":"assistant"},"finish_reason":null}]'
 _encode_json = msgspec.json.Encoder().encode
 
@@ -100,6 +98,7 @@ class ChatRenderer:
 class ChatEndpoints(Endpoints):
     path = "/v1/chat/completions"
     deleted_object = "chat.completion.deleted"
+    default_wait_s = 30.0
 
     async def _parse_request(
         self, request: web.Request, tenant: str, build: BuildSubmission
@@ -127,8 +126,7 @@ class ChatEndpoints(Endpoints):
             status = get_failure_status(state.failure.code) if state.failure else "completed"
         return _encode_json({"id": request_id, "object": "chat.completion.state", "status": status})
 
-    async def _fetch_state(self, tenant: str, request_id: str, wait_s: float | None) -> Outcome:
-        wait_s = DEFAULT_WAIT_S if wait_s is None else wait_s
+    async def _fetch_state(self, tenant: str, request_id: str, wait_s: float) -> Outcome:
         return await self._service.fetch(tenant, request_id, wait_s)
 
     async def _create_fetch_response(self, state: RequestInfo | Outcome) -> web.Response:

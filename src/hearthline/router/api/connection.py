@@ -37,8 +37,8 @@ KEEP_ALIVE_TIMEOUT_S = 650.0
 """Above the 600 s for which cloud load balancers reuse an idle connection."""
 
 _MAX_REFUSAL_DELAY_S = 1.0
-_QUERY_SLOT_TIMEOUT_S = 0.1
-"""A query that runs longer is waiting for an outcome, not reading one."""
+_QUERY_SLOT_TIMEOUT_S = 1.0
+"""A query that runs longer is waiting for a failed router, not reading an outcome."""
 _MAX_DISCARDED_BYTES = 64 << 20
 """Most clients read a refusal only after they have sent the whole body."""
 _UNTIMED_BODY_BYTES = 16 << 10
@@ -124,7 +124,9 @@ class ClientConnection(asyncio.Protocol):
                 self._buffer = data[offset:] if self._is_keep_alive else b""
                 return
             elif (end := data.find(b"\r\n\r\n", offset, offset + MAX_HEAD_BYTES) + 4) >= 4:
-                if head := self._parse_head(data[offset:end]):
+                if not data[offset:end].strip():
+                    self._reject_input()
+                elif head := self._parse_head(data[offset:end]):
                     self._begin_call(head)
                 offset = end
             else:
@@ -163,7 +165,7 @@ class ClientConnection(asyncio.Protocol):
             call.account.bodies.charge_time(CALL_COST_S + byte_count * BYTE_COST_S, now)
         if byte_count > SMALL_BYTES:
             call.account.queries.charge_time(byte_count * BYTE_COST_S, now)
-            self._release_query_slot(is_large=True)
+            self.release_query_slot(is_large=True)
             if failure := call.hold_bytes(byte_count):
                 raise RequestError(failure)
 
@@ -208,11 +210,10 @@ class ClientConnection(asyncio.Protocol):
 
     def _parse_head(self, data: bytes) -> RequestHead | None:
         try:
-            head = RequestHead(data)
+            return RequestHead(data)
         except (httptools.HttpParserError, ValueError):
             self._reject_input()
             return None
-        return head if head.target else None  # Empty lines may precede a request.
 
     def _buffer_partial_head(self, data: bytes, *, is_new: bool) -> None:
         if len(data) >= MAX_HEAD_BYTES:
@@ -262,12 +263,14 @@ class ClientConnection(asyncio.Protocol):
 
     def _read_chunks(self, call: Call, decoder: ChunkedDecoder, data: bytes) -> None:
         try:
-            is_complete = decoder.feed_data(data)
+            is_complete = self.run_parser(lambda: decoder.feed_data(data))
         except httptools.HttpParserError:
             self._refuse_call(call, _INVALID_FRAMING)
             return
         if len(call.body) > MAX_BODY_BYTES or not self._remaining_bytes:
             self._refuse_call(call, BODY_TOO_LARGE)
+        elif call.account.bodies.available_at > self._gate.get_time():
+            self._refuse_call(call, BODIES_OVER_BUDGET)
         elif failure := call.hold_bytes(len(data)):
             self._refuse_call(call, failure)
         elif is_complete:
@@ -308,7 +311,7 @@ class ClientConnection(asyncio.Protocol):
             call.account.queries.charge_time(CALL_COST_S, self._gate.get_time())
             call.account.queries.free_slots -= 1
             loop = asyncio.get_running_loop()
-            self._slot_timer = loop.call_later(_QUERY_SLOT_TIMEOUT_S, self._release_query_slot)
+            self._slot_timer = loop.call_later(_QUERY_SLOT_TIMEOUT_S, self.release_query_slot)
         else:
             call.account.creations.free_slots -= 1
             self._has_creation_slot = True
@@ -360,7 +363,8 @@ class ClientConnection(asyncio.Protocol):
             self._buffer = b""
             self.data_received(pipelined)
 
-    def _release_query_slot(self, is_large: bool = False) -> None:
+    def release_query_slot(self, is_large: bool = False) -> None:
+        """Let the tenant's next query start, because this one has finished its first read."""
         if self._slot_timer:
             self._slot_timer.cancel()
             self._slot_timer = None
@@ -381,7 +385,7 @@ class ClientConnection(asyncio.Protocol):
         call.release_bytes()
         if self.is_serving:
             call.remove_reader()
-            self._release_query_slot()
+            self.release_query_slot()
             self._release_creation_slot()
         self.call, self.is_serving = None, False
 

@@ -54,6 +54,7 @@ class Endpoints(abc.ABC):
 
     path: str
     deleted_object: str
+    default_wait_s = 0.0
 
     def __init__(self, service: RequestService, catalogue: Catalogue, runtime: Runtime) -> None:
         self._catalogue = catalogue
@@ -90,9 +91,9 @@ class Endpoints(abc.ABC):
 
     @abc.abstractmethod
     async def _fetch_state(
-        self, tenant: str, request_id: str, wait_s: float | None
+        self, tenant: str, request_id: str, wait_s: float
     ) -> RequestInfo | Outcome:
-        """Read for a retrieval that is not streamed. `wait_s` is None if the client set none."""
+        """Read for a retrieval that is not streamed."""
 
     @abc.abstractmethod
     async def _create_fetch_response(self, state: RequestInfo | Outcome) -> web.Response: ...
@@ -127,13 +128,28 @@ class Endpoints(abc.ABC):
         request_id = request.match_info["request_id"]
         query = inputs.parse_retrieve_query(request)
         if not query.stream:
-            state = await self._fetch_state(tenant, request_id, query.wait)
+            state = await self._wait_for_state(request, tenant, query.wait)
             hold_state(request, state)
             return await self._create_fetch_response(state)
         cursor = self._create_cursor(query)
         state = await self._service.describe(tenant, request_id, cursor)
         hold_state(request, state)
         return await self._serve_stream(request, state, cursor, query.starting_after)
+
+    async def _wait_for_state(
+        self, request: web.Request, tenant: str, wait_s: float | None
+    ) -> RequestInfo | Outcome:
+        """A long poll first reads without waiting, so that it holds its query slot only briefly."""
+        request_id = request.match_info["request_id"]
+        wait_s = self.default_wait_s if wait_s is None else wait_s
+        if wait_s:
+            try:
+                return await self._service.fetch(tenant, request_id, 0)
+            except RequestError as error:
+                if error.failure.code != failures.PENDING.code:
+                    raise
+            get_connection(request).release_query_slot()
+        return await self._fetch_state(tenant, request_id, wait_s)
 
     async def _handle_cancel(self, request: web.Request) -> web.Response:
         tenant = authenticate(self._service, request)
@@ -281,6 +297,7 @@ def hold_state(request: web.Request, state: RequestInfo | Outcome) -> None:
     if isinstance(state, Outcome):
         byte_count = sum(map(get_event_size, state.events)) + _EVENT_BYTES * len(state.events)
         get_connection(request).hold_outcome(byte_count + len(state.history))
+    get_connection(request).release_query_slot()
 
 
 def get_failure_status(code: str) -> str:

@@ -77,11 +77,11 @@ class ResponsesEndpoints(Endpoints):
         return msgspec.json.encode(render_response(state))
 
     async def _fetch_state(
-        self, tenant: str, request_id: str, wait_s: float | None
+        self, tenant: str, request_id: str, wait_s: float
     ) -> RequestInfo | Outcome:
         """Clients poll this until `status` is final, so it answers 200 in every state."""
         try:
-            return await self._service.fetch(tenant, request_id, wait_s or 0)
+            return await self._service.fetch(tenant, request_id, wait_s)
         except RequestError as error:
             if error.failure.code != failures.PENDING.code:
                 raise
