@@ -26,3 +26,13 @@ def test_trickled_output_costs_rank_and_restarts_nothing(node, interval_s, is_pe
 def test_pull_that_is_never_served_costs_rank_without_a_hedge(node):
     assert StallDetector(node, 0, 0.1).check_progress(0, 2) is ProgressStatus.SUSPECT
     assert node.reputation.get_penalty_s(2) > 0.8
+
+
+@pytest.mark.parametrize(("is_flex", "first_event_at"), [(False, 5), (True, 30)])
+def test_overtaken_long_prefill_and_suspended_flex_work_cost_no_rank(node, is_flex, first_event_at):
+    detector = StallDetector(node, 0, 3)
+    detector.affects_reputation = not is_flex
+    for now in range(first_event_at):
+        detector.check_progress(0, now)
+    detector.record_first_event(first_event_at)
+    assert node.reputation.get_penalty_s(first_event_at) == 0

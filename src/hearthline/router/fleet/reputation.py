@@ -39,6 +39,9 @@ class Reputation:
         """One second costs as much as a first token that misses the target."""
         return self._penalty.get_value(now)
 
+    def has_repeated_faults(self, now: float) -> bool:
+        return self.get_penalty_s(now) > _FAULT_PENALTY_S
+
     def record_first_token(self, lateness_s: float, now: float) -> None:
         if lateness_s > _TOLERATED_LATENESS_S:
             self._add_penalty((lateness_s - _TOLERATED_LATENESS_S) / 2, now)

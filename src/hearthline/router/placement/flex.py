@@ -50,7 +50,7 @@ class FlexQueue:
     def handle_pull(self, reservation: Reservation, pull: Pull) -> None:
         gpu, pool, waiter = reservation.gpu, self._get_pool(), None
         del self._reservations[gpu]
-        if pool and gpu in pool.reference.slots_by_gpu:
+        if pool and _accepts_flex(pool.reference, gpu, self._environment.get_time()):
             waiter = self.waiters.take_next(functools.partial(_is_suitable, pool, gpu))
         if not waiter:
             reservation.release()
@@ -71,7 +71,7 @@ class FlexQueue:
         loads = {
             gpu: (gpu.state.used_slots, gpu.state.flex_slots, rng.random())
             for gpu in pool.reference.sample_gpus(parameters.SAMPLE_SIZE, now, rng)
-            if gpu not in self._reservations and _accepts_flex(pool.reference, gpu)
+            if gpu not in self._reservations and _accepts_flex(pool.reference, gpu, now)
         }
         for gpu in sorted(loads, key=loads.__getitem__)[:max_count]:
             self._reserve_gpu(gpu)
@@ -99,8 +99,15 @@ def estimate_gpu_s(pool: Pool, prompt_tokens: int) -> float:
     return prompt_tokens / gpus.mean_prefill_rate + output_s
 
 
-def _accepts_flex(gpus: GpuSet, gpu: Gpu) -> bool:
-    return gpu.node.link.version > 1 and gpu in gpus.slots_by_gpu
+def _accepts_flex(gpus: GpuSet, gpu: Gpu, now: float) -> bool:
+    """A home that fails its attempts, or pulls beyond its slots, must not drain the queue."""
+    node = gpu.node
+    return (
+        node.link.version > 1
+        and gpu in gpus.slots_by_gpu
+        and not node.reputation.has_repeated_faults(now)
+        and len(node.receivers) <= sum([each.info.slots + 1 for each in node.gpus])
+    )
 
 
 def _is_suitable(pool: Pool, gpu: Gpu, demand: Demand) -> bool:

@@ -218,6 +218,7 @@ class OwnedRequest:
         node, get_time = offer.gpu.node, self._dependencies.runtime.get_time
         predicted_at = offer.predict_first_token(now)
         self._attempt = Attempt(node, offer.handle, self, get_time, now, predicted_at)
+        self._attempt.stall_detector.affects_reputation = not info.is_flex
         self._attempt.gpu_index = offer.gpu.index
         node.send_grant(
             Grant(

@@ -3,6 +3,7 @@
 import enum
 import math
 
+from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router.fleet.node_link import NodeLink
 
 STALL_TIMEOUT_S = 120.0
@@ -32,10 +33,13 @@ class StallDetector:
         "_suspect_at",
         "_window_end_at",
         "_window_start_count",
+        "affects_reputation",
     )
 
     def __init__(self, node: NodeLink, now: float, predicted_at: float) -> None:
         """`predicted_at` is infinite for an adopted attempt, whose prediction is unknown."""
+        self.affects_reputation = True
+        """False for flex work, which an honest node delays for any interactive request."""
         self._node = node
         self._event_count = 0
         self._progress_at = predicted_at if predicted_at < math.inf else now
@@ -47,13 +51,17 @@ class StallDetector:
 
     def record_first_event(self, now: float) -> None:
         self._window_end_at = now + _PACE_WINDOW_S
-        self._node.reputation.record_first_token(now - self._due_at, now)
+        # A prefill that misses the target anyway may be overtaken by others.
+        wait_s = self._due_at - self._granted_at
+        lateness_s = now - self._due_at - (wait_s if wait_s > TARGET_FIRST_TOKEN_S else 0.0)
+        if self.affects_reputation:
+            self._node.reputation.record_first_token(lateness_s, now)
 
     def check_progress(self, event_count: int, now: float) -> ProgressStatus:
         if now > self._window_end_at:
             # A link that does not answer is avoided anyway, and must be free to return.
             is_slow = event_count - self._window_start_count < _MIN_WINDOW_EVENT_COUNT
-            if is_slow and not self._node.health.is_unresponsive:
+            if is_slow and self.affects_reputation and not self._node.health.is_unresponsive:
                 self._node.reputation.record_slow_output(now)
             self._window_end_at, self._window_start_count = now + _PACE_WINDOW_S, event_count
         if event_count > self._event_count:
