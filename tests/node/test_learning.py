@@ -71,6 +71,17 @@ def test_prefill_curve_and_restore_cost_are_learned_and_follow_a_slowdown(seed):
             assert predicted_s == pytest.approx(slowdown * compute_duration_s(*tokens), rel=0.2)
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_prefill_model_recovers_from_arbitrary_samples(seed):
+    rng, model = random.Random(seed), PrefillModel(build_engine_config())
+    for index in range(600):
+        prompt_tokens = int(2 ** rng.uniform(0, 14))
+        duration_s = 10 ** rng.uniform(-6, 3) if index < 300 else 0.01 + prompt_tokens / 1000
+        cached_tokens = rng.randrange(prompt_tokens + 1) if index < 300 else 0
+        model.add_sample(model.build_features(prompt_tokens, cached_tokens, False), duration_s)
+    assert model.predict_s(model.build_features(1000, 0, False)) == pytest.approx(1.01, rel=0.1)
+
+
 @with_home()
 async def test_decode_rate_is_learned_from_streams_that_never_run_alone(home):
     for stream_count in (2, 4) * 6:

@@ -1,6 +1,8 @@
 """The order and pacing of prefills, and flex work."""
 
+import asyncio
 import json
+import random
 from asyncio import sleep
 
 import pytest
@@ -121,6 +123,37 @@ async def test_stream_keeps_its_mean_time_per_token_beside_a_flood_of_prompts(ho
     assert token_s == pytest.approx(parameters.PACED_TOKEN_S, rel=0.05)
 
 
+@pytest.mark.parametrize("seed", range(3))
+@with_home()
+async def test_every_granted_request_meets_its_deadline_on_a_predictable_engine(home, seed):
+    rng, loop, get_time = random.Random(seed), asyncio.get_running_loop(), home.runtime.get_time
+    start_call, lateness_s, grant_count = home.engine.start_call, [], 0
+
+    def end_prefill(call, deadline_at):
+        if not call.is_cancelled:
+            lateness_s.append(get_time() - deadline_at)
+            call.emit_text()
+            loop.call_later(rng.uniform(0, 2), call.finish)
+
+    def start_timed_call(body, listener):
+        call, (prompt_tokens, deadline_at) = start_call(body, listener), json.loads(body)
+        loop.call_later(0.01 + prompt_tokens / 1000, end_prefill, call, deadline_at)
+        return call
+
+    home.engine.start_call = start_timed_call
+    for index in range(1000):
+        prompt_tokens, time_left_s = int(2 ** rng.uniform(3, 12)), rng.choice([0.8, 0.8, 3, 10])
+        reply = home.router.reserve(prompt_tokens, time_left_ms=int(1000 * time_left_s))
+        if isinstance(reply, Pull) and rng.random() < 0.7:
+            body = json.dumps([prompt_tokens, get_time() + time_left_s]).encode()
+            home.router.deliver(Grant(reply.handle, str(index), 1, body, True))
+            grant_count += 1
+        await sleep(rng.expovariate(3))
+    await sleep(10)
+    assert len(home.engine.calls) > len(lateness_s) == grant_count > 100
+    assert max(lateness_s) <= 0
+
+
 @with_home()
 async def test_waiting_attempt_stops_without_an_engine_call(home):
     home.router.start_attempt()
@@ -142,6 +175,17 @@ async def test_max_overrun_limits_the_start_of_the_engine_call(home, max_overrun
     handle = home.router.reserve().handle
     home.router.deliver(Grant(handle, "request", 1, b"{}", True, max_overrun_ms=max_overrun_ms))
     assert home.router.get_stop_reasons(handle) == reasons
+
+
+@with_home()
+async def test_attempt_behind_an_overrunning_prefill_is_rejected_at_its_deadline(home):
+    home.router.start_attempt()
+    handle = home.router.reserve().handle
+    home.router.deliver(Grant(handle, "request", 1, b"{}", True, max_overrun_ms=100))
+    await sleep(0.91)
+    assert home.router.get_stop_reasons(handle) == [StopReason.REJECTED]
+    home.engine.calls[0].finish()
+    assert len(home.engine.calls) == 1
 
 
 @with_home()

@@ -276,6 +276,7 @@ class Agent:
         for gpu in self.ledger.gpus:
             gpu.update_averages(gpu.count_slots()[0], now)
             if gpu.scheduler.queue:
+                self._schedule_timer(self._attempts.reject_late_attempts(now), now)
                 can_start_call = self.ledger.can_start_call(gpu, now)
                 self._schedule_timer(self._attempts.dispatch_prefill(gpu, can_start_call, now), now)
         allowed_slots = self.ledger.get_allowed_slots(now)

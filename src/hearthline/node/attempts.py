@@ -124,6 +124,17 @@ class AttemptTable:
         for attempt in flex_attempts[max(0, allowed_slots - gpu.count_slots()[0]) :]:
             attempt.stop(StopReason.PREEMPTED, "an interactive request needs the slot")
 
+    def reject_late_attempts(self, now: float) -> float:
+        """Stop the attempts that have no call by `start_deadline_at`. Return the next such time."""
+        check_at = math.inf
+        for attempt in self._charged.values():
+            if attempt.state is State.WAITING and not attempt.job.call_count:
+                if now > attempt.job.start_deadline_at:
+                    attempt.stop(StopReason.REJECTED, "the GPU was not free within max_overrun_ms")
+                else:
+                    check_at = min(check_at, attempt.job.start_deadline_at)
+        return check_at
+
     def dispatch_prefill(self, gpu: Gpu, can_start_call: bool, now: float) -> float:
         """Apply the choice of the GPU's scheduler. Return when to call this again, or infinity."""
         scheduler = gpu.scheduler

@@ -26,7 +26,7 @@ _SUMMARY_TOKENS = (2000, 12_000)
 
 
 class DurationModel:
-    """A Kalman filter for a duration that is a weighted sum of features.
+    """A Kalman filter for a duration that is a weighted sum of features, of which the first is 1.
 
     The weights drift by a common factor, as when a GPU is throttled. The variance of a sample has
     a constant part and a part in proportion to its squared duration, and both are learned.
@@ -37,11 +37,13 @@ class DurationModel:
         self.weights = weights
         self._prior_variances = [deviation**2 for deviation in deviations]
         self._covariance = [[0.0] * len(weights) for _ in weights]
+        for index, variance in enumerate(self._prior_variances):
+            self._covariance[index][index] = variance
         self._constant_variance = noise_s**2
         self._relative_variance = _TYPICAL_ERROR**2
         self._bias = 0.0
-        self._min_variances = self._constant_variance / 100, self._relative_variance / 10
-        self._add_uncertainty(_CONFIGURED_RATE_ERROR**2, prior_fraction=1.0)
+        self._noise_s = noise_s
+        self._add_factor_variance(_CONFIGURED_RATE_ERROR**2)
 
     def predict_s(self, features: Sequence[float]) -> float:
         return max(_MIN_DURATION_S, _compute_dot_product(self.weights, features))
@@ -59,7 +61,8 @@ class DurationModel:
         scale_s = max(predicted_s, predicted_s + residual_s, error_s / _TYPICAL_ERROR)
         self._bias += _BIAS_GAIN * (residual_s / scale_s - self._bias)
         shift_variance = max(0.0, self._bias**2 - _TYPICAL_ERROR**2)
-        self._add_uncertainty(gain**2 * self._relative_variance + shift_variance, gain**2 / 4)
+        self._add_factor_variance(gain**2 * self._relative_variance + shift_variance)
+        self._add_weight_variances(gain**2 / 2)
         column = [_compute_dot_product(row, features) for row in self._covariance]
         variance = error_s**2 + _compute_dot_product(column, features)
         for index, value in enumerate(column):
@@ -68,20 +71,29 @@ class DurationModel:
             row[:] = [entry - factor * other for entry, other in zip(row, column, strict=True)]
         change = gain * (min(residual_s**2 / variance, _OUTLIER_SIGMAS**2) - 1)
         constant_fraction = self._constant_variance / error_s**2
-        self._constant_variance = max(
-            self._min_variances[0], self._constant_variance * (1 + change * constant_fraction)
+        self._constant_variance = _clamp_variance(
+            self._constant_variance * (1 + change * constant_fraction), self._noise_s, ratio=20
         )
-        self._relative_variance = max(
-            self._min_variances[1], self._relative_variance * (1 + change * (1 - constant_fraction))
+        self._relative_variance = _clamp_variance(
+            self._relative_variance * (1 + change * (1 - constant_fraction)),
+            _TYPICAL_ERROR,
+            ratio=3,
         )
 
-    def _add_uncertainty(self, factor_variance: float, prior_fraction: float) -> None:
-        for index, row in enumerate(self._covariance):
-            scale = factor_variance * self.weights[index]
+    def _add_factor_variance(self, variance: float) -> None:
+        for weight, row in zip(self.weights, self._covariance, strict=True):
+            scale = variance * weight
             row[:] = [entry + scale * other for entry, other in zip(row, self.weights, strict=True)]
-            prior_variance = self._prior_variances[index]
-            if prior_fraction == 1 or row[index] < prior_variance:
-                row[index] += prior_fraction * prior_variance
+
+    def _add_weight_variances(self, prior_fraction: float) -> None:
+        """Large errors may come from wrong weights, so they let each weight move faster."""
+        for index, prior_variance in enumerate(self._prior_variances):
+            error_ratio = self._constant_variance / self._noise_s**2
+            if index:
+                error_ratio = self._relative_variance / _TYPICAL_ERROR**2
+            row = self._covariance[index]
+            if row[index] < prior_variance * max(1.0, error_ratio):
+                row[index] += prior_fraction * error_ratio * prior_variance
 
 
 class PrefillModel(DurationModel):
@@ -150,6 +162,11 @@ class DecodeModel(DurationModel):
         step_s = self.predict_step_s(1)
         self.tokens_per_s = _convert_to_rate(step_s)
         self.slowdown = min(self.weights[1] / step_s, _MAX_SLOWDOWN)
+
+
+def _clamp_variance(variance: float, initial_deviation: float, ratio: float) -> float:
+    """Keep the standard deviation within a factor of `ratio` of `initial_deviation`."""
+    return min(max(variance, (initial_deviation / ratio) ** 2), (initial_deviation * ratio) ** 2)
 
 
 def _compute_dot_product(left: Sequence[float], right: Sequence[float]) -> float:
