@@ -40,6 +40,9 @@ home of four failed 866 of 1,800 valid requests. So every refusal gets a second 
 A penalty on the home's rank did not keep a retry away from it. In the simulator, a dead engine was idle and took four attempts of one request within 0.3 s.
 A retry now excludes the homes that failed the request: for 10 s, or after a crash for as long as another home is usable.
 
+Failing a request at its second crash also failed a bystander of two other requests that crashed engines while decoding: 1 of 60 simulated streams.
+The second crash is now final only at the same point of the output, by the node's count. The router's own count lags by up to 40 tokens, which still matched that bystander.
+
 ## What the random faults found
 
 - A claim with revision 0, from an unfinished edit, means "the key is absent", and revived a finished request in 1 of 300 seeds.

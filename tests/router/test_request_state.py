@@ -140,6 +140,14 @@ def test_second_crash_is_final_also_after_an_adoption():
     assert adopter.failure == failures.ENGINE_CRASHED
 
 
+def test_crashes_at_different_points_of_the_output_allow_a_third_attempt():
+    state = start_request()
+    for token_count in (100, 900, 400):
+        assert state.phase is Phase.RUNNING
+        move_request(state, create_loss(StopReason.ENGINE_CRASHED, token_count=token_count), "b")
+    assert state.failure == failures.ENGINE_CRASHED
+
+
 def test_refusal_needs_two_trusted_nodes():
     state, refusal = start_request(), create_loss(StopReason.INVALID_REQUEST)
     move_request(state, refusal, "b")

@@ -37,11 +37,11 @@ class State(enum.Enum):
     STOPPED = enum.auto()
 
 
-def send_stop(route: Route, reason: StopReason, message: str = "") -> None:
+def send_stop(route: Route, reason: StopReason, message: str = "", token_count: int = 0) -> None:
     link, handle = route
     if link.version < 2:
         reason = _PROTOCOL_1_REASONS.get(reason, reason)
-    link.send(Stopped(handle, reason, message))
+    link.send(Stopped(handle, reason, message, token_count))
 
 
 class Attempt:
@@ -140,7 +140,7 @@ class Attempt:
             link, message = update
             link.send(message)
         elif self.route is not None and self.state is State.STOPPED:
-            send_stop(self.route, self.stop_reason, self.stop_message)
+            send_stop(self.route, self.stop_reason, self.stop_message, self.job.token_count)
 
     def collect_output(self) -> None:
         if self._call:

@@ -311,6 +311,8 @@ class Stopped(Fields, frozen=True, tag=14):
     handle: int
     reason: StopReason
     message: _Text = ""
+    token_count: _Count = 0
+    """How many tokens the engine had generated."""
 
 
 class Adopt(Fields, frozen=True, tag=15):

@@ -120,7 +120,8 @@ class Attempt:
         elif type(reply) is Finish:
             self._finish_attempt(reply)
         elif isinstance(reply, Stopped):
-            self.end(AttemptLost(reply.reason.name.lower(), reply.message, reply.reason))
+            cause = reply.reason.name.lower()
+            self.end(AttemptLost(cause, reply.message, reply.reason, token_count=reply.token_count))
         else:
             raise ProtocolError(f"{type(reply).__name__} for an attempt that was already granted")
 

@@ -57,6 +57,8 @@ class AttemptLost(_Value, frozen=True):
     """After a refusal: whether a usable node of the model has not refused the request yet."""
     larger_context_tokens: int = 0
     """After a context overflow: the least context worth trying, if some node has it."""
+    token_count: int = 0
+    """As in `Stopped`."""
     is_tenant_blocked: bool = False
     """After a crash: whether the tenant has used up its crash budget."""
 

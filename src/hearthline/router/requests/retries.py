@@ -1,7 +1,7 @@
 """Whether a lost attempt is retried, whether it counts, and who is to blame for it.
 
 Blame needs evidence from two engines. One refusal may be a broken home's, and one crash another
-request's doing.
+request's doing. Two crashes at different points of the output may be the doing of two others.
 """
 
 from hearthline.journal.records import Record, extend_history
@@ -11,9 +11,11 @@ from hearthline.router import failures
 from hearthline.router.requests.events import AttemptLost
 
 MAX_STARTED_ATTEMPTS = 5
-MAX_CRASH_COUNT = 2
+MAX_CRASH_COUNT = 3
 REFUSAL_REASONS = (StopReason.INVALID_REQUEST, StopReason.CONTEXT_OVERFLOW)
 
+_START_TOKENS = 32
+"""Crashes within this many tokens all count as at the start of the output."""
 _CRASH_CAUSE = StopReason.ENGINE_CRASHED.name.lower()
 
 
@@ -21,6 +23,7 @@ class RetryHistory:
     """What a request's lost attempts have shown. An adopter recovers only the crashes."""
 
     __slots__ = (
+        "_crash_position",
         "_reclaimed_node_ids",
         "crash_count",
         "min_context_tokens",
@@ -30,6 +33,7 @@ class RetryHistory:
 
     def __init__(self, record: Record) -> None:
         self.crash_count = sum(lost.cause == _CRASH_CAUSE for lost in record.abandoned_attempts)
+        self._crash_position: int | None = None
         self.min_context_tokens = 0
         self.refusal: Failure | None = None
         """A trusted node's refusal, which awaits a second node's."""
@@ -64,13 +68,18 @@ class RetryHistory:
             return is_first_cut
         return loss.stop_reason in (StopReason.REJECTED, StopReason.PREEMPTED)
 
+    def _record_crash(self, loss: AttemptLost) -> bool:
+        """Return whether the request is to blame."""
+        position, previous = max(loss.token_count, _START_TOKENS), self._crash_position
+        is_reproduced = self.crash_count > 0 and previous in (None, position)
+        self.crash_count, self._crash_position = self.crash_count + 1, position
+        return is_reproduced or self.crash_count >= MAX_CRASH_COUNT or loss.is_tenant_blocked
+
     def _find_request_fault(self, record: Record, loss: AttemptLost) -> Failure | None:
         if loss.stop_reason is StopReason.OUTPUT_TOO_LARGE:
             return failures.OUTPUT_TOO_LARGE
-        if loss.stop_reason is StopReason.ENGINE_CRASHED:
-            self.crash_count += 1
-            if self.crash_count >= MAX_CRASH_COUNT or loss.is_tenant_blocked:
-                return failures.ENGINE_CRASHED
+        if loss.stop_reason is StopReason.ENGINE_CRASHED and self._record_crash(loss):
+            return failures.ENGINE_CRASHED
         if loss.stop_reason not in REFUSAL_REASONS:
             return None
         if loss.larger_context_tokens > self.min_context_tokens:
