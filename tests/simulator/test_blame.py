@@ -66,7 +66,7 @@ def test_crashing_requests_fail_alone_and_their_tenant_is_stopped(monkeypatch, c
     assert {get_status(record) for record in bystanders} == {"completed"}
     codes = [get_last_call(record).error_code for record in bad]
     # The third verdict needs a tick to reach the other routers.
-    blocked_at = bad[2].calls[0].ended_at + 0.3
+    blocked_at = min(c.ended_at for c in bad[2].calls if c.error_code == "engine_crashed") + 0.3
     admitted_count = sum(record.calls[0].started_at < blocked_at for record in bad)
     assert admitted_count <= 4
     assert set(codes[:admitted_count]) == {"engine_crashed"}
