@@ -215,7 +215,7 @@ def test_added_router_of_the_next_version_serves_through_running_homes(cluster, 
 def issue_expired_credential(cluster, config_path, node_id, expired_days):
     """Sign as an authority whose clock is back in the certificate's lifetime."""
     issued_at = datetime.datetime.now(datetime.UTC) - datetime.timedelta(365 + expired_days)
-    with mock.patch("hearthline.protocol.authority.datetime") as clock:
+    with mock.patch("hearthline.protocol.certificates.datetime") as clock:
         clock.datetime.now.return_value = issued_at
         Authority.load(cluster.state_directory).issue_credentials(
             config_path.with_name("credentials"), Identity(Role.NODE, node_id, "east")

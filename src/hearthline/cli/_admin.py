@@ -2,22 +2,24 @@
 
 import functools
 import http.client
+import ssl
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, Any, TypeVar
+from typing import Any, TypeVar
 
 import click
 import msgspec
 from click.core import ParameterSource
 
 from hearthline.cli._options import state_directory_option
-from hearthline.config import Config, ConfigError, Name, load_config
-from hearthline.journal.config import Url
+from hearthline.config import ConfigError, load_config
+from hearthline.deployment.admin_config import AdminConfig
 from hearthline.journal.registry import Change
+from hearthline.protocol.trust import TrustStore, create_https_context
 
 _CALL_TIMEOUT_S = 5.0
 _MAX_THREAD_COUNT = 32
@@ -38,18 +40,6 @@ class _LocalCluster(msgspec.Struct):
     admin_token: str
 
 
-class MetroAddresses(Config, frozen=True):
-    name: Name
-    admin_urls: Annotated[tuple[Url, ...], msgspec.Meta(min_length=1)]
-
-
-class AdminConfig(Config, frozen=True):
-    """The file of `--admin-config`."""
-
-    token_path: Path
-    metros: Annotated[tuple[MetroAddresses, ...], msgspec.Meta(min_length=1)]
-
-
 class AdminError(click.ClickException):
     """A call failed."""
 
@@ -67,6 +57,9 @@ class MetroClient:
     name: str
     admin_urls: Sequence[str]
     token: str
+    ssl_context: ssl.SSLContext | None = None
+    """None trusts the system's authorities."""
+    config: AdminConfig | None = None
 
     def call_any_router(self, path: str, reply_type: type[_T], body: object = None) -> _T:
         """Try the routers in turn. Every route is idempotent, so a repeat is safe."""
@@ -84,7 +77,9 @@ class MetroClient:
         request.add_unredirected_header("Authorization", f"Bearer {self.token}")
         request.add_header("Hearthline-Metro", self.name)
         # The token must not pass through a proxy that the environment names.
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.ssl_context)
+        )
         try:
             with opener.open(request, timeout=_CALL_TIMEOUT_S) as response:
                 return msgspec.json.decode(response.read(), type=reply_type)
@@ -144,7 +139,14 @@ def _load_deployment(config_path: Path) -> list[MetroClient]:
         raise ConfigError(f"{config_path}: `token_path`: {error}") from error
     if not (token.isascii() and token.isprintable()):
         raise ConfigError(f"{config.token_path} must hold one admin token and nothing else")
-    return [MetroClient(metro.name, metro.admin_urls, token) for metro in config.metros]
+    try:
+        trust = TrustStore(config.trust_directory) if config.trust_directory else None
+        context = create_https_context(trust.authority_pem, trust.is_revoked) if trust else None
+    except (OSError, ValueError) as error:
+        raise ConfigError(f"{config_path}: `trust_directory`: {error}") from error
+    return [
+        MetroClient(each.name, each.admin_urls, token, context, config) for each in config.metros
+    ]
 
 
 def call_concurrently(

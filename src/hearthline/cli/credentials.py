@@ -3,24 +3,29 @@
 import contextlib
 from collections.abc import Iterator
 from pathlib import Path
+from typing import get_args
 
 import click
+from cryptography import x509
 
+from hearthline.cli._errors import convert_errors
 from hearthline.config import Config, ConfigError, Name, load_config
-from hearthline.protocol.authority import AUTHORITY_KEY_FILE, Authority
+from hearthline.deployment.revocation import revoke_holder
+from hearthline.protocol.authority import AUTHORITY_KEY_FILE, Authority, RotationStep
 from hearthline.protocol.credentials import generate_admin_token, hash_secret
 from hearthline.protocol.files import write_private_file
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.trust import TRUST_FILE
 
 
-class _RouterName(Config, frozen=True):
-    router_id: Name
+class Holder(Config, frozen=True):
+    name: Name
     metro: Name
 
 
 @click.group()
 def command() -> None:
-    """Create a deployment's authority, routers' credentials and admin tokens."""
+    """Create, rotate and revoke authorities and credentials, and create admin tokens."""
 
 
 @command.command("create-authority")
@@ -32,26 +37,72 @@ def create_authority(directory: Path) -> None:
     click.echo(f"Wrote {directory / AUTHORITY_KEY_FILE}. Keep it secret, and keep a backup.")
 
 
+@command.command("rotate-authority")
+@click.argument("step", type=click.Choice(get_args(RotationStep)))
+@click.argument("directory", type=Path)
+def rotate_authority(step: RotationStep, directory: Path) -> None:
+    """Replace a root in three steps: trust a new one, sign with it, and distrust the old one."""
+    with convert_errors(f"cannot rotate {directory}"):
+        Authority.load(directory).rotate_root(step)
+    click.echo(f"Wrote {directory / TRUST_FILE}. Deploy it everywhere before another step.")
+
+
 @command.command("issue-router")
-@click.argument("router_id")
+@click.argument("name", metavar="ROUTER_ID")
 @click.option("--metro", required=True)
+@click.option("--host", "hosts", multiple=True, help="The host in its admin URL, for `admin_tls`.")
 @click.option("--authority-directory", type=Path, required=True)
 @click.option("--output-directory", type=Path, required=True, help="Its credential is replaced.")
-def issue_router(authority_directory: Path, output_directory: Path, **fields: str) -> None:
+@click.option("--issuer-directory", type=Path, help="Also write an issuer for `[enrolment]` here.")
+def issue_router(
+    hosts: tuple[str, ...],
+    authority_directory: Path,
+    output_directory: Path,
+    issuer_directory: Path | None,
+    **fields: str,
+) -> None:
     """Issue the content of a router's `credentials_directory`, valid for 365 days."""
-    name = load_config(None, _RouterName, fields)
-    try:
-        identity = Identity(Role.ROUTER, name.router_id, name.metro)
-        Authority.load(authority_directory).issue_credentials(output_directory, identity)
-    except (OSError, ValueError) as error:
-        raise ConfigError(f"cannot issue credentials for {name.router_id}: {error}") from error
+    holder = load_config(None, Holder, fields)
+    with convert_errors(f"cannot issue credentials for {holder.name}"):
+        authority = Authority.load(authority_directory)
+        if issuer_directory:
+            authority.create_issuer(issuer_directory, holder.name, holder.metro)
+            click.echo(f"Wrote {issuer_directory}")
+        identity = Identity(Role.ROUTER, holder.name, holder.metro)
+        authority.issue_credentials(output_directory, identity, hosts)
     click.echo(f"Wrote {output_directory}")
+
+
+@command.command("revoke")
+@click.argument("name")
+@click.option("--metro", required=True)
+@click.option("--authority-directory", type=Path, required=True)
+@click.option(
+    "--credential",
+    "credential_paths",
+    type=Path,
+    multiple=True,
+    help="A credential.pem from release 0.6.0, which kept no record of it. Repeatable.",
+)
+def revoke_credentials(
+    authority_directory: Path, credential_paths: tuple[Path, ...], **fields: str
+) -> None:
+    """Revoke every certificate that the router, replica or machine NAME has had so far."""
+    holder = load_config(None, Holder, fields)
+    with convert_errors(f"cannot revoke {holder.name}"):
+        unrecorded = [x509.load_pem_x509_certificate(p.read_bytes()) for p in credential_paths]
+        counts = revoke_holder(authority_directory, holder.metro, holder.name, unrecorded)
+    for (path, count), receivers in zip(counts.items(), ("routers", "replicas"), strict=False):
+        if count:
+            click.echo(f"Revoked {count}. Copy {path} to the {receivers}' `credentials_directory`.")
+        else:
+            click.echo(f"{path.parent} has no certificate of {holder.name}; see --credential.")
 
 
 @command.command("create-admin-token")
 @click.argument("token_path", metavar="FILE", type=Path)
 def create_admin_token(token_path: Path) -> None:
-    """Write a new admin token to FILE, and print its hash for `admin_token_hashes`."""
+    """Write a new admin token to FILE, and print its hash for `[[admin_tokens]]`."""
     token = generate_admin_token()
     with _create_new_file(token_path):
         write_private_file(token_path, f"{token}\n".encode())
@@ -60,9 +111,7 @@ def create_admin_token(token_path: Path) -> None:
 
 @contextlib.contextmanager
 def _create_new_file(path: Path) -> Iterator[None]:
-    try:
+    with convert_errors(f"cannot write {path}"):
         if path.exists():
             raise ConfigError(f"{path} exists, and is never overwritten")
         yield
-    except OSError as error:
-        raise ConfigError(f"cannot write {path}: {error}") from error

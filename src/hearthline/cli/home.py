@@ -3,11 +3,12 @@
 import asyncio
 import datetime
 import secrets
-import ssl
 import sys
 from pathlib import Path
 
 import click
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from hearthline.cli import _admin
 from hearthline.cli._admin import MetroClient
@@ -42,9 +43,10 @@ def create_token(metros: list[MetroClient], node_id: str, lifetime_s: float) -> 
     (metro,), secret = metros, secrets.token_hex(24)
     fields = {"node_id": node_id, "token_hash": hash_secret(secret), "lifetime_s": lifetime_s}
     change = load_config(None, AddToken, fields)
-    authority = ssl.PEM_cert_to_DER_cert(metro.call_any_router("/authority", str))
+    roots = x509.load_pem_x509_certificates(metro.call_any_router("/authority", str).encode())
+    authority, *others = (root.public_bytes(Encoding.DER) for root in roots)
     _admin.apply_change(metros, change)
-    click.echo(Token(node_id, metro.name, secret, authority).encode_text())
+    click.echo(Token(node_id, metro.name, secret, authority, tuple(others)).encode_text())
 
 
 @command.command("enrol")

@@ -6,10 +6,11 @@ from pathlib import Path
 
 import click
 
+from hearthline.cli.credentials import Holder
 from hearthline.config import ConfigError, load_config
 from hearthline.journal.supervisor import backups, operations
 from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.credentials import issue_journal_credentials
+from hearthline.journal.supervisor.credentials import check_new_authority, issue_journal_credentials
 from hearthline.journal.supervisor.server import serve_replica
 from hearthline.journal.witness.messages import SupervisorStatus
 from hearthline.process import run_until_signal
@@ -115,16 +116,26 @@ def force_recovery(load: _ConfigLoader, accept_data_loss: bool) -> None:
 @click.argument("holder_name")
 @click.option("--metro", required=True)
 @click.option("--host", "hosts", multiple=True, help="A replica's IP address or DNS name.")
-@click.option("--authority-directory", type=_DIRECTORY, required=True, help="Created if missing.")
+@click.option("--authority-directory", type=_DIRECTORY, required=True)
 @click.option("--output-directory", type=_DIRECTORY, required=True)
+@click.option(
+    "--new-authority", is_flag=True, help="Create the metro's authority although others exist."
+)
 def issue_credentials(
     holder_name: str,
     metro: str,
     hosts: tuple[str, ...],
     authority_directory: Path,
     output_directory: Path,
+    new_authority: bool,
 ) -> None:
     """Issue the journal credential of a replica (with --host) or of a router."""
+    load_config(None, Holder, {"name": holder_name, "metro": metro})
+    try:
+        if not new_authority:
+            check_new_authority(authority_directory, output_directory, metro)
+    except (OSError, ValueError) as error:
+        raise ConfigError(f"{error}; correct the options, or pass --new-authority") from error
     try:
         issue_journal_credentials(authority_directory, output_directory, holder_name, metro, hosts)
     except (OSError, ValueError) as error:

@@ -28,6 +28,8 @@ LOCAL_KINDS = ("tokens", "homes", "forwarding", "settled_metros", "routing_times
 KEY_ID_LENGTH = 12
 """A key's ID is this many leading digits of its hash."""
 
+_FINGERPRINTS_PER_HOME = 4
+"""A link keeps the certificate with which it opened, through several renewals."""
 _Weight = Annotated[float, msgspec.Meta(ge=1e-3, le=1e6)]
 _RateLimit = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 
@@ -76,6 +78,8 @@ class Registry(msgspec.Struct, omit_defaults=True):
     quarantined_homes: dict[str, Quarantine] = {}
     models: dict[str, Model] = {}
     homes: dict[str, HomeCertificate] = {}
+    home_fingerprints: dict[str, tuple[str, ...]] = {}
+    """By home: its latest certificates. They stay valid if their issuer is revoked."""
     forwarding: dict[str, ForwardingTable] = {}
     settled_metros: dict[str, str] = {}
     """By metro: the ID of the lowest routing of which it may hold an idempotency key."""
@@ -111,6 +115,13 @@ class Registry(msgspec.Struct, omit_defaults=True):
     def record_certificate(self, home: Identity) -> None:
         if self.is_newer_certificate(home):
             self.homes[home.name] = HomeCertificate(*_rank_certificate(home), home.expires_at)
+
+    def record_fingerprints(self, node_id: str, *fingerprints: str) -> None:
+        distinct = dict.fromkeys((*fingerprints, *self.home_fingerprints.get(node_id, ())))
+        self.home_fingerprints[node_id] = tuple(distinct)[:_FINGERPRINTS_PER_HOME]
+
+    def has_fingerprint(self, home: Identity) -> bool:
+        return home.fingerprint in self.home_fingerprints.get(home.name, ())
 
     def merge_forwarding_table(self, table: ForwardingTable) -> None:
         self.forwarding[TABLE_ENTRY] = table.merge(self.forwarding.get(TABLE_ENTRY))

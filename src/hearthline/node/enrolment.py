@@ -17,15 +17,18 @@ from hearthline.config import ConfigError
 from hearthline.node.config import NodeConfig
 from hearthline.node.links import LinkManager
 from hearthline.protocol.authority import (
-    CLOCK_SKEW,
     encode_key,
     generate_key,
-    read_certificate,
     read_key,
-    verify_certificate,
     write_credentials,
 )
-from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE, ROUTER_HOSTNAME
+from hearthline.protocol.certificates import (
+    CLOCK_SKEW,
+    encode_certificates,
+    is_signed_by,
+    verify_chain,
+)
+from hearthline.protocol.credentials import CREDENTIAL_FILE, ROUTER_HOSTNAME
 from hearthline.protocol.enrolment import (
     ENROL_PATH,
     RENEW_PATH,
@@ -35,6 +38,8 @@ from hearthline.protocol.enrolment import (
 )
 from hearthline.protocol.files import write_private_file
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.tls_network import TlsNetwork
+from hearthline.protocol.trust import TRUST_FILE, TrustStore, create_https_context
 from hearthline.runtime import Runtime
 
 _PENDING_KEY_FILE = "pending-key.pem"
@@ -59,7 +64,11 @@ class EnrolmentError(ConfigError):
 @dataclass(frozen=True, slots=True)
 class _Credential:
     key: ec.EllipticCurvePrivateKey
-    certificate: x509.Certificate
+    chain: list[x509.Certificate]
+
+    @property
+    def certificate(self) -> x509.Certificate:
+        return self.chain[0]
 
     def get_validity_gap_s(self, wall_time: float) -> float:
         """Return how far `wall_time` is outside the certificate's validity, or 0."""
@@ -67,24 +76,29 @@ class _Credential:
         ends_at = self.certificate.not_valid_after_utc.timestamp()
         return max(0.0, starts_at - wall_time, wall_time - ends_at)
 
-    def install(self, config: NodeConfig, authority_pem: bytes, wall_time: float) -> None:
+    def install(self, config: NodeConfig, authority_pem: str, wall_time: float) -> None:
         if self.get_validity_gap_s(wall_time):
             now = datetime.datetime.fromtimestamp(wall_time, datetime.UTC)
             raise EnrolmentError(
                 f"the new certificate is valid from {self.certificate.not_valid_before_utc} to "
                 f"{self.certificate.not_valid_after_utc}, but this home's clock says {now:%F %T%z}"
             )
-        certificate_pem = self.certificate.public_bytes(Encoding.PEM)
-        write_credentials(config.credentials_directory, self.key, certificate_pem, authority_pem)
+        directory, chain_pem = config.credentials_directory, encode_certificates(self.chain)
+        write_credentials(directory, self.key, chain_pem, authority_pem.encode())
+
+
+def decode_token(token_text: str) -> Token:
+    try:
+        token = Token.decode_text(token_text)
+        x509.load_pem_x509_certificates(token.authority_pem.encode())
+    except ValueError as error:
+        raise ConfigError(f"the enrolment token is damaged or incomplete: {error}") from error
+    return token
 
 
 async def enrol_home(config: NodeConfig, token_text: str, runtime: Runtime) -> None:
     """Redeem a token, and write the result to `credentials_directory`."""
-    try:
-        token = Token.decode_text(token_text)
-        authority_pem = x509.load_der_x509_certificate(token.authority).public_bytes(Encoding.PEM)
-    except ValueError as error:
-        raise ConfigError(f"the enrolment token is damaged or incomplete: {error}") from error
+    token = decode_token(token_text)
     if (token.node_id, token.metro) != (config.node_id, config.metro):
         raise ConfigError(
             f"the token is for {token.node_id} in {token.metro}, but `node_id` is "
@@ -98,22 +112,25 @@ async def enrol_home(config: NodeConfig, token_text: str, runtime: Runtime) -> N
             write_private_file(key_path, encode_key(generate_key()))
         key = read_key(key_path)
         request = CertificateRequest(_encode_public_key(key), token.secret)
-        credential = await _obtain_credential(config, runtime, authority_pem, key, request)
-        credential.install(config, authority_pem, runtime.get_wall_time())
+        credential = await _obtain_credential(
+            config, runtime, token.authority_pem, lambda _: False, key, request
+        )
+        (config.credentials_directory / TRUST_FILE).unlink(missing_ok=True)
+        credential.install(config, token.authority_pem, runtime.get_wall_time())
         key_path.unlink()
     except (OSError, ValueError) as error:
         raise ConfigError(f"credentials_directory is unusable: {error}") from error
 
 
 async def renew_credentials(
-    config: NodeConfig, runtime: Runtime, links: LinkManager, reload_credentials: Callable[[], None]
+    config: NodeConfig, runtime: Runtime, links: LinkManager, network: TlsNetwork
 ) -> None:
     """Replace the key and the certificate whenever they are due, until cancelled."""
-    renewal, retry_delay_s = Renewal(config, runtime), _MIN_RETRY_DELAY_S
+    renewal, retry_delay_s = Renewal(config, runtime, network.trust), _MIN_RETRY_DELAY_S
     while True:
         try:
             if await renewal.renew_if_due():
-                reload_credentials()
+                network.reload_credentials()
                 links.reset_backoff()
                 _logger.info("credential renewed", extra={"node": config.node_id})
             links.errors.pop("certificate", None)
@@ -136,30 +153,37 @@ class Renewal:
     the issuer's.
     """
 
-    def __init__(self, config: NodeConfig, runtime: Runtime) -> None:
+    def __init__(
+        self, config: NodeConfig, runtime: Runtime, trust: TrustStore | None = None
+    ) -> None:
         self.check_interval_s = _MAX_CHECK_INTERVAL_S
         self.expires_at: datetime.datetime | None = None
         self._config = config
         self._runtime = runtime
+        self._trust = trust or TrustStore(config.credentials_directory)
         self._postponed: list[_Credential] = []
 
     async def renew_if_due(self) -> bool:
-        config, runtime = self._config, self._runtime
-        directory = config.credentials_directory
-        certificate = read_certificate(directory)
+        config, runtime, trust = self._config, self._runtime, self._trust
+        path = config.credentials_directory / CREDENTIAL_FILE
+        chain = x509.load_pem_x509_certificates(path.read_bytes())
+        certificate = chain[0]
         self.expires_at = certificate.not_valid_after_utc
         issued_at = (certificate.not_valid_before_utc + CLOCK_SKEW).timestamp()
         lifetime_s = self.expires_at.timestamp() - issued_at
         self.check_interval_s = min(lifetime_s / 20, _MAX_CHECK_INTERVAL_S)
-        if runtime.get_wall_time() < issued_at + _RENEWAL_LIFETIME_SHARE * lifetime_s:
+        is_young = runtime.get_wall_time() < issued_at + _RENEWAL_LIFETIME_SHARE * lifetime_s
+        signing_root = x509.load_pem_x509_certificate(trust.authority_pem.encode())
+        if is_young and is_signed_by(chain[-1], [signing_root]):
             return False
-        authority_pem, key = (directory / AUTHORITY_FILE).read_bytes(), generate_key()
-        current_key = read_key(directory / CREDENTIAL_FILE)
-        request = sign_renewal(_encode_public_key(key), certificate, current_key)
-        issued = await _obtain_credential(config, runtime, authority_pem, key, request)
+        key = generate_key()
+        request = sign_renewal(_encode_public_key(key), chain, read_key(path))
+        issued = await _obtain_credential(
+            config, runtime, trust.authority_pem, trust.is_revoked, key, request
+        )
         credential = _select_credential([issued, *self._postponed], runtime.get_wall_time())
         self._postponed = [credential]
-        credential.install(config, authority_pem, runtime.get_wall_time())
+        credential.install(config, trust.authority_pem, runtime.get_wall_time())
         self._postponed = []
         return True
 
@@ -175,12 +199,13 @@ def _select_credential(credentials: list[_Credential], wall_time: float) -> _Cre
 async def _obtain_credential(
     config: NodeConfig,
     runtime: Runtime,
-    authority_pem: bytes,
+    authority_pem: str,
+    is_revoked: Callable[[Identity], bool],
     key: ec.EllipticCurvePrivateKey,
     request: CertificateRequest,
 ) -> _Credential:
     """Return the first certificate for `key` that is valid now, or else the nearest to that."""
-    context = ssl.create_default_context(cadata=authority_pem.decode())
+    context = create_https_context(authority_pem, is_revoked)
     expected = (Identity(Role.NODE, config.node_id, config.metro), key.public_key())
     errors: dict[str, str] = {}
     issued: list[_Credential] = []
@@ -188,14 +213,16 @@ async def _obtain_credential(
         await asyncio.sleep(runtime.add_jitter(round_index * _ROUND_DELAY_S))
         for address in config.enrolment_addresses:
             try:
-                certificate = await _request_certificate(address, context, request)
-                identity = verify_certificate(certificate, authority_pem)
-                if (identity, certificate.public_key()) != expected:
+                chain = await _request_certificate(address, context, request)
+                identity = verify_chain(chain, authority_pem)
+                if (identity, chain[0].public_key()) != expected:
                     raise ValueError("the certificate is for another home or key")
+                if is_revoked(identity):
+                    raise ValueError("the certificate's issuer is revoked")
             except (aiohttp.ClientError, TimeoutError, ValueError) as error:
                 errors[address] = f"{address}: {str(error) or 'timeout'}"
                 continue
-            issued.append(_Credential(key, certificate))
+            issued.append(_Credential(key, chain))
             if not issued[-1].get_validity_gap_s(runtime.get_wall_time()):
                 break
         if issued:
@@ -205,7 +232,7 @@ async def _obtain_credential(
 
 async def _request_certificate(
     address: str, context: ssl.SSLContext, request: CertificateRequest
-) -> x509.Certificate:
+) -> list[x509.Certificate]:
     async with (
         aiohttp.ClientSession(timeout=_CALL_TIMEOUT) as session,
         session.post(
@@ -220,4 +247,4 @@ async def _request_certificate(
             raise EnrolmentError(f"{address} refused: {await response.text()}")
         if response.status != 200:
             raise ValueError(f"status {response.status}: {await response.text()}")
-        return x509.load_pem_x509_certificate(await response.read())
+        return x509.load_pem_x509_certificates(await response.read())

@@ -66,9 +66,7 @@ async def _run_agent(config: NodeConfig, records: list[EngineRecord], network: T
         # Imported here, so that the watchdog does not hold these libraries in memory too.
         from hearthline.node.enrolment import renew_credentials
 
-        runtime.spawn_task(
-            renew_credentials(config, runtime, agent.links, network.reload_credentials)
-        )
+        runtime.spawn_task(renew_credentials(config, runtime, agent.links, network))
     try:
         changes = [runtime.spawn_task(client.health.has_other_limits.wait()) for client in clients]
         await asyncio.wait(changes, return_when=asyncio.FIRST_COMPLETED)
@@ -130,7 +128,9 @@ def _can_cancel_prefill(client: HttpEngine) -> bool:
 
 def _create_network(config: NodeConfig) -> TlsNetwork:
     try:
-        return TlsNetwork(config.credentials_directory, config.source_host)
+        network = TlsNetwork(config.credentials_directory, config.source_host)
     except (OSError, ValueError) as error:
         message = f"credentials_directory {config.credentials_directory} is unusable: {error}"
         raise ConfigError(message) from error
+    network.trust.listeners.append(network.trust.save_list)
+    return network

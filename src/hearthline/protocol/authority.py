@@ -1,57 +1,57 @@
-"""A private certificate authority that issues the directories which `credentials` reads."""
+"""A private certificate authority that issues the directories which `credentials` reads.
 
+authority-key.pem            the key and certificate that sign: a root's, or on a router an issuer's
+next-authority-key.pem       a root that is trusted and does not sign yet
+previous-authority-key.pem   a root that is trusted and no longer signs
+trust.json                   the trust list, from the first revocation or rotation on
+issued/METRO/HOLDER/         the certificates of routers, issuers and replicas, for their revocation
+"""
+
+import contextlib
 import datetime
-import ipaddress
 import secrets
+import time
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Self
+from typing import Literal, Self, TypeAlias
 
+import msgspec
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE, ROUTER_HOSTNAME
-from hearthline.protocol.files import write_private_file
+from hearthline.protocol import certificates
+from hearthline.protocol.certificates import encode_certificates, is_signed_by
+from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
+from hearthline.protocol.files import update_private_file, write_private_file
 from hearthline.protocol.link import SERIAL_RANDOM_BITS, Identity, Role
+from hearthline.protocol.trust import MAX_REVOCATION_COUNT, TRUST_FILE, TrustList
 
 AUTHORITY_KEY_FILE = "authority-key.pem"
 """The authority's private key and certificate in one file, so that they are created at once."""
-
 CREDENTIAL_LIFETIME = datetime.timedelta(days=365)
-_AUTHORITY_LIFETIME = datetime.timedelta(days=3650)
-CLOCK_SKEW = datetime.timedelta(minutes=5)
-"""How long before its issue a certificate becomes valid."""
+RotationStep: TypeAlias = Literal["add", "switch", "retire"]
+
+_NEXT_KEY_FILE = f"next-{AUTHORITY_KEY_FILE}"
+_PREVIOUS_KEY_FILE = f"previous-{AUTHORITY_KEY_FILE}"
 
 
 class Authority:
-    def __init__(self, key: ec.EllipticCurvePrivateKey, certificate: x509.Certificate) -> None:
-        self._key = key
-        self._certificate = certificate
+    """Its methods raise `OSError` or `ValueError`."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self._key, self.certificate = _read_key_file(directory / AUTHORITY_KEY_FILE)
 
     @classmethod
     def create(cls, directory: Path) -> Self:
-        """Create an authority in `directory`, replacing any that is there."""
-        key = generate_key()
-        name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "Hearthline authority")])
-        certificate = (
-            _start_certificate(name, key.public_key(), _AUTHORITY_LIFETIME, is_authority=True)
-            .serial_number(x509.random_serial_number())
-            .issuer_name(name)
-            .sign(key, hashes.SHA256())
-        )
-        authority = cls(key, certificate)
-        content = encode_key(key) + authority.certificate_pem
-        write_private_file(directory / AUTHORITY_KEY_FILE, content)
-        return authority
+        """Create a root in `directory`, replacing any that is there."""
+        _create_root(directory / AUTHORITY_KEY_FILE)
+        return cls(directory)
 
     @classmethod
     def load(cls, directory: Path) -> Self:
-        """Read the authority in `directory`, or raise `OSError` or `ValueError`."""
-        path = directory / AUTHORITY_KEY_FILE
-        return cls(read_key(path), x509.load_pem_x509_certificate(path.read_bytes()))
+        return cls(directory)
 
     @classmethod
     def load_or_create(cls, directory: Path) -> Self:
@@ -60,7 +60,11 @@ class Authority:
 
     @property
     def certificate_pem(self) -> bytes:
-        return self._certificate.public_bytes(serialization.Encoding.PEM)
+        return encode_certificates([self.certificate])
+
+    @property
+    def is_root(self) -> bool:
+        return self.certificate.subject == self.certificate.issuer
 
     def sign_key(
         self,
@@ -70,34 +74,134 @@ class Authority:
         lifetime: datetime.timedelta = CREDENTIAL_LIFETIME,
         generation: int = 0,
     ) -> bytes:
-        """Return a PEM certificate for `public_key`. The caller alone chooses its content.
+        """Return the PEM certificate for `public_key`, followed by an issuer's own.
 
-        `hosts` are the names and IP addresses at which a journal replica serves. A node's
-        certificate is never valid for a server, and only a router's names `ROUTER_HOSTNAME`.
+        `hosts` are the names and IP addresses of a journal replica or of a router's admin port.
         """
-        subject = _build_subject(identity)
-        usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
-        if identity.role is not Role.NODE:
-            usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
-        issuer_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
-        builder = (
-            _start_certificate(subject, public_key, lifetime, is_authority=False)
-            .serial_number(generation << SERIAL_RANDOM_BITS | secrets.randbits(SERIAL_RANDOM_BITS))
-            .issuer_name(self._certificate.subject)
-            .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
-            .add_extension(issuer_id, critical=False)
-        )
-        if names := _list_alternative_names(identity.role, list(hosts)):
-            builder = builder.add_extension(x509.SubjectAlternativeName(names), critical=False)
-        return builder.sign(self._key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
+        builder = certificates.start_credential(identity, public_key, hosts, lifetime)
+        serial_number = generation << SERIAL_RANDOM_BITS | secrets.randbits(SERIAL_RANDOM_BITS)
+        certificate_pem = self._sign_certificate(builder.serial_number(serial_number))
+        return certificate_pem if self.is_root else certificate_pem + self.certificate_pem
 
     def issue_credentials(
-        self, credentials_directory: Path, identity: Identity, hosts: Iterable[str] = ()
+        self,
+        credentials_directory: Path,
+        identity: Identity,
+        hosts: Iterable[str] = (),
+        holder: str | None = None,
     ) -> None:
-        """Write a new key and its certificate to `credentials_directory`."""
+        """Write a new key and its certificate. `holder` defaults to the name of `identity`."""
         key = generate_key()
-        certificate_pem = self.sign_key(key.public_key(), identity, hosts)
-        write_credentials(credentials_directory, key, certificate_pem, self.certificate_pem)
+        content = self.sign_key(key.public_key(), identity, hosts) + encode_key(key)
+        path = credentials_directory / CREDENTIAL_FILE
+        if identity.role is not Role.NODE:
+            self._record_issue(identity.metro, holder or identity.name, path, content)
+        self.write_trust_files(credentials_directory)
+        write_private_file(path, content)
+
+    def create_issuer(self, output_directory: Path, holder: str, metro: str) -> None:
+        """Write an authority that can sign only the homes of `metro`."""
+        key, path = generate_key(), output_directory / AUTHORITY_KEY_FILE
+        if path.exists() and Authority(output_directory).is_root:
+            raise ValueError(f"{path} holds a root's key, which is never overwritten")
+        self.allow_issuers()
+        builder = certificates.start_issuer(holder, metro, key.public_key())
+        content = encode_key(key) + self._sign_certificate(builder)
+        self._record_issue(metro, holder, path, content)
+        write_private_file(path, content)
+
+    def allow_issuers(self) -> None:
+        """A root of release 0.6.0 forbids issuers. Its new certificate has its name and key."""
+        if self.is_root and not certificates.get_path_length(self.certificate):
+            path = self.directory / AUTHORITY_KEY_FILE
+            _write_root(path, self._key, self.certificate.subject)
+            self._publish_trust_list()
+
+    def write_trust_files(self, output_directory: Path) -> None:
+        """Write the public files: the trusted roots and, if there is one, the trust list."""
+        authority_pem = encode_certificates(certificate for _, certificate in self._read_roots())
+        update_private_file(output_directory / AUTHORITY_FILE, authority_pem)
+        if trust_list := self._read_trust_list():
+            if trust_list.authorities != authority_pem.decode():  # A rotation was interrupted.
+                self._publish_trust_list()
+            content = (self.directory / TRUST_FILE).read_bytes()
+            update_private_file(output_directory / TRUST_FILE, content)
+
+    def list_issued(self, metro: str, holder: str) -> list[x509.Certificate]:
+        paths = sorted((self.directory / "issued" / metro / holder).glob("*.pem"))
+        return [x509.load_pem_x509_certificate(path.read_bytes()) for path in paths]
+
+    def has_issued(self, certificate: x509.Certificate) -> bool:
+        roots = [root for _, root in self._read_roots()]
+        return certificate.subject != certificate.issuer and is_signed_by(certificate, roots)
+
+    def is_revoked(self, certificate: x509.Certificate) -> bool:
+        trust_list = self._read_trust_list()
+        return trust_list is not None and f"{certificate.serial_number:x}" in trust_list.revoked
+
+    def revoke_certificates(self, revoked: Iterable[x509.Certificate]) -> None:
+        if numbers := [f"{each.serial_number:x}" for each in revoked if not self.is_revoked(each)]:
+            self._publish_trust_list(numbers)
+
+    def rotate_root(self, step: RotationStep) -> None:
+        self._check_root()
+        path = self.directory / AUTHORITY_KEY_FILE
+        next_path, previous_path = map(path.with_name, (_NEXT_KEY_FILE, _PREVIOUS_KEY_FILE))
+        expected = "switch" if next_path.exists() else "retire" if previous_path.exists() else "add"
+        if step != expected:
+            raise ValueError(f"the next step is `{expected}`, not `{step}`")
+        if step == "add":
+            _create_root(next_path)
+        elif step == "switch":
+            write_private_file(previous_path, path.read_bytes())
+            next_path.replace(path)
+        else:
+            previous_path.unlink()
+        self._publish_trust_list()
+
+    def _check_root(self) -> None:
+        if not self.is_root:
+            raise ValueError(f"{self.directory} holds an issuer for homes, expected the root")
+
+    def _sign_certificate(self, builder: x509.CertificateBuilder) -> bytes:
+        issuer_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
+        builder = builder.issuer_name(self.certificate.subject).add_extension(issuer_id, False)
+        return encode_certificates([builder.sign(self._key, hashes.SHA256())])
+
+    def _record_issue(self, metro: str, holder: str, output_path: Path, content: bytes) -> None:
+        """Also record the certificate that is replaced, since release 0.6.0 recorded none."""
+        self._check_root()
+        issued = [x509.load_pem_x509_certificate(content)]
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            replaced = x509.load_pem_x509_certificate(output_path.read_bytes())
+            if replaced.subject == issued[0].subject and self.has_issued(replaced):
+                issued.append(replaced)
+        for each in issued:
+            path = self.directory / "issued" / metro / holder / f"{each.serial_number:x}.pem"
+            update_private_file(path, encode_certificates([each]))
+
+    def _read_roots(self) -> list[tuple[ec.EllipticCurvePrivateKey, x509.Certificate]]:
+        paths = [self.directory / name for name in (_NEXT_KEY_FILE, _PREVIOUS_KEY_FILE)]
+        return [(self._key, self.certificate), *map(_read_key_file, filter(Path.exists, paths))]
+
+    def _read_trust_list(self) -> TrustList | None:
+        path = self.directory / TRUST_FILE
+        return msgspec.json.decode(path.read_bytes(), type=TrustList) if path.exists() else None
+
+    def _publish_trust_list(self, added_revocations: Iterable[str] = ()) -> None:
+        self._check_root()
+        self._key, self.certificate = _read_key_file(self.directory / AUTHORITY_KEY_FILE)
+        previous, roots = self._read_trust_list() or TrustList(0, "", ()), self._read_roots()
+        revoked = tuple(sorted({*previous.revoked, *added_revocations}))
+        if len(revoked) > MAX_REVOCATION_COUNT:
+            raise ValueError(f"a trust list holds at most {MAX_REVOCATION_COUNT} revocations")
+        # With the time, a list from a restored backup of this directory is still the newest.
+        version = max(previous.version + 1, int(time.time()))
+        authority_pem = encode_certificates(certificate for _, certificate in roots).decode()
+        fields = TrustList(version, authority_pem, revoked).encode_signed_fields()
+        signatures = tuple(key.sign(fields, certificates.SIGNATURE_ALGORITHM) for key, _ in roots)
+        content = msgspec.json.encode(TrustList(version, authority_pem, revoked, signatures))
+        write_private_file(self.directory / TRUST_FILE, msgspec.json.format(content))
 
 
 def generate_key() -> ec.EllipticCurvePrivateKey:
@@ -111,15 +215,10 @@ def read_key(path: Path) -> ec.EllipticCurvePrivateKey:
     return key
 
 
-def verify_certificate(certificate: x509.Certificate, authority_pem: bytes) -> Identity:
-    """Return the subject, or raise `ValueError` unless the authority signed it. Ignores dates."""
-    try:
-        certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(authority_pem))
-    except (InvalidSignature, TypeError, ValueError) as error:
-        raise ValueError("the certificate is from another authority") from error
-    metro, role, name = (str(attribute.value) for attribute in certificate.subject)
-    expires_at = certificate.not_valid_after_utc.timestamp()
-    return Identity(Role(role), name, metro, certificate.serial_number, expires_at)
+def encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
 
 
 def read_certificate(credentials_directory: Path) -> x509.Certificate:
@@ -129,7 +228,7 @@ def read_certificate(credentials_directory: Path) -> x509.Certificate:
 def check_identity(credentials_directory: Path, expected: Identity) -> None:
     """Raise `ValueError` unless the directory's certificate is for `expected`."""
     subject = read_certificate(credentials_directory).subject
-    if subject != _build_subject(expected):
+    if subject != certificates.build_subject(expected):
         raise ValueError(
             f"the certificate in {credentials_directory} is for {subject.rfc4514_string()}, "
             f"expected the {expected.role} {expected.name} in {expected.metro}"
@@ -146,60 +245,16 @@ def write_credentials(
     write_private_file(credentials_directory / CREDENTIAL_FILE, certificate_pem + encode_key(key))
 
 
-def _build_subject(identity: Identity) -> x509.Name:
-    return x509.Name(
-        [
-            x509.NameAttribute(NameOID.LOCALITY_NAME, identity.metro),
-            x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, identity.role.value),
-            x509.NameAttribute(NameOID.COMMON_NAME, identity.name),
-        ]
-    )
+def _read_key_file(path: Path) -> tuple[ec.EllipticCurvePrivateKey, x509.Certificate]:
+    return read_key(path), x509.load_pem_x509_certificate(path.read_bytes())
 
 
-def encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
-    return key.private_bytes(
-        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-    )
+def _create_root(path: Path) -> None:
+    """Roots that overlap need different names."""
+    subject = x509.Name.from_rfc4514_string(f"CN=Hearthline authority {secrets.token_hex(4)}")
+    _write_root(path, generate_key(), subject)
 
 
-def _list_alternative_names(role: Role, hosts: list[str]) -> list[x509.GeneralName]:
-    if any(host.lower() == ROUTER_HOSTNAME or "*" in host for host in hosts):
-        raise ValueError(f"hosts {hosts} must not contain a wildcard or {ROUTER_HOSTNAME}")
-    names: list[x509.GeneralName] = [x509.DNSName(ROUTER_HOSTNAME)] if role is Role.ROUTER else []
-    for host in dict.fromkeys(hosts):
-        try:
-            names.append(x509.IPAddress(ipaddress.ip_address(host)))
-        except ValueError:
-            names.append(x509.DNSName(host))
-    return names
-
-
-def _start_certificate(
-    subject: x509.Name,
-    public_key: ec.EllipticCurvePublicKey,
-    lifetime: datetime.timedelta,
-    *,
-    is_authority: bool,
-) -> x509.CertificateBuilder:
-    now = datetime.datetime.now(datetime.UTC)
-    key_usage = x509.KeyUsage(
-        digital_signature=True,
-        content_commitment=False,
-        key_encipherment=False,
-        data_encipherment=False,
-        key_agreement=False,
-        key_cert_sign=is_authority,
-        crl_sign=is_authority,
-        encipher_only=False,
-        decipher_only=False,
-    )
-    return (
-        x509.CertificateBuilder()
-        .subject_name(subject)
-        .public_key(public_key)
-        .not_valid_before(now - CLOCK_SKEW)
-        .not_valid_after(now + lifetime)
-        .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), True)
-        .add_extension(key_usage, critical=True)
-        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
-    )
+def _write_root(path: Path, key: ec.EllipticCurvePrivateKey, subject: x509.Name) -> None:
+    certificate = certificates.start_root(subject, key.public_key()).sign(key, hashes.SHA256())
+    write_private_file(path, encode_key(key) + encode_certificates([certificate]))

@@ -19,23 +19,43 @@ ROUTER_HOSTNAME = "router.hearthline.invalid"
 """The name in every router's certificate. Verifying it lets a router change its address."""
 
 
-def create_client_context(credentials_directory: Path) -> ssl.SSLContext:
-    return _create_context(ssl.PROTOCOL_TLS_CLIENT, credentials_directory)
+def create_client_context(credentials_directory: Path, authority_pem: str = "") -> ssl.SSLContext:
+    return _create_context(ssl.PROTOCOL_TLS_CLIENT, credentials_directory, authority_pem)
 
 
-def create_server_context(credentials_directory: Path) -> ssl.SSLContext:
-    context = _create_context(ssl.PROTOCOL_TLS_SERVER, credentials_directory)
+def create_server_context(credentials_directory: Path, authority_pem: str = "") -> ssl.SSLContext:
+    context = _create_context(ssl.PROTOCOL_TLS_SERVER, credentials_directory, authority_pem)
     context.num_tickets = 0
     return context
 
 
-def parse_identity(certificate: dict[str, Any]) -> Identity:
-    """Read the identity from the result of `SSLObject.getpeercert`."""
-    subject = dict(attribute for name in certificate["subject"] for attribute in name)
-    role = Role(subject["organizationalUnitName"])
-    serial_number = int(certificate["serialNumber"], 16)
-    expires_at = ssl.cert_time_to_seconds(certificate["notAfter"])
-    return Identity(role, subject["commonName"], subject["localityName"], serial_number, expires_at)
+def parse_identity(certificate: dict[str, Any], fingerprint: str = "") -> Identity:
+    """Read the identity from the result of `SSLObject.getpeercert`.
+
+    An issuer's name constraint covers only the start of a subject, so the first value counts.
+    """
+    subject, issuer = (
+        dict(attribute for name in reversed(certificate[key]) for attribute in name)
+        for key in ("subject", "issuer")
+    )
+    return Identity(
+        Role(subject["organizationalUnitName"]),
+        subject["commonName"],
+        subject["localityName"],
+        int(certificate["serialNumber"], 16),
+        ssl.cert_time_to_seconds(certificate["notAfter"]),
+        int(issuer.get("serialNumber", "0"), 16),
+        fingerprint,
+    )
+
+
+def read_peer_identity(ssl_object: Any) -> Identity:
+    fingerprint = compute_fingerprint(ssl_object.getpeercert(binary_form=True))
+    return parse_identity(ssl_object.getpeercert(), fingerprint)
+
+
+def compute_fingerprint(certificate_der: bytes) -> str:
+    return hashlib.sha256(certificate_der).hexdigest()[:32]
 
 
 def generate_api_key() -> str:
@@ -51,10 +71,13 @@ def hash_secret(secret: str) -> str:
     return hashlib.sha256(secret.encode(errors="surrogatepass")).hexdigest()
 
 
-def _create_context(protocol: int, credentials_directory: Path) -> ssl.SSLContext:
+def _create_context(
+    protocol: int, credentials_directory: Path, authority_pem: str
+) -> ssl.SSLContext:
+    authority_pem = authority_pem or (credentials_directory / AUTHORITY_FILE).read_text()
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_mode = ssl.CERT_REQUIRED
-    context.load_verify_locations(cadata=(credentials_directory / AUTHORITY_FILE).read_text())
+    context.load_verify_locations(cadata=authority_pem)
     context.load_cert_chain(credentials_directory / CREDENTIAL_FILE)
     return context

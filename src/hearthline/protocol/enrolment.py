@@ -1,16 +1,16 @@
 """What a home and a router's enrolment port exchange. A private key is never part of it."""
 
 import base64
-from typing import Self, cast
+import ssl
+from collections.abc import Sequence
+from typing import Self
 
 import msgspec
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from hearthline.protocol.authority import verify_certificate
+from hearthline.protocol.certificates import SIGNATURE_ALGORITHM, verify_chain, verify_signatures
 from hearthline.protocol.link import Identity
 
 ENROL_PATH = "/enrol"
@@ -19,11 +19,10 @@ RENEW_PATH = "/renew"
 
 _TOKEN_PREFIX = "hle-"
 _RENEWAL_CONTEXT = b"hearthline renewal\0"
-_SIGNATURE_ALGORITHM = ec.ECDSA(hashes.SHA256())
 
 
 class CertificateRequest(msgspec.Struct, frozen=True):
-    """The body of both calls. The answer is a PEM certificate, or an error in plain text."""
+    """The body of both calls. The answer is a PEM chain, or an error in plain text."""
 
     public_key: bytes
     """A DER-encoded P-256 key."""
@@ -32,24 +31,24 @@ class CertificateRequest(msgspec.Struct, frozen=True):
     """For a renewal, in DER. It is in the body because TLS rejects an expired certificate."""
     signature: bytes = b""
     """Of `public_key`, by the key of `certificate`. A replay certifies the same key again."""
+    issuer: bytes = b""
+    """The DER certificate that signed `certificate`, unless a root did."""
 
 
 def sign_renewal(
-    public_key: bytes, certificate: x509.Certificate, key: ec.EllipticCurvePrivateKey
+    public_key: bytes, chain: Sequence[x509.Certificate], key: ec.EllipticCurvePrivateKey
 ) -> CertificateRequest:
-    signature = key.sign(_RENEWAL_CONTEXT + public_key, _SIGNATURE_ALGORITHM)
-    return CertificateRequest(public_key, "", certificate.public_bytes(Encoding.DER), signature)
+    signature = key.sign(_RENEWAL_CONTEXT + public_key, SIGNATURE_ALGORITHM)
+    certificate, *issuers = (each.public_bytes(Encoding.DER) for each in chain)
+    return CertificateRequest(public_key, "", certificate, signature, *issuers[:1])
 
 
-def verify_renewal(request: CertificateRequest, authority_pem: bytes) -> Identity:
+def verify_renewal(request: CertificateRequest, authority_pem: str) -> Identity:
     """Return who signed `request`, even with an expired certificate, or raise `ValueError`."""
-    certificate = x509.load_der_x509_certificate(request.certificate)
-    identity = verify_certificate(certificate, authority_pem)
-    key = cast(ec.EllipticCurvePublicKey, certificate.public_key())
-    try:
-        key.verify(request.signature, _RENEWAL_CONTEXT + request.public_key, _SIGNATURE_ALGORITHM)
-    except InvalidSignature as error:
-        raise ValueError("the signature is not by the certificate's key") from error
+    chain = [request.certificate, *filter(None, [request.issuer])]
+    identity = verify_chain([*map(x509.load_der_x509_certificate, chain)], authority_pem)
+    certificate_pem = ssl.DER_cert_to_PEM_cert(request.certificate)
+    verify_signatures([request.signature], _RENEWAL_CONTEXT + request.public_key, certificate_pem)
     return identity
 
 
@@ -60,7 +59,15 @@ class Token(msgspec.Struct, frozen=True, array_like=True):
     metro: str
     secret: str
     authority: bytes
-    """The DER certificate of the only authority to whose routers the home reveals `secret`."""
+    """The DER certificate of the authority to whose routers the home reveals `secret`."""
+    other_authorities: tuple[bytes, ...] = ()
+    """Likewise, while authorities overlap."""
+    node_config: str = ""
+    """The home's TOML file, for `hearthline home install`."""
+
+    @property
+    def authority_pem(self) -> str:
+        return "".join(map(ssl.DER_cert_to_PEM_cert, (self.authority, *self.other_authorities)))
 
     def encode_text(self) -> str:
         return _TOKEN_PREFIX + base64.urlsafe_b64encode(msgspec.msgpack.encode(self)).decode()

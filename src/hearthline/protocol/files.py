@@ -5,15 +5,23 @@ import tempfile
 from pathlib import Path
 
 
-def write_private_file(path: Path, content: bytes) -> None:
+def write_private_file(path: Path, content: bytes, owner: tuple[int, int] | None = None) -> None:
     """Replace `path` atomically and durably with a file that only its owner can read."""
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as file:
+        if owner:
+            os.fchown(file.fileno(), *owner)
         file.write(content)
         file.flush()
         os.fsync(file.fileno())
     Path(file.name).replace(path)
     sync_directory(path.parent)
+
+
+def update_private_file(path: Path, content: bytes) -> None:
+    """Like `write_private_file`, but a file that already has `content` is not touched."""
+    if not path.exists() or path.read_bytes() != content:
+        write_private_file(path, content)
 
 
 def sync_directory(directory: Path) -> None:

@@ -6,10 +6,17 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol, TypeAlias
 
-from hearthline.protocol.messages import NodeMessage
+from hearthline.protocol.messages import Fields, NodeMessage
 from hearthline.protocol.peer_messages import PeerMessage
 
-Message: TypeAlias = NodeMessage | PeerMessage
+
+class TrustUpdate(Fields, frozen=True, tag=62):
+    """Protocol 2, from a router on any link: its trust list. The network layer consumes it."""
+
+    content: bytes
+
+
+Message: TypeAlias = NodeMessage | PeerMessage | TrustUpdate
 
 SERIAL_RANDOM_BITS = 64
 """A certificate's serial number is its generation, followed by this many random bits."""
@@ -32,6 +39,9 @@ class Identity:
     serial_number: int = field(default=0, compare=False)
     expires_at: float = field(default=math.inf, compare=False)
     """Wall time."""
+    issuer_serial_number: int = field(default=0, compare=False)
+    """Of the issuer that signed a home's certificate, or 0 if a root did."""
+    fingerprint: str = field(default="", compare=False)
 
     @property
     def generation(self) -> int:

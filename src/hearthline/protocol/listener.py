@@ -50,7 +50,8 @@ class Listener:
         self._accept_limit = accept_limit
         self._next_log_at = 0.0
         self._create_protocol = create_protocol
-        self._ssl_context = ssl_context
+        self.ssl_context = ssl_context
+        """It may be replaced, for the connections accepted from then on."""
         self._loop = asyncio.get_running_loop()
         self._reader = reader or self._loop
         self._tasks: dict[asyncio.Task[None], None] = {}
@@ -91,10 +92,10 @@ class Listener:
                 self._reader.remove_reader(self._socket.fileno())
                 self._loop.call_later(_ERROR_PAUSE_S, self._resume_accepting)
                 return
-            if self._ssl_context and _has_peer_closed(connection):
+            if self.ssl_context and _has_peer_closed(connection):
                 connection.close()  # It gave up in the backlog, so its handshake would be wasted.
                 continue
-            if self._ssl_context and len(self._tasks) >= MAX_HANDSHAKE_COUNT:
+            if self.ssl_context and len(self._tasks) >= MAX_HANDSHAKE_COUNT:
                 next(task for task in self._tasks if not task.cancelling()).cancel()
             task = self._loop.create_task(self._open_transport(connection, host))
             self._tasks[task] = None
@@ -104,14 +105,14 @@ class Listener:
                 return
 
     async def _open_transport(self, connection: socket.socket, host: str) -> None:
-        buffer_bytes = TLS_BUFFER_BYTES if self._ssl_context else None
+        buffer_bytes = TLS_BUFFER_BYTES if self.ssl_context else None
         try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
                 transport, _ = await aiofastnet.connect_accepted_socket(
                     cast(asyncio.AbstractEventLoop, self._reader),
                     self._create_protocol,
                     connection,
-                    ssl=self._ssl_context,
+                    ssl=self.ssl_context,
                     ssl_incoming_bio_size=buffer_bytes,
                     ssl_outgoing_bio_size=buffer_bytes,
                 )

@@ -4,6 +4,7 @@ import asyncio
 import functools
 import logging
 import socket
+import ssl
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -17,14 +18,22 @@ from hearthline.protocol.credentials import (
     ROUTER_HOSTNAME,
     create_client_context,
     create_server_context,
-    parse_identity,
+    read_peer_identity,
 )
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.framing import MAX_FRAME_BYTES, FrameDecoder, encode_frame
-from hearthline.protocol.link import HandlerFactory, Identity, LinkHandler, Message
+from hearthline.protocol.link import (
+    HandlerFactory,
+    Identity,
+    LinkHandler,
+    Message,
+    Role,
+    TrustUpdate,
+)
 from hearthline.protocol.listener import TLS_BUFFER_BYTES, Listener, abort_transports
 from hearthline.protocol.messages import Goodbye
 from hearthline.protocol.sliced_reader import SlicedReader
+from hearthline.protocol.trust import TrustStore
 
 CONNECT_TIMEOUT_S = 5.0
 """For the TCP connection, and again for the TLS handshake."""
@@ -35,6 +44,7 @@ _HANDSHAKES_PER_PASS = 8
 """Each takes a few ms, and all of a metro's homes dial a restarted router within a second."""
 _SHUTDOWN_TIMEOUT_S = 1.0
 _MAX_REASON_LENGTH = 500
+_TRUST_INTERVAL_S = 0.5
 _NEXT_ADDRESS_DELAY_S = 0.25
 _resolver_threads = ThreadPoolExecutor(16, "resolver")
 """Not the event loop's threads, in which slow lookups would delay those of the panel's host."""
@@ -48,9 +58,10 @@ class _TlsLink(asyncio.Protocol):
         "_deferred",
         "_handler",
         "_is_open",
+        "_network",
         "_transport",
-        "_transports",
         "peer",
+        "trust_version",
         "version",
     )
 
@@ -58,21 +69,32 @@ class _TlsLink(asyncio.Protocol):
     _transport: asyncio.Transport
     _handler: LinkHandler
 
-    def __init__(self, create_handler: HandlerFactory, transports: set[asyncio.Transport]) -> None:
+    def __init__(self, create_handler: HandlerFactory, network: "TlsNetwork") -> None:
         self.version = 1
+        self.trust_version = 0
+        """Of the last trust list that was sent."""
         self._create_handler = create_handler
-        self._transports = transports
+        self._network = network
         self._decoder = FrameDecoder()
         self._deferred = b""
         self._is_open = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._transports.add(self._transport)
         self._transport.set_write_buffer_limits(high=MAX_WRITE_BUFFER_BYTES)
-        self.peer = parse_identity(transport.get_extra_info("peercert"))
+        try:
+            self.peer = read_peer_identity(transport.get_extra_info("ssl_object"))
+        except (KeyError, ValueError):
+            self._transport.abort()  # A stolen issuer can sign an incomplete subject.
+            return
+        self._network.links[self] = self._transport
         self._is_open = True
+        self.close_if_revoked()
         self._handler = self._create_handler(self)
+
+    def close_if_revoked(self) -> None:
+        if self._network.trust.is_revoked(self.peer):
+            self.close(f"the certificate of {self.peer.name}, or its issuer, is revoked")
 
     def data_received(self, data: bytes) -> None:
         if not self._is_open:
@@ -81,6 +103,8 @@ class _TlsLink(asyncio.Protocol):
             for message in self._decoder.decode_messages(data):
                 if type(message) is Goodbye:
                     self._end_link(f"closed by peer: {message.reason}")
+                elif type(message) is TrustUpdate and self.peer.role is Role.ROUTER:
+                    self._merge_trust_list(message.content)
                 else:
                     self._handler.handle_message(message)
                 if not self._is_open:
@@ -96,7 +120,7 @@ class _TlsLink(asyncio.Protocol):
         self._end_link(f"peer left more than {MAX_WRITE_BUFFER_BYTES} bytes unread")
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._transports.discard(self._transport)
+        self._network.links.pop(self, None)
         self._end_link(f"connection lost: {exc or 'end of stream'}")
         # A handler may outlive its link, and must not keep the TLS buffers.
         del self._transport
@@ -112,6 +136,13 @@ class _TlsLink(asyncio.Protocol):
     def close(self, reason: str) -> None:
         self.send(Goodbye(reason[:_MAX_REASON_LENGTH]))
         self._end_link(reason)
+
+    def _merge_trust_list(self, content: bytes) -> None:
+        try:
+            self._network.trust.merge_list(content)
+        except (OSError, ValueError) as error:
+            fields = {"peer": self.peer.name, "error": str(error)}
+            _logger.error("trust list not applied", extra=fields)
 
     def _end_link(self, reason: str) -> None:
         if self._is_open:
@@ -136,19 +167,45 @@ class TlsNetwork:
     def __init__(self, credentials_directory: Path, source_host: str | None = None) -> None:
         self._credentials_directory = credentials_directory
         self._source_host = source_host
-        self._transports: set[asyncio.Transport] = set()
+        self.links: dict[_TlsLink, asyncio.Transport] = {}
+        self.trust = TrustStore(credentials_directory)
+        self.trust.listeners += [self._close_revoked_links, self.reload_credentials]
         self.reload_credentials()
 
     def reload_credentials(self) -> None:
         """Use the files' current content for the links dialled from now on."""
-        self._client_context = create_client_context(self._credentials_directory)
+        self._client_context = create_client_context(
+            self._credentials_directory, self.trust.authority_pem
+        )
+
+    async def distribute_trust_list(self) -> None:
+        """On a router: follow the directory's trust list, and send the newest on every link."""
+        trust = self.trust
+        while True:
+            await asyncio.sleep(_TRUST_INTERVAL_S)
+            trust.reload_file()
+            for link in list(self.links) if trust.version else ():
+                if link.trust_version != trust.version and link.version >= 2:
+                    link.trust_version = trust.version
+                    link.send(TrustUpdate(trust.content))
+
+    def secure_listener(self, listener: Listener, verify_mode: ssl.VerifyMode) -> None:
+        """Make `listener` serve this credential, and follow the trusted authorities."""
+
+        def replace_context() -> None:
+            context = create_server_context(self._credentials_directory, self.trust.authority_pem)
+            context.verify_mode = verify_mode
+            listener.ssl_context = context
+
+        replace_context()
+        self.trust.listeners.append(replace_context)
 
     async def dial(self, address: str, create_handler: HandlerFactory) -> None:
         connection = await self._connect_socket(address)
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             await aiofastnet.create_connection(
                 asyncio.get_running_loop(),
-                lambda: _TlsLink(create_handler, self._transports),
+                lambda: _TlsLink(create_handler, self),
                 sock=connection,
                 ssl=self._client_context,
                 server_hostname=ROUTER_HOSTNAME,
@@ -159,12 +216,17 @@ class TlsNetwork:
     def listen(
         self, address: str, create_handler: HandlerFactory, reader: SlicedReader | None = None
     ) -> Listener:
-        ssl_context = create_server_context(self._credentials_directory)
-        create_link = functools.partial(_TlsLink, create_handler, self._transports)
-        return Listener(address, create_link, ssl_context, _HANDSHAKES_PER_PASS, reader)
+        create_link = functools.partial(_TlsLink, create_handler, self)
+        listener = Listener(address, create_link, None, _HANDSHAKES_PER_PASS, reader)
+        self.secure_listener(listener, ssl.CERT_REQUIRED)
+        return listener
 
     async def abort_connections(self) -> None:
-        await abort_transports(self._transports)
+        await abort_transports(self.links.values())
+
+    def _close_revoked_links(self) -> None:
+        for link in list(self.links):
+            link.close_if_revoked()
 
     async def _connect_socket(self, address: str) -> socket.socket:
         """Return a TCP connection to the first of the host's addresses that answers."""

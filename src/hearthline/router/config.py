@@ -1,8 +1,9 @@
 """The configuration file of `hearthline router`."""
 
 import re
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
@@ -13,6 +14,16 @@ from hearthline.protocol.addresses import check_addresses, split_address
 from hearthline.protocol.engine_request import ModelName
 
 _ORIGIN = re.compile(r"\*|(?!http:.*:80$|https:.*:443$)[a-z-]+://[a-z0-9._:\[\]-]+")
+
+
+Scope: TypeAlias = Literal["read", "usage", "homes", "tenants", "all"]
+"""Each includes `read`."""
+
+
+class AdminToken(Config, frozen=True):
+    name: Name
+    scope: Scope
+    hash: SecretHash
 
 
 class TenantConfig(Config, frozen=True):
@@ -43,6 +54,17 @@ class MetroConfig(Config, frozen=True):
         check_addresses(*self.link_addresses)
 
 
+def list_other_metros(
+    metro: str, link_addresses: Mapping[str, Sequence[str]], neighbours: Collection[str]
+) -> tuple[MetroConfig, ...]:
+    """Return the `[[metros]]` of a router in `metro`, from every metro's `link_addresses`."""
+    return tuple(
+        MetroConfig(name, tuple(addresses), name in neighbours)
+        for name, addresses in link_addresses.items()
+        if name != metro
+    )
+
+
 class EnrolmentConfig(Config, frozen=True):
     """Makes the router an issuer of homes' certificates."""
 
@@ -67,8 +89,11 @@ class RouterConfig(Config, frozen=True):
     api_key_path: Path | None = None
     cors_origins: tuple[str, ...] = ()
     """The origins whose pages may call the public API, or `*`."""
+    admin_tls: bool = False
+    """Serves the admin port over TLS, with the credential in `credentials_directory`."""
+    admin_tokens: tuple[AdminToken, ...] = ()
     admin_token_hashes: tuple[SecretHash, ...] = ()
-    """With none, the admin port serves only the routes that need no token."""
+    """Tokens without a name, whose scope is `all`."""
     enrolment: EnrolmentConfig | None = None
     tenants: tuple[TenantConfig, ...] = ()
     metros: tuple[MetroConfig, ...] = ()

@@ -148,6 +148,7 @@ class Router:
             tenants=config.tenants,
             metros=config.metros,
             models=config.models,
+            admin_tokens=config.admin_tokens,
             admin_token_hashes=config.admin_token_hashes,
         )
         self.registry.add_seeds(config.tenants)

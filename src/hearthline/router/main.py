@@ -19,7 +19,7 @@ from hearthline.protocol.listener import Listener, abort_transports
 from hearthline.protocol.sliced_reader import SlicedReader
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.router.admin.application import create_admin_application
-from hearthline.router.admin.enrolment import create_enrolment_server
+from hearthline.router.admin.enrolment import create_enrolment_application
 from hearthline.router.api.errors import is_safe_to_log
 from hearthline.router.api.server import ApiServer
 from hearthline.router.config import RouterConfig
@@ -56,15 +56,14 @@ async def serve_router(
             router.metrics.registry.register(create_replica_collector(store))
             api_context = _create_api_context(config)
             api_server = await _serve_api(stack, router, api_context)
-            await _serve_http(stack, create_admin_application(router), config.admin_address, None)
-            if config.enrolment:
-                enrolment, ssl_context = create_enrolment_server(router, config.enrolment)
-                await _serve_http(stack, enrolment, config.enrolment.address, ssl_context)
+            network.trust.is_recorded = lambda home: router.registry.current.has_fingerprint(home)
+            await _serve_admin_ports(stack, router, network)
             link_listener = network.listen(config.link_address, router.accept_link, link_reader)
         except (OSError, ValueError) as error:
             raise ConfigError(f"router {config.router_id} cannot start: {error}") from error
         loop_lag = router.fleet.loop_lag
         router.start(
+            network.distribute_trust_list(),
             manage_garbage(router.requests.__len__),
             link_reader.follow_lag(lambda: loop_lag.get_relay_lag_s(len(router.requests))),
         )
@@ -145,12 +144,22 @@ async def _serve_api(
     return server
 
 
-async def _serve_http(
-    stack: contextlib.AsyncExitStack,
-    application: web.Application,
-    address: str,
-    ssl_context: ssl.SSLContext | None,
+async def _serve_admin_ports(
+    stack: contextlib.AsyncExitStack, router: Router, network: TlsNetwork
 ) -> None:
+    config, application = router.config, create_admin_application(router, network.trust)
+    listener = await _serve_http(stack, application, config.admin_address)
+    if config.admin_tls:
+        network.secure_listener(listener, ssl.CERT_NONE)
+    if config.enrolment:
+        application = create_enrolment_application(router, config.enrolment, network.trust)
+        listener = await _serve_http(stack, application, config.enrolment.address)
+        network.secure_listener(listener, ssl.CERT_OPTIONAL)
+
+
+async def _serve_http(
+    stack: contextlib.AsyncExitStack, application: web.Application, address: str
+) -> Listener:
     runner = web.AppRunner(
         application,
         access_log=None,
@@ -159,7 +168,8 @@ async def _serve_http(
     )
     await runner.setup()
     assert runner.server
-    listener = Listener(address, runner.server, ssl_context)
+    listener = Listener(address, runner.server, None)
     stack.push_async_callback(abort_transports, listener.transports)
     stack.push_async_callback(runner.cleanup)
     stack.callback(listener.close)
+    return listener

@@ -10,16 +10,44 @@ from pathlib import Path
 from cryptography import x509
 
 from hearthline.config import ConfigError
-from hearthline.protocol.authority import Authority, read_certificate
+from hearthline.protocol.authority import AUTHORITY_KEY_FILE, Authority, read_certificate
 from hearthline.protocol.credentials import CREDENTIAL_FILE
 from hearthline.protocol.link import Identity, Role
 
-_JOURNAL_HOSTNAME = "journal.hearthline.invalid"
+JOURNAL_HOSTNAME = "journal.hearthline.invalid"
 """Marks a certificate as issued here, and thus not by the homes' authority."""
 
 
+def get_journal_authority_directory(authority_directory: Path, metro: str) -> Path:
+    return authority_directory / f"journal-{metro}"
+
+
 def ensure_journal_authority(authority_directory: Path, metro: str) -> Authority:
-    return Authority.load_or_create(authority_directory / f"journal-{metro}")
+    return Authority.load_or_create(get_journal_authority_directory(authority_directory, metro))
+
+
+def check_new_authority(authority_directory: Path, output_directory: Path, metro: str) -> None:
+    """Raise `ValueError` if `metro` has no journal authority, and the cause may be a typing error.
+
+    A new one is expected for a metro that has a router's certificate, or where there is none yet.
+    """
+    directory = get_journal_authority_directory(authority_directory, metro)
+    if (directory / AUTHORITY_KEY_FILE).exists():
+        return
+    patterns = AUTHORITY_KEY_FILE, f"journal-*/{AUTHORITY_KEY_FILE}"
+    metros = {path.name for path in authority_directory.glob("issued/*")}
+    metros |= {
+        p.parent.name.removeprefix("journal-") for p in authority_directory.glob(patterns[1])
+    }
+    if metros and metro not in metros:
+        raise ValueError(f"the metro is {metro}, but {authority_directory} has {sorted(metros)}")
+    other_paths = list(output_directory.glob(CREDENTIAL_FILE))
+    if not metros and not (authority_directory / AUTHORITY_KEY_FILE).exists():
+        parent = next(filter(Path.exists, authority_directory.parents), authority_directory)
+        prefix = "*/" * len(authority_directory.relative_to(parent).parts)
+        other_paths += [path for pattern in patterns for path in parent.glob(prefix + pattern)]
+    if other_paths:
+        raise ValueError(f"{directory} has no authority, but {other_paths[0]} exists")
 
 
 def issue_journal_credentials(
@@ -35,7 +63,7 @@ def issue_journal_credentials(
     """
     authority = ensure_journal_authority(authority_directory, metro)
     identity = Identity(Role.JOURNAL, name, metro)
-    authority.issue_credentials(credentials_directory, identity, [_JOURNAL_HOSTNAME, *hosts])
+    authority.issue_credentials(credentials_directory, identity, [JOURNAL_HOSTNAME, *hosts])
 
 
 def read_alternative_names(credentials_directory: Path) -> list[x509.GeneralName]:
@@ -47,7 +75,7 @@ def check_journal_credentials(credentials_directory: Path) -> None:
     """Raise `ConfigError` unless the directory came from `issue_journal_credentials`."""
     path = credentials_directory / CREDENTIAL_FILE
     try:
-        if x509.DNSName(_JOURNAL_HOSTNAME) in read_alternative_names(credentials_directory):
+        if x509.DNSName(JOURNAL_HOSTNAME) in read_alternative_names(credentials_directory):
             return
     except x509.ExtensionNotFound:
         pass

@@ -6,6 +6,7 @@ replaced/   a stale `etcd/`, until the replica votes again
 archived/   each earlier `etcd/` that may hold commits which the group lacks, for the operator
 restore/    the input and output of an unfinished restore
 peer-tls/   the credential of the epoch in which etcd last started
+revoked.crl the revoked credentials, for etcd
 lock        held by the supervisor
 """
 
@@ -33,6 +34,7 @@ class ReplicaDisk:
         self.etcd_directory = data_directory / "etcd"
         self.restore_directory = data_directory / "restore"
         self.peer_tls_directory = data_directory / "peer-tls"
+        self.crl_path = data_directory / "revoked.crl"
         self._replaced_directory = data_directory / "replaced"
         self._archive_directory = data_directory / "archived"
         self.state_file = StateFile(data_directory / "state.db", ReplicaState)

@@ -124,6 +124,8 @@ def _prepare_flags(config: SupervisorConfig, disk: ReplicaDisk, state: ReplicaSt
             flags[f"{prefix}cert-file"] = flags[f"{prefix}key-file"] = directory / CREDENTIAL_FILE
             flags[f"{prefix}trusted-ca-file"] = directory / AUTHORITY_FILE
             flags[f"{prefix}client-cert-auth"] = "true"
+    if config.credentials_directory:
+        flags["client-crl-file"] = flags["peer-crl-file"] = disk.crl_path
     return [f"--{name}={value}" for name, value in flags.items()]
 
 

@@ -30,6 +30,12 @@ class LegacySupervisorError(Exception):
     """The supervisor answers, but is of release 0.6.0."""
 
 
+class RevocationStatus(msgspec.Struct, frozen=True):
+    trust_list: bytes
+    is_voter: bool
+    is_restarting: bool
+
+
 class Group:
     """A method that can return None does so for a process that does not respond."""
 
@@ -108,6 +114,13 @@ class Group:
         try:
             async with self._session.get(self._format_url(replica, "status")) as response:
                 return msgspec.json.decode(await response.read(), type=SupervisorStatus)
+        except _REQUEST_ERRORS:
+            return None
+
+    async def fetch_revocation_status(self, replica: ReplicaConfig) -> RevocationStatus | None:
+        try:
+            async with self._session.get(self._format_url(replica, "revocations")) as response:
+                return msgspec.json.decode(await response.read(), type=RevocationStatus)
         except _REQUEST_ERRORS:
             return None
 

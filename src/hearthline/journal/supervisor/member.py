@@ -12,6 +12,7 @@ from hearthline.journal.supervisor import membership, rules
 from hearthline.journal.supervisor.etcd_process import format_peer_url, run_etcd, run_watchdog
 from hearthline.journal.supervisor.group import REQUEST_TIMEOUT_S
 from hearthline.journal.supervisor.replica import Replica
+from hearthline.journal.supervisor.revocations import Revocations
 from hearthline.journal.supervisor.state import PeerEpoch
 from hearthline.journal.witness.messages import SUPERVISORS_KEY, TICK_INTERVAL_S, Phase
 from hearthline.runtime import Runtime
@@ -37,6 +38,8 @@ class MemberRunner:
         """Run etcd and return its exit code, or None if the supervisor stops it."""
         replica, state = self._replica, self._exchange.state
         await self._exchange.save_state()
+        if replica.revocations:
+            await replica.revocations.prepare_start()
         replica.set_phase(Phase.LEARNER if state.is_learner else Phase.STARTING, "")
         async with (
             run_etcd(replica.config, replica.disk, state, flags) as process,
@@ -52,6 +55,8 @@ class MemberRunner:
                 spawn_task(self._follow_status()),
                 spawn_task(self._detect_failed_start()),
             ]
+            if replica.revocations:
+                checks.append(spawn_task(self._wait_for_revocation(replica.revocations)))
             try:
                 await asyncio.wait(checks, return_when=asyncio.FIRST_COMPLETED)
                 replica.set_phase(Phase.WAITING, next(c.result() for c in checks if c.done()))
@@ -100,6 +105,12 @@ class MemberRunner:
                 await asyncio.sleep(TICK_INTERVAL_S)
             else:
                 await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _wait_for_revocation(self, revocations: Revocations) -> str:
+        while self._replica.phase is not Phase.VOTER:
+            await asyncio.sleep(TICK_INTERVAL_S)
+        await revocations.wait_for_restart()
+        return "restarting etcd to close the connections of revoked credentials"
 
     async def _detect_failed_start(self) -> str:
         """Only time with a leader counts, because without one a restart gains nothing."""

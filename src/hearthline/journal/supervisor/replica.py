@@ -10,6 +10,7 @@ from hearthline.journal.supervisor.disk_monitor import DiskMonitor
 from hearthline.journal.supervisor.exchange import StateExchange
 from hearthline.journal.supervisor.group import Group
 from hearthline.journal.supervisor.leadership import is_disk_slow
+from hearthline.journal.supervisor.revocations import Revocations
 from hearthline.journal.supervisor.rules import View, list_gated_names
 from hearthline.journal.supervisor.state import PeerReport, ReplicaState
 from hearthline.journal.witness.histories import get_generation
@@ -28,6 +29,10 @@ class Replica:
         state = disk.read_state(initial)
         self.exchange = StateExchange(config, disk.state_file, state, self._build_report)
         self.disk_monitor = DiskMonitor(config.name, group)
+        directory = config.credentials_directory
+        self.revocations = (
+            Revocations(config, directory, disk.crl_path, group) if directory else None
+        )
         self.phase = Phase.WAITING
         self.etcd_pid: int | None = None
         self.etcd_status: MemberStatus | None = None

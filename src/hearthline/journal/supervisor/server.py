@@ -18,13 +18,15 @@ from hearthline.journal.supervisor.programs import check_etcd_version
 from hearthline.journal.supervisor.replica import Replica
 from hearthline.journal.supervisor.state import PeerEpoch, PeerReport
 from hearthline.journal.supervisor.supervisor import Supervisor
-from hearthline.journal.witness.messages import WITNESS_PATH, WitnessRequest, WitnessResponse
+from hearthline.journal.witness.messages import WITNESS_PATH, Phase, WitnessRequest, WitnessResponse
 from hearthline.protocol.addresses import split_address
-from hearthline.protocol.credentials import create_server_context
+from hearthline.protocol.credentials import create_server_context, parse_identity
 
 _MAX_JSON_BYTES = 256 << 10
 _SNAPSHOT_CHUNK_BYTES = 1 << 20
 _SHUTDOWN_TIMEOUT_S = 0.1
+_ROUTER_PATHS = ("/status", WITNESS_PATH)
+"""The other routes replace the journal, or reveal the secret of its peer port."""
 
 
 async def serve_replica(config: SupervisorConfig) -> None:
@@ -50,6 +52,8 @@ async def serve_replica(config: SupervisorConfig) -> None:
                 for other in config.other_replicas
             ),
         ]
+        if replica.revocations:
+            tasks.append(asyncio.create_task(replica.revocations.follow_lists()))
         stack.push_async_callback(asyncio.wait, tasks)
         for task in tasks:
             stack.callback(task.cancel)
@@ -66,12 +70,28 @@ class _Endpoints:
     def list_routes(self) -> list[web.RouteDef]:
         return [
             web.get("/status", self._send_status),
+            web.get("/revocations", self._send_revocations),
             web.post("/exchange", self._exchange_reports),
             web.post(WITNESS_PATH, self._exchange_histories),
             web.post("/bootstrap", self._run_bootstrap),
             web.post("/force-recovery", self._run_forced_recovery),
             web.post("/restore", self._run_restore),
         ]
+
+    @web.middleware
+    async def check_credential(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        if revocations := self._replica.revocations:
+            certificate = request.get_extra_info("peercert")
+            if not certificate or revocations.trust.is_revoked(parse_identity(certificate)):
+                raise web.HTTPForbidden(text="the journal credential is revoked")
+            has_host = len(certificate.get("subjectAltName", ())) > 1
+            if not has_host and request.path not in _ROUTER_PATHS:
+                raise web.HTTPForbidden(text="expected a replica's credential, got a router's")
+        return await handler(request)
+
+    async def _send_revocations(self, _: web.Request) -> web.Response:
+        revocations, is_voter = self._replica.revocations, self._replica.phase is Phase.VOTER
+        return _create_response(revocations and revocations.get_status(is_voter))
 
     async def _send_status(self, _: web.Request) -> web.Response:
         return _create_response(self._replica.get_status())
@@ -111,7 +131,9 @@ class _Endpoints:
 async def _serve_endpoint(
     config: SupervisorConfig, endpoints: _Endpoints, address: str
 ) -> AsyncIterator[None]:
-    application = web.Application(middlewares=[_guard_request], client_max_size=_MAX_JSON_BYTES)
+    application = web.Application(
+        middlewares=[endpoints.check_credential, _guard_request], client_max_size=_MAX_JSON_BYTES
+    )
     application.add_routes(endpoints.list_routes())
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=_SHUTDOWN_TIMEOUT_S)
     await runner.setup()

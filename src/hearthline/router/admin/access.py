@@ -11,9 +11,24 @@ from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler, Middleware
 from yarl import URL
 
+from hearthline.journal import registry
 from hearthline.protocol.addresses import is_loopback, split_address
 from hearthline.protocol.credentials import hash_secret
-from hearthline.router.config import RouterConfig
+from hearthline.router.config import AdminToken, RouterConfig, Scope
+
+TOKEN_KEY = web.RequestKey("admin_token", AdminToken)
+"""The caller's token, in a request to a path that is not public."""
+
+_SCOPE_BY_CHANGE: dict[type, Scope] = {
+    registry.CreateTenant: "tenants",
+    registry.UpdateTenant: "tenants",
+    registry.AddKey: "tenants",
+    registry.RevokeKey: "tenants",
+    registry.AddToken: "homes",
+    registry.RevokeHome: "homes",
+    registry.DrainHome: "homes",
+    registry.ReleaseHome: "homes",
+}
 
 
 def create_access_middleware(
@@ -30,7 +45,11 @@ def create_access_middleware(
         if origin is not None and origin.partition("://")[2] != request.host:
             raise web.HTTPForbidden(text="cross-origin requests are not allowed")
         if request.path not in public_paths:
-            _check_token(request, get_config().admin_token_hashes)
+            request[TOKEN_KEY] = _find_token(request, get_config())
+            if request.path.startswith("/usage"):
+                _check_scope(request, "usage")
+            elif request.method != hdrs.METH_GET and request.path != "/registry":
+                _check_scope(request, "all")
         # A wrong URL in an operator's file must not change or acknowledge another metro's data.
         metro = get_config().metro
         if (expected_metro := request.headers.get("Hearthline-Metro", metro)) != metro:
@@ -42,13 +61,30 @@ def create_access_middleware(
     return check_access
 
 
-def _check_token(request: web.Request, token_hashes: Collection[str]) -> None:
-    scheme, _, token = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
-    if scheme.lower() != "bearer" or hash_secret(token) not in token_hashes:
-        raise web.HTTPUnauthorized(
-            headers={hdrs.WWW_AUTHENTICATE: "Bearer"},
-            text="the admin token is missing, or is not in this router's `admin_token_hashes`",
+def check_change_scope(request: web.Request, change: registry.Change) -> None:
+    _check_scope(request, _SCOPE_BY_CHANGE.get(type(change), "all"))
+
+
+def _check_scope(request: web.Request, scope: Scope) -> None:
+    if (token := request[TOKEN_KEY]).scope not in (scope, "all"):
+        raise web.HTTPForbidden(
+            text=f"the admin token {token.name} has the scope `{token.scope}`, expected `{scope}`"
         )
+
+
+def _find_token(request: web.Request, config: RouterConfig) -> AdminToken:
+    scheme, _, secret = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
+    token_hash = hash_secret(secret) if scheme.lower() == "bearer" else ""
+    for token in config.admin_tokens:
+        if token.hash == token_hash:
+            return token
+    if token_hash in config.admin_token_hashes:
+        return AdminToken(token_hash[: registry.KEY_ID_LENGTH], "all", token_hash)
+    raise web.HTTPUnauthorized(
+        headers={hdrs.WWW_AUTHENTICATE: "Bearer"},
+        text="the admin token is missing, or is not in this router's `admin_token_hashes` "
+        "or `admin_tokens`",
+    )
 
 
 def _parse_host(url: str) -> str:

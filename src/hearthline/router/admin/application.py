@@ -12,8 +12,8 @@ from prometheus_client.aiohttp import make_aiohttp_handler
 from hearthline.journal.registry import Change, RegistryError
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.usage_export import CursorDeletedError, CursorMismatchError
-from hearthline.protocol.credentials import AUTHORITY_FILE
-from hearthline.router.admin.access import create_access_middleware
+from hearthline.protocol.trust import TrustStore
+from hearthline.router.admin.access import TOKEN_KEY, check_change_scope, create_access_middleware
 from hearthline.router.admin.history import read_history
 from hearthline.router.admin.monitor import Monitor
 from hearthline.router.admin.schema import ForwardingState
@@ -38,18 +38,18 @@ _RESPONSE_HEADERS = {
 _logger = logging.getLogger(__name__)
 
 
-def create_admin_application(router: Router) -> web.Application:
+def create_admin_application(router: Router, trust: TrustStore) -> web.Application:
     check_access = create_access_middleware(lambda: router.config, _PUBLIC_PATHS)
     application = web.Application(
         middlewares=[check_access, convert_errors], client_max_size=_MAX_BODY_BYTES
     )
     application.on_response_prepare.append(_add_response_headers)
-    application.add_routes(_Endpoints(router).list_routes())
+    application.add_routes(_Endpoints(router, trust).list_routes())
     return application
 
 
 class _Endpoints:
-    def __init__(self, router: Router) -> None:
+    def __init__(self, router: Router, trust: TrustStore) -> None:
         self._router = router
         self._store = router.store
         self._monitor = Monitor(router)
@@ -58,7 +58,7 @@ class _Endpoints:
         registry.register(AuditCollector(router.auditor))
         ProcessCollector(namespace="hearthline", registry=registry)
         self._render_metrics = make_aiohttp_handler(registry)
-        self._authority_pem = (router.config.credentials_directory / AUTHORITY_FILE).read_text()
+        self._trust = trust
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -97,7 +97,7 @@ class _Endpoints:
         return _create_response(self._router.auditor.quarantines.by_home)
 
     async def _get_authority(self, request: web.Request) -> web.Response:
-        return _create_response(self._authority_pem)
+        return _create_response(self._trust.authority_pem)
 
     async def _get_forwarding(self, request: web.Request) -> web.Response:
         await self._router.registry.refresh()
@@ -113,14 +113,15 @@ class _Endpoints:
 
     async def _upgrade_format(self, request: web.Request) -> web.Response:
         await self._router.registry.upgrade_format()
-        _logger.info("journal switched to format 2", extra={"client": request.remote})
+        _logger.info("journal switched to format 2", extra=_describe_caller(request))
         return _create_response(None)
 
     async def _change_registry(self, request: web.Request) -> web.Response:
         change: Change = msgspec.json.decode(await request.read(), type=Change)
+        check_change_scope(request, change)
         now = self._router.runtime.get_wall_time()
         await self._router.registry.update(lambda registry: change.apply(registry, now))
-        fields = {"change": msgspec.to_builtins(change), "client": request.remote}
+        fields = {"change": msgspec.to_builtins(change)} | _describe_caller(request)
         _logger.info("registry changed", extra=fields)
         return _create_response(None)
 
@@ -131,6 +132,10 @@ class _Endpoints:
             text=f"the journal of {self._router.config.metro} has no such request; "
             f"outcomes expire after {self._router.config.journal.retention_s:g} s"
         )
+
+
+def _describe_caller(request: web.Request) -> dict[str, object]:
+    return {"client": request.remote, "token_name": request[TOKEN_KEY].name}
 
 
 def _create_response(body: object) -> web.Response:

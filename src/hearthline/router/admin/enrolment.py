@@ -6,11 +6,11 @@ from the token's entry in the registry or from the certificate that is being ren
 
 import datetime
 import logging
-import ssl
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
+from cryptography import x509
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import load_der_public_key
@@ -20,14 +20,11 @@ from hearthline.config import ConfigError
 from hearthline.journal.registry import Registry, RegistryError
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.authority import Authority
-from hearthline.protocol.credentials import (
-    AUTHORITY_FILE,
-    create_server_context,
-    hash_secret,
-    parse_identity,
-)
+from hearthline.protocol.certificates import get_metro, is_signed_by, verify_chain
+from hearthline.protocol.credentials import hash_secret, read_peer_identity
 from hearthline.protocol.enrolment import ENROL_PATH, RENEW_PATH, CertificateRequest, verify_renewal
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.trust import TrustStore
 from hearthline.router.config import EnrolmentConfig
 from hearthline.router.core import Router
 
@@ -38,30 +35,36 @@ _RENEWAL_GRACE_DAYS = 30
 _logger = logging.getLogger(__name__)
 
 
-def create_enrolment_server(
-    router: Router, config: EnrolmentConfig
-) -> tuple[web.Application, ssl.SSLContext]:
-    issuer = _Issuer(router, config)
+def create_enrolment_application(
+    router: Router, config: EnrolmentConfig, trust: TrustStore
+) -> web.Application:
+    issuer = _Issuer(router, config, trust)
     application = web.Application(middlewares=[_convert_errors], client_max_size=_MAX_BODY_BYTES)
     application.router.add_post(ENROL_PATH, issuer.enrol_home)
     application.router.add_post(RENEW_PATH, issuer.renew_certificate)
-    context = create_server_context(router.config.credentials_directory)
-    context.verify_mode = ssl.CERT_OPTIONAL
-    return application, context
+    return application
 
 
 class _Issuer:
-    def __init__(self, router: Router, config: EnrolmentConfig) -> None:
+    def __init__(self, router: Router, config: EnrolmentConfig, trust: TrustStore) -> None:
         self._router = router
+        self._trust = trust
         self._lifetime = datetime.timedelta(seconds=config.credential_lifetime_s)
         try:
             self._authority = Authority.load(config.authority_directory)
         except ValueError as error:
             raise ConfigError(f"{config.authority_directory}: {error}") from error
-        trusted_path = router.config.credentials_directory / AUTHORITY_FILE
-        if trusted_path.read_bytes() != self._authority.certificate_pem:
+        certificate, metro = self._authority.certificate, router.config.metro
+        roots = x509.load_pem_x509_certificates(trust.authority_pem.encode())
+        if not is_signed_by(certificate, roots):
             raise ConfigError(
-                f"{config.authority_directory} holds another authority than {trusted_path}"
+                f"{config.authority_directory} holds another authority than "
+                f"{router.config.credentials_directory}"
+            )
+        if get_metro(certificate) not in ("", metro):
+            raise ConfigError(
+                f"{config.authority_directory} holds an issuer for {get_metro(certificate)}, "
+                f"expected one for {metro}"
             )
 
     async def enrol_home(self, request: web.Request) -> web.Response:
@@ -69,6 +72,7 @@ class _Issuer:
         body, public_key = await _read_request(request)
         token_hash, now = hash_secret(body.token_secret), router.runtime.get_wall_time()
         registry = await self._read_registry()
+        self._check_issuer()
         registry.check_token(token_hash, body.public_key, now)
         if (node_id := registry.tokens[token_hash].node_id) in router.fleet.nodes:
             raise web.HTTPForbidden(
@@ -80,12 +84,15 @@ class _Issuer:
         # The previous machine may hold an unused certificate of the next generation.
         latest = registry.homes.get(node_id)
         generation = 2 + (latest.generation if latest else 0)
-        return self._issue_certificate(node_id, public_key, generation, "enrolled")
+        return await self._issue_certificate(node_id, public_key, generation)
 
     async def renew_certificate(self, request: web.Request) -> web.Response:
         body, public_key = await _read_request(request)
         peer = self._authenticate_home(request, body)
         (await self._read_registry()).check_certificate(peer)
+        if self._trust.is_revoked(peer):
+            raise web.HTTPForbidden(text=f"the issuer of {peer.name}'s certificate is revoked")
+        self._check_issuer()
         expires_at = self._router.runtime.get_wall_time() + self._lifetime.total_seconds()
 
         def record_renewal(registry: Registry) -> None:
@@ -94,18 +101,18 @@ class _Issuer:
 
         if self._router.membership.journal_state.has_format_2:
             await self._router.registry.update(record_renewal)
-        return self._issue_certificate(peer.name, public_key, peer.generation + 1, "renewed")
+        return await self._issue_certificate(peer.name, public_key, peer.generation + 1, peer)
 
     def _authenticate_home(self, request: web.Request, body: CertificateRequest) -> Identity:
         """A protocol 1 home presents its certificate in the TLS handshake, not in `body`."""
         metro = self._router.config.metro
         refusal = f"renewal needs the certificate of a home in {metro}"
         try:
-            if certificate := request.get_extra_info("peercert"):
-                peer = parse_identity(certificate)
+            if request.get_extra_info("peercert"):
+                peer = read_peer_identity(request.get_extra_info("ssl_object"))
             else:
-                peer = verify_renewal(body, self._authority.certificate_pem)
-        except ValueError as error:
+                peer = verify_renewal(body, self._trust.authority_pem)
+        except (KeyError, ValueError) as error:
             raise web.HTTPForbidden(text=f"{refusal}: {error}") from error
         if peer.role is not Role.NODE or peer.metro != metro:
             raise web.HTTPForbidden(text=refusal)
@@ -121,15 +128,36 @@ class _Issuer:
         await self._router.registry.refresh()
         return self._router.registry.current
 
-    def _issue_certificate(
-        self, node_id: str, public_key: ec.EllipticCurvePublicKey, generation: int, cause: str
+    def _check_issuer(self) -> None:
+        """With status 503, the home tries its next address."""
+        if self._authority.certificate.serial_number in self._trust.revoked_serial_numbers:
+            raise web.HTTPServiceUnavailable(text="this router's issuer is revoked")
+        if not (self._authority.is_root or self._router.membership.journal_state.has_format_2):
+            raise web.HTTPServiceUnavailable(
+                text="an issuer needs journal format 2; run `hearthline registry upgrade`"
+            )
+
+    async def _issue_certificate(
+        self,
+        node_id: str,
+        public_key: ec.EllipticCurvePublicKey,
+        generation: int,
+        previous: Identity | None = None,
     ) -> web.Response:
         identity = Identity(Role.NODE, node_id, self._router.config.metro)
-        certificate_pem = self._authority.sign_key(
+        chain_pem = self._authority.sign_key(
             public_key, identity, lifetime=self._lifetime, generation=generation
         )
+        if not self._authority.is_root:
+            chain = x509.load_pem_x509_certificates(chain_pem)
+            issued = verify_chain(chain, self._trust.authority_pem)
+            fingerprints = [each.fingerprint for each in (issued, previous) if each]
+            await self._router.registry.update(
+                lambda registry: registry.record_fingerprints(node_id, *fingerprints)
+            )
+        cause = "renewed" if previous else "enrolled"
         _logger.info("certificate issued", extra={"node": node_id, "cause": cause})
-        return web.Response(body=certificate_pem, content_type="application/x-pem-file")
+        return web.Response(body=chain_pem, content_type="application/x-pem-file")
 
 
 async def _read_request(

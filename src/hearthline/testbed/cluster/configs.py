@@ -12,7 +12,7 @@ from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
 from hearthline.node.config import NodeConfig
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.credentials import hash_secret
-from hearthline.router.config import EnrolmentConfig, MetroConfig, RouterConfig, TenantConfig
+from hearthline.router.config import EnrolmentConfig, RouterConfig, TenantConfig, list_other_metros
 from hearthline.testbed.cluster.layout import (
     HomeLayout,
     Layout,
@@ -69,10 +69,10 @@ class ConfigBuilder:
                 TenantConfig(f"tenant-{number}", (hash_secret(key),), weights.get(number, 1.0))
                 for number, key in enumerate(self.api_keys, start=1)
             ),
-            metros=tuple(
-                MetroConfig(name, _list_link_addresses(other), name in metro.plan.neighbours)
-                for name, other in self.layout.metros.items()
-                if other is not metro
+            metros=list_other_metros(
+                metro.plan.name,
+                {name: _list_link_addresses(each) for name, each in self.layout.metros.items()},
+                metro.plan.neighbours,
             ),
             models=build_catalogue(self.layout.plan.scenario),
             forwarding_weights=self.layout.plan.forwarding_weights,

@@ -1,0 +1,34 @@
+"""Revocation of all that one holder has from the fleet's authority and from its journal's."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from cryptography import x509
+
+from hearthline.journal.supervisor.credentials import get_journal_authority_directory
+from hearthline.protocol.authority import Authority
+from hearthline.protocol.trust import TRUST_FILE
+
+
+def revoke_holder(
+    authority_directory: Path, metro: str, holder: str, unrecorded: Sequence[x509.Certificate] = ()
+) -> dict[Path, int]:
+    """Return the number of the holder's certificates by trust list, the fleet's list first."""
+    authorities = [Authority.load(authority_directory)]
+    if (directory := get_journal_authority_directory(authority_directory, metro)).exists():
+        authorities.append(Authority.load(directory))
+    for certificate in unrecorded:
+        if not any(authority.has_issued(certificate) for authority in authorities):
+            raise ValueError(f"{certificate.subject.rfc4514_string()} is from another authority")
+    issued = {
+        authority: {
+            *authority.list_issued(metro, holder),
+            *filter(authority.has_issued, unrecorded),
+        }
+        for authority in authorities
+    }
+    if not any(issued.values()):
+        raise ValueError(f"{authority_directory} has no record of {holder} in {metro}")
+    for authority, certificates in issued.items():
+        authority.revoke_certificates(certificates)
+    return {each.directory / TRUST_FILE: len(issued[each]) for each in authorities}
