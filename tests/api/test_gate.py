@@ -3,6 +3,7 @@
 import asyncio
 import json
 import random
+import tracemalloc
 
 import pytest
 
@@ -248,3 +249,15 @@ async def test_large_bodies_beyond_a_budget_are_refused_for_their_tenant_only(ht
 async def test_input_that_cannot_be_a_request_gets_400_at_once(send_bytes, data):
     reader, _ = await send_bytes(data)
     assert await read_status(reader) == 400
+
+
+async def test_idle_connections_keep_no_outcome_in_memory(send_bytes, http, service):
+    await http.post(CHAT, json=REQUEST)
+    service.events = build_text_events("a", "x" * 1_000_000)
+    tracemalloc.start()
+    try:
+        for _ in range(10):
+            assert await read_status((await send_bytes(FETCH))[0]) == 200
+        assert tracemalloc.get_traced_memory()[0] < 4_000_000
+    finally:
+        tracemalloc.stop()

@@ -102,6 +102,8 @@ async def _send_response(request: web.Request, handler: Handler) -> web.StreamRe
         if not response.prepared:
             await response.prepare(request)
             await write_body_end(request, response, b"")
+            if isinstance(response, web.Response):
+                response.body = None  # aiohttp keeps an idle connection's last response.
     except ConnectionError:
         if request.transport:
             request.transport.abort()

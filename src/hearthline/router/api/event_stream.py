@@ -172,6 +172,11 @@ async def write_body_end(request: web.Request, response: web.StreamResponse, dat
     try:
         async with asyncio.timeout(WRITE_TIMEOUT_S):
             await response.write_eof(data)
+            if (transport := request.transport) and transport.get_write_buffer_size():
+                # An unsent tail is a view, which keeps the whole body in memory.
+                transport.set_write_buffer_limits(high=1, low=0)
+                await request.writer.drain()
+                transport.set_write_buffer_limits(high=WRITE_BUFFER_BYTES)
     except TimeoutError:
         if request.transport is not None:
             request.transport.abort()
