@@ -64,6 +64,7 @@ class AdmissionControl:
         self._rng = rng
         self._sheds_load = sheds_load
         self._limiter = WorkLimiter(self._get_lag_ratio)
+        self._paused_until: dict[str, float] = {}
         self._full_models: dict[str, str] = {}
         """The model for which each tenant was last above its share. Headers do not name one."""
 
@@ -78,7 +79,9 @@ class AdmissionControl:
             return None  # Only the body shows whether this is more flex work, which waits instead.
         if is_retry and not self._has_room_for_retry(tenant, now):
             return self._add_retry_delay(failures.RETRY_REFUSED, tenant, now)
-        failure = self._charge_work(tenant, byte_count, now)
+        # A lagging router does not parse what it would probably refuse as it did a moment ago.
+        is_paused = self._limiter.is_active and now < self._paused_until.get(tenant, 0.0)
+        failure = failures.ROUTER_BUSY if is_paused else self._charge_work(tenant, byte_count, now)
         return failure and self._refuse_request(failure, tenant, now)
 
     def admit_request(
@@ -131,6 +134,7 @@ class AdmissionControl:
         elif failure := self._check_interactive_load(
             pool, demand, byte_count, is_rate_counted, now
         ):
+            self._paused_until[tenant] = now + parameters.TARGET_LOOP_LAG_S
             return self._refuse_request(failure, tenant, now)
         if not is_rate_counted:
             rate_limits.record_request(tenant, now)

@@ -147,7 +147,7 @@ class Search:
         return self._start_round(offer.cost - delay_cost - parameters.MIN_ROUND_SAVING, now)
 
     def _wait_for_any_offer(self, now: float) -> bool:
-        is_final = self._sent_count and self._demand.is_tenant_overloaded
+        is_final = self._sent_count and self._demand.is_tenant_overloaded and self._contention <= 0
         if not is_final and self._start_round(math.inf, now):
             return True
         # Busy means load, so a refusal needs the answers of most nodes.
