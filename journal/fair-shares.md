@@ -1,5 +1,7 @@
 # Fair shares and goodput in an overload
 
+This is the admission of releases up to 0.6.0. [shares-by-cost.md](shares-by-cost.md) has its successor.
+
 [faults.md](faults.md#overload) has the two earlier controllers. The second is in commit 2b8d63a.
 
 ## Problem

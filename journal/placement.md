@@ -1,5 +1,7 @@
 # Placement
 
+This is the placement of releases up to 0.6.0. [one-cost.md](one-cost.md) has its successor.
+
 ## Problem
 
 Sparrow assumes equal workers and many short tasks a job. Here a request is one task of several seconds,

@@ -6,6 +6,7 @@ from collections import Counter
 
 import pytest
 
+from hearthline.protocol import parameters
 from hearthline.router.admission.budget import SharedBudget
 from hearthline.router.admission.flex import MAX_CONCURRENT_COMMITS, CommitTurns
 from hearthline.router.admission.rate_limits import HedgeBudget, RateLimits
@@ -167,3 +168,7 @@ def test_hedges_are_limited_to_five_percent_of_accepted_requests():
         budget.record_acceptance()
         hedge_count += budget.take_hedge()
     assert 50 <= hedge_count <= 51
+
+
+def test_there_are_at_most_40_tuned_parameters():
+    assert 0 < sum(name.isupper() for name in vars(parameters)) <= 40

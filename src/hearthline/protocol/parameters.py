@@ -25,7 +25,7 @@ DURATION_WEIGHT = 0.1
 """Cost of each second of streaming during a reclaim, and for each recent cut of the home."""
 CUT_TIME_CONSTANT_S = 10.0
 """How long a power cut raises the risk of its own home, and that of all others in the metro."""
-PREEMPTION_WEIGHT = 1.0
+PREEMPTION_WEIGHT = 0.25
 """Cost of interrupting flex work."""
 LOAD_TIME_CONSTANT_S = 60.0
 """Time constant of a GPU's mean used slots and cache inflow."""

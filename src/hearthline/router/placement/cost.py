@@ -1,6 +1,6 @@
 """The cost of running a request on a GPU, and the choice of the GPUs to ask.
 
-The unit is one first token that misses the target. journal/placement.md has each term's effect.
+The unit is one first token that misses the target. journal/one-cost.md has each term's effect.
 """
 
 import math

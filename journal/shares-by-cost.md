@@ -1,0 +1,54 @@
+# Sharing what tenants hold
+
+## Problem
+
+Release 0.6.0 [shared arrivals](fair-shares.md), so three long answers a second took 98% of another tenant's requests. Beyond a router's
+CPU, goodput fell to zero.
+
+Figures are from the simulator, on 100 homes and one seed, unless stated. `scripts/check-parameters` has the cases.
+
+## What isolation costs
+
+| Target occupancy; slot reserve; prefill reserve | Reference at 2x | Light tenant beside 3x of requests | Beside 4,000-token prompts | A lone tenant's tokens |
+|---|---|---|---|---|
+| No rules | 99.3% | 79% | 90.3% | 100% |
+| 0.83; 0.15; 0.15 | 97.3% | 100% | 99.5% | 91% |
+| 0.88; 0.10; 0.10 | 98.2% | 100% | 96.6% | 94% |
+| 0.88; 0.15; 0.15 | 98.3%, but busy replies need a search | 100% | 99.5% | 93% |
+| **0.87; 0.11; 0.15**, on 400 homes | 98.5% | | | |
+
+So the two reserves have separate sizes. With one reserve for all tenants above 15% of the slots, a tenant at 19% was refused beside one
+at 64%. Scaling it by the size relative to the largest tenant ended that.
+
+**A small fleet needs a fast GPU in its reserve.** On 12 homes the reserve is two GPUs. Chosen by hash alone, a light tenant with prompts of
+up to 4,000 tokens missed 36 of 252 beside a flood of such prompts (five seeds). Ranking the fast GPUs separately left 13, and cost the flood 13%
+of its throughput. The rest need a fast GPU, and only one is reserved.
+
+## Retries
+
+No `Retry-After` helps in a lasting overload: each admitted retry is late already, and takes the slot of a first attempt.
+
+| 12 homes, one tenant, a fifth refused | Within 800 ms |
+|---|---|
+| No retries | 78% |
+| Two retries, treated like first attempts | 54% |
+| Retries refused for 0.3 s after any refusal; for up to 2 s | 72%; 73%. Refusals come in bursts, and retries took the gaps |
+| **Retries also need 15% of the share to be free** | 78% |
+
+With 70% of the homes cut and 20 tenants it is 70.0% without retries and 70.3% with them. With only four homes left (real processes), retries
+still cost 14 points, because tenants within their shares retry freely.
+
+## The router's own limit
+
+`scripts/overload-benchmark`, on real processes. These rows are single runs on a busy machine; docs/placement.md has those from an idle one.
+
+| Limiter | Result |
+|---|---|
+| A fifth of the work charged at the headers, and the rest after parsing, with no check of headers in the API | No goodput at 4 times the peak |
+| One level for each tenant's rate (queue model) | 47 of 500 a second from 15,000 tenants. A limit on the total gives over 400 |
+| A limit that starts at the present rate | 100% of accepted requests in time at 4 times, but one short stall at 600 a second refused a quarter |
+| Starting at twice that rate | No such refusals, but 78% in time, all lost at the onset |
+| **That, with a bound on the work between admission and commit** | 96 to 98% in time |
+
+Ending an overloaded tenant's search after one round at first made half of a flood's searches fail on each other's holds (12 homes).
+The search now goes on if holds caused the declines.
