@@ -83,7 +83,6 @@ def _should_log_record(record: logging.LogRecord) -> bool:
 
 
 def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    # For a peer that closes during the TLS handshake, such as a TCP health check, aiofastnet 1.2.0
-    # reports the class instead of an instance, and formatting that prints a traceback of its own.
-    if context.get("exception") is not ConnectionResetError:
+    # If a dial is cancelled as its peer resets the handshake, uvloop never retrieves the error.
+    if not ("future" in context and type(context.get("exception")) is ConnectionResetError):
         loop.default_exception_handler(context)

@@ -9,7 +9,6 @@ import asyncio
 import functools
 import importlib.metadata
 import logging
-import operator
 import random
 import secrets
 import time
@@ -38,8 +37,6 @@ class Runtime:
     get_wall_time: Callable[[], float] = time.time
     generate_secret: Callable[[int], bytes] = secrets.token_bytes
     rng: random.Random = field(default_factory=random.Random)
-    call_after_input: Callable[[Callable[[], object]], object] = operator.call
-    """Defers a call while the links' input is partly read, as it can be when a timer fires."""
     _tasks: dict[asyncio.Task[Any], None] = field(default_factory=dict)
 
     def spawn_task(self, coroutine: Coroutine[Any, Any, _T]) -> asyncio.Task[_T]:
@@ -55,12 +52,6 @@ class Runtime:
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)
-
-    async def wait_for_input(self) -> None:
-        """Return when `call_after_input` would call."""
-        is_read = asyncio.Event()
-        self.call_after_input(is_read.set)
-        await is_read.wait()
 
     def add_jitter(self, delay_s: float) -> float:
         """Return a delay drawn uniformly from 0.5 to 1.5 times `delay_s`."""

@@ -105,7 +105,7 @@ async def test_closed_link_frees_its_tls_buffers_without_the_collector(
                 time.sleep(0.2)
 
     def count_transports():
-        return sum(type(item).__name__.startswith("SSLTransport") for item in gc.get_objects())
+        return sum(type(item).__name__ == "SSLProtocol" for item in gc.get_objects())
 
     listener = TlsNetwork(tmp_path / "r").listen("{}:{}".format(*address), Handler)
     gc.collect()

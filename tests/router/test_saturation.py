@@ -9,11 +9,9 @@ import pytest
 import uvloop
 
 from hearthline.protocol.listener import Listener
-from hearthline.protocol.sliced_reader import ONSET_LAG_S
 from hearthline.router.admission.readiness import Readiness
 from hearthline.router.admission.saturation import CommitLag
 from hearthline.router.fleet.loop_lag import LoopLag
-from hearthline.router.placement.placer import Placer
 from hearthline.runtime import Runtime
 
 CONNECTION_COUNT = 200
@@ -50,22 +48,6 @@ def test_standing_lag_ignores_a_single_pause_and_ends_with_the_lag(lags_s, expec
     for lag_s in lags_s:
         loop_lag.record_lag(lag_s)
     assert loop_lag.standing_lag_s == expected_s
-
-
-async def test_expired_timers_wait_for_partly_read_input():
-    deferred_calls, loop_lag, has_expired = asyncio.Queue(), LoopLag(), asyncio.Event()
-    runtime = Runtime(call_after_input=deferred_calls.put_nowait)
-    task = asyncio.create_task(loop_lag.run(runtime))
-    Placer(None, runtime, None).start_timer(0, has_expired.set)
-    callbacks = [await asyncio.wait_for(deferred_calls.get(), 5) for _ in range(2)]
-    await asyncio.sleep(0.02)
-    assert not (has_expired.is_set() or loop_lag.get_stall_s(0))
-    for callback in callbacks:
-        callback()
-    await asyncio.sleep(0)
-    assert has_expired.is_set()
-    assert loop_lag.get_stall_s(0) >= 0.02
-    task.cancel()
 
 
 def start_writes(commit_lag: CommitLag, count: int, now: float) -> None:
@@ -126,10 +108,3 @@ def test_slow_journal_is_forgotten_while_no_request_arrives():
     for index in range(10):
         commit_lag.finish_write(f"r{index}")
     assert commit_lag.get_lag_s(20.0) == 0
-
-
-def test_lag_of_a_nearly_idle_router_does_not_start_slicing():
-    loop_lag = LoopLag()
-    loop_lag.record_lag(0.04)
-    loop_lag.record_lag(0.04)
-    assert loop_lag.get_relay_lag_s(3) < ONSET_LAG_S < loop_lag.get_relay_lag_s(100)

@@ -1,41 +1,34 @@
 """A TCP listener that accepts a set number of connections in each iteration of the event loop.
 
 uvloop's own server accepts one connection in each iteration. On a busy router, new clients would
-wait in the backlog for seconds, where no deadline covers them. aiofastnet's server (1.2.0) keeps
-polling when it runs out of descriptors, so only its transports are used; see journal/io-stack.md.
+wait in the backlog for seconds, where no deadline covers them.
 """
 
 import asyncio
+import contextlib
 import logging
 import select
 import socket
 import ssl
 import weakref
-from collections.abc import Callable, Iterable
-from typing import cast
-
-import aiofastnet
+from collections.abc import Callable
 
 from hearthline.protocol.addresses import split_address
-from hearthline.protocol.sliced_reader import SlicedReader
 
 _BACKLOG = 4096
+_ABORT_DELAY_S = 0.01
+"""For the transports to read the end of their streams."""
 _ERROR_PAUSE_S = 0.1
 _LOG_INTERVAL_S = 1.0
 _HANDSHAKE_TIMEOUT_S = 10.0
 MAX_HANDSHAKE_COUNT = 2048
 """Beyond this many unfinished TLS handshakes, a new connection replaces the oldest."""
-TLS_BUFFER_BYTES = 17 << 10
-"""One TLS record. The default of 257 KiB in each direction is far more than a link needs."""
 
 _logger = logging.getLogger(__name__)
 
 
 class Listener:
-    """By default it empties its backlog. A lower `accept_limit` leaves time for other work.
-
-    If `reader` is given, it reads the connections, and `accept_limit` applies to each pass.
-    """
+    """By default it empties its backlog. A lower `accept_limit` leaves time for other work."""
 
     def __init__(
         self,
@@ -43,17 +36,14 @@ class Listener:
         create_protocol: Callable[[], asyncio.Protocol],
         ssl_context: ssl.SSLContext | None,
         accept_limit: int = _BACKLOG,
-        reader: SlicedReader | None = None,
     ) -> None:
-        self.transports = weakref.WeakSet[asyncio.Transport]()
-        """Of the accepted connections, which outlive `close`."""
+        self._connections = weakref.WeakSet[socket.socket]()
         self._accept_limit = accept_limit
         self._next_log_at = 0.0
         self._create_protocol = create_protocol
         self.ssl_context = ssl_context
         """It may be replaced, for the connections accepted from then on."""
         self._loop = asyncio.get_running_loop()
-        self._reader = reader or self._loop
         self._tasks: dict[asyncio.Task[None], None] = {}
         family, *_, socket_address = socket.getaddrinfo(*split_address(address))[0]
         self._socket = socket.create_server(
@@ -62,22 +52,28 @@ class Listener:
             backlog=_BACKLOG,
             dualstack_ipv6=family == socket.AF_INET6,
         )
-        # Accepted sockets inherit this. Transports set it only if `proto` is `IPPROTO_TCP`, and
-        # here it is 0. Without it, a small frame waits up to a round trip for the previous one.
+        # Accepted sockets inherit this. Without it, a small frame waits for up to a round trip.
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         self._socket.setblocking(False)
         self._resume_accepting()
 
     def close(self) -> None:
         if self._socket.fileno() >= 0:
-            self._reader.remove_reader(self._socket.fileno())
+            self._loop.remove_reader(self._socket.fileno())
         self._socket.close()
         for task in self._tasks:
             task.cancel()
 
+    async def abort_connections(self) -> None:
+        """End the TLS shutdowns that still wait for a peer."""
+        for connection in list(self._connections):
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+        await asyncio.sleep(_ABORT_DELAY_S)
+
     def _resume_accepting(self) -> None:
         if self._socket.fileno() >= 0:
-            self._reader.add_reader(self._socket.fileno(), self._accept_connections)
+            self._loop.add_reader(self._socket.fileno(), self._accept_connections)
 
     def _accept_connections(self) -> None:
         accepted_count = 0
@@ -89,7 +85,7 @@ class Listener:
             except OSError as error:
                 # Out of descriptors, the socket would stay readable and the loop would spin.
                 _logger.warning("cannot accept a connection", extra={"error": str(error)})
-                self._reader.remove_reader(self._socket.fileno())
+                self._loop.remove_reader(self._socket.fileno())
                 self._loop.call_later(_ERROR_PAUSE_S, self._resume_accepting)
                 return
             if self.ssl_context and _has_peer_closed(connection):
@@ -97,6 +93,7 @@ class Listener:
                 continue
             if self.ssl_context and len(self._tasks) >= MAX_HANDSHAKE_COUNT:
                 next(task for task in self._tasks if not task.cancelling()).cancel()
+            self._connections.add(connection)
             task = self._loop.create_task(self._open_transport(connection, host))
             self._tasks[task] = None
             task.add_done_callback(self._tasks.pop)
@@ -105,18 +102,13 @@ class Listener:
                 return
 
     async def _open_transport(self, connection: socket.socket, host: str) -> None:
-        buffer_bytes = TLS_BUFFER_BYTES if self.ssl_context else None
         try:
-            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
-                transport, _ = await aiofastnet.connect_accepted_socket(
-                    cast(asyncio.AbstractEventLoop, self._reader),
-                    self._create_protocol,
-                    connection,
-                    ssl=self.ssl_context,
-                    ssl_incoming_bio_size=buffer_bytes,
-                    ssl_outgoing_bio_size=buffer_bytes,
-                )
-            self.transports.add(transport)
+            await self._loop.connect_accepted_socket(
+                self._create_protocol,
+                connection,
+                ssl=self.ssl_context,
+                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S if self.ssl_context else None,
+            )
         except OSError as error:
             # The client left, or failed the TLS handshake. The traceback holds the transport,
             # which holds the error: a cycle with the TLS buffers.
@@ -125,13 +117,6 @@ class Listener:
             if isinstance(error, ssl.SSLCertVerificationError) and now >= self._next_log_at:
                 self._next_log_at = now + _LOG_INTERVAL_S
                 _logger.warning("certificate refused", extra={"host": host, "error": str(error)})
-
-
-async def abort_transports(transports: Iterable[asyncio.Transport]) -> None:
-    """End shutdowns that wait for a peer: aiofastnet prints an error for each one left at exit."""
-    for transport in list(transports):
-        transport.abort()
-    await asyncio.sleep(0)  # A transport closes its socket in the loop's next iteration.
 
 
 def _has_peer_closed(connection: socket.socket) -> bool:

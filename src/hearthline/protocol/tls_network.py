@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import cast
 
-import aiofastnet
 import aiohappyeyeballs
 
 from hearthline.protocol.addresses import split_address
@@ -30,9 +29,8 @@ from hearthline.protocol.link import (
     Role,
     TrustUpdate,
 )
-from hearthline.protocol.listener import TLS_BUFFER_BYTES, Listener, abort_transports
+from hearthline.protocol.listener import Listener
 from hearthline.protocol.messages import Goodbye
-from hearthline.protocol.sliced_reader import SlicedReader
 from hearthline.protocol.trust import TrustStore
 
 CONNECT_TIMEOUT_S = 5.0
@@ -40,7 +38,7 @@ CONNECT_TIMEOUT_S = 5.0
 MAX_WRITE_BUFFER_BYTES = 4 * MAX_FRAME_BYTES
 """A link whose peer leaves more than this unread is closed."""
 
-_HANDSHAKES_PER_PASS = 8
+_HANDSHAKES_PER_ITERATION = 8
 """Each takes a few ms, and all of a metro's homes dial a restarted router within a second."""
 _SHUTDOWN_TIMEOUT_S = 1.0
 _MAX_REASON_LENGTH = 500
@@ -203,26 +201,23 @@ class TlsNetwork:
     async def dial(self, address: str, create_handler: HandlerFactory) -> None:
         connection = await self._connect_socket(address)
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            await aiofastnet.create_connection(
-                asyncio.get_running_loop(),
+            await asyncio.get_running_loop().create_connection(
                 lambda: _TlsLink(create_handler, self),
                 sock=connection,
                 ssl=self._client_context,
                 server_hostname=ROUTER_HOSTNAME,
-                ssl_incoming_bio_size=TLS_BUFFER_BYTES,
-                ssl_outgoing_bio_size=TLS_BUFFER_BYTES,
             )
 
-    def listen(
-        self, address: str, create_handler: HandlerFactory, reader: SlicedReader | None = None
-    ) -> Listener:
+    def listen(self, address: str, create_handler: HandlerFactory) -> Listener:
         create_link = functools.partial(_TlsLink, create_handler, self)
-        listener = Listener(address, create_link, None, _HANDSHAKES_PER_PASS, reader)
+        listener = Listener(address, create_link, None, _HANDSHAKES_PER_ITERATION)
         self.secure_listener(listener, ssl.CERT_REQUIRED)
         return listener
 
     async def abort_connections(self) -> None:
-        await abort_transports(self.links.values())
+        for transport in list(self.links.values()):
+            transport.abort()
+        await asyncio.sleep(0)  # A transport closes its socket in the loop's next iteration.
 
     def _close_revoked_links(self) -> None:
         for link in list(self.links):

@@ -247,7 +247,6 @@ class Router:
         while True:
             slept_at = self.runtime.get_time()
             await asyncio.sleep(TICK_INTERVAL_S)
-            await self.runtime.wait_for_input()
             now = self.runtime.get_time()
             if now - slept_at > SESSION_TIMEOUT_S:
                 self.readiness.resumed_at = now

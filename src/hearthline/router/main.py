@@ -15,8 +15,7 @@ from hearthline.journal.stores import create_replica_collector, open_store
 from hearthline.process import watch_stop_signals
 from hearthline.protocol.authority import check_identity
 from hearthline.protocol.link import Identity, Role
-from hearthline.protocol.listener import Listener, abort_transports
-from hearthline.protocol.sliced_reader import SlicedReader
+from hearthline.protocol.listener import Listener
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.admin.enrolment import create_enrolment_application
@@ -39,12 +38,10 @@ async def serve_router(
     read_config: Callable[[], RouterConfig], create_placer: type[Placer] = Placer
 ) -> None:
     """Serve until a signal. SIGTERM drains first, and SIGHUP calls `read_config` again."""
-    config, link_reader = read_config(), SlicedReader()
-    runtime = Runtime(call_after_input=link_reader.call_after_pass)
+    config, runtime = read_config(), Runtime()
     stop_signals = watch_stop_signals()
     server_logger.addFilter(is_safe_to_log)
     async with contextlib.AsyncExitStack() as stack:
-        stack.callback(link_reader.close)
         try:
             identity = Identity(Role.ROUTER, config.router_id, config.metro)
             check_identity(config.credentials_directory, identity)
@@ -58,14 +55,12 @@ async def serve_router(
             api_server = await _serve_api(stack, router, api_context)
             network.trust.is_recorded = lambda home: router.registry.current.has_fingerprint(home)
             await _serve_admin_ports(stack, router, network)
-            link_listener = network.listen(config.link_address, router.accept_link, link_reader)
+            link_listener = network.listen(config.link_address, router.accept_link)
         except (OSError, ValueError) as error:
             raise ConfigError(f"router {config.router_id} cannot start: {error}") from error
-        loop_lag = router.fleet.loop_lag
         router.start(
             network.distribute_trust_list(),
             manage_garbage(router.requests.__len__),
-            link_reader.follow_lag(lambda: loop_lag.get_relay_lag_s(len(router.requests))),
         )
         stack.push_async_callback(router.stop)
         stack.callback(link_listener.close)
@@ -138,7 +133,7 @@ async def _serve_api(
     listener = Listener(
         config.api_address, server.create_connection, ssl_context, _API_ACCEPT_LIMIT
     )
-    stack.push_async_callback(abort_transports, listener.transports)
+    stack.push_async_callback(listener.abort_connections)
     stack.push_async_callback(server.stop)
     stack.callback(listener.close)
     return server
@@ -169,7 +164,7 @@ async def _serve_http(
     await runner.setup()
     assert runner.server
     listener = Listener(address, runner.server, None)
-    stack.push_async_callback(abort_transports, listener.transports)
+    stack.push_async_callback(listener.abort_connections)
     stack.push_async_callback(runner.cleanup)
     stack.callback(listener.close)
     return listener

@@ -146,7 +146,6 @@ class Endpoint:
         """Add an idle connection, or return why that failed."""
         try:
             async with asyncio.timeout(_DIAL_TIMEOUT_S):
-                # Not aiofastnet's, which mishandles a cancelled handshake; see journal/store.md.
                 _, connection = await asyncio.get_running_loop().create_connection(
                     lambda: _Connection(self.url, self._idle_connections),
                     self._parts.hostname or "",

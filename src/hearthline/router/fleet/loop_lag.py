@@ -11,8 +11,6 @@ SAMPLE_INTERVAL_S = 0.05
 _NEGLIGIBLE_LAG_S = 0.01
 _STALL_SAMPLE_COUNT = 6
 """A connection that waited in the backlog is read several loop iterations after a stall."""
-_MIN_RELAY_REQUEST_COUNT = 16
-"""One frame for each of fewer requests is relayed in about a millisecond."""
 
 
 class LoopLag:
@@ -43,10 +41,6 @@ class LoopLag:
             return 0.0
         return now - self._due_at + self._recent_lags_s[-1] + 2 * SAMPLE_INTERVAL_S
 
-    def get_relay_lag_s(self, request_count: int) -> float:
-        """Return the standing lag, or 0 if the frames of `request_count` cannot cause it."""
-        return self.standing_lag_s if request_count >= _MIN_RELAY_REQUEST_COUNT else 0.0
-
     def record_lag(self, lag_s: float) -> None:
         lags_s = self._recent_lags_s
         lags_s.append(lag_s)
@@ -60,5 +54,4 @@ class LoopLag:
         while True:
             self._due_at = runtime.get_time() + SAMPLE_INTERVAL_S
             await asyncio.sleep(SAMPLE_INTERVAL_S)
-            await runtime.wait_for_input()
             self.record_lag(max(0.0, runtime.get_time() - self._due_at))

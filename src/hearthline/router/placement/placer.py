@@ -39,7 +39,6 @@ class Placer:
         self.get_time = runtime.get_time
         self.rng = runtime.rng
         self._fleet = fleet
-        self._call_after_input = runtime.call_after_input
         self._get_weight = get_weight
         self._moves = FairQueue(lambda demand: 1 / get_weight(demand.tenant))
         self._repeating_moves: list[Waiter] = []
@@ -66,7 +65,7 @@ class Placer:
         asyncio.get_running_loop().call_soon(callback)
 
     def start_timer(self, delay_s: float, callback: Callable[[], None]) -> Cancellable:
-        return asyncio.get_running_loop().call_later(delay_s, self._call_after_input, callback)
+        return asyncio.get_running_loop().call_later(delay_s, callback)
 
     def handle_tick(self) -> None:
         self._repeating_moves = [waiter for waiter in self._repeating_moves if waiter.search]
