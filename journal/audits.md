@@ -31,3 +31,11 @@ probability (1/11)^3. These are derived, and assume that the canaries outnumber 
 
 **Cost.** Only one router examines a home routinely. Every router examines a new agent itself, which needs no journal write and no
 trust in what the agent says about its age.
+
+**Time to a verdict,** in one run of `scripts/audit-check` each, with CPU engines on a very busy machine:
+
+| Design | Junk | Inflated counts | Another model |
+|---|---|---|---|
+| Whole answers, -1 for every failure, every 30 s; engines with one thread | 120 s | 120 s | None within 120 s |
+| Wrong answers cancelled at once, -4 for counts; two threads | 60 s | 69 s | 136 s (360M) |
+| The same every 20 s | 50 s | 51 s | 75 s (Q4_0) |
