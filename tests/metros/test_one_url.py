@@ -50,9 +50,13 @@ def export_usage(cluster, path, request_id):
 
 def test_conversations_spread_over_the_metros_and_stay_there(client):
     follow_up = [{"role": "assistant", "content": "Yes"}, {"role": "user", "content": "Why?"}]
-    first = [parse_metro(send_chat(client, f"Topic {index}")) for index in range(8)]
-    assert set(first) == {"east", "west"}
-    assert [parse_metro(send_chat(client, f"Topic {i}", *follow_up)) for i in range(8)] == first
+
+    def list_owners(*later_messages):
+        return [parse_metro(send_chat(client, f"Topic {i}", *later_messages)) for i in range(8)]
+
+    # The entry learns that a new metro is ready with its next poll.
+    wait_until(lambda: set(list_owners()) == {"east", "west"})
+    assert list_owners(*follow_up) == list_owners()
 
 
 def test_stream_and_background_response_complete(client):
