@@ -199,6 +199,13 @@ async def test_final_failure_never_looks_like_an_answer(sdk, service):
     assert retrieved.hearthline == {"error_code": "no_capacity"}
 
 
+async def test_cancelled_response_has_no_error(sdk, service):
+    await sdk.responses.create(**REQUEST, background=True)
+    service.failure = failures.CANCELLED
+    response = await sdk.responses.retrieve(REQUEST_ID)
+    assert (response.status, response.error) == ("cancelled", None)
+
+
 async def test_abandonment_is_an_error_even_before_the_resume_position(http, service):
     await read_stream(http)
     service.interruption = RequestError(failures.describe_abandonment(REQUEST_ID, 1, 2))

@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import ipaddress
 import os
+import select
 import signal
 import ssl
 import subprocess
@@ -123,7 +124,7 @@ def run_calls(client, is_stopping, token_count, pause_s):
 def generate_load(description, base_url, trust_path, stream_s, client_count):
     """Yield a `Counter` of the results, which is complete after the block."""
     results, is_stopping, api_key = Counter(), threading.Event(), description.api_keys[0]
-    token_counts = [SHORT_TOKEN_COUNT, int(stream_s * TOKENS_PER_S)] * client_count
+    token_counts = sorted([SHORT_TOKEN_COUNT, int(stream_s * TOKENS_PER_S)] * client_count)
     clients = [(count, 0.05, {}) for count in token_counts]
     # The SDKs of other languages keep an idle connection for over a minute.
     limits = httpx2.Limits(keepalive_expiry=90)
@@ -139,6 +140,7 @@ def generate_load(description, base_url, trust_path, stream_s, client_count):
                 text=True,
             )
             stack.callback(lambda: results.update(node.communicate()[0].splitlines()))
+            select.select([node.stdout], [], [])  # Its long streams must precede the restart.
         stack.callback(is_stopping.set)
         futures = []
         for token_count, pause_s, options in clients:

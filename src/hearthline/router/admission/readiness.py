@@ -53,7 +53,7 @@ class Readiness:
     def find_refusal(self, now: float) -> Failure | None:
         """Return why no new request can be committed. With None, the router has a session."""
         membership = self._membership
-        if self.is_draining:
+        if self.is_stopping:
             return failures.DRAINING
         if not membership.session_id or not membership.is_journal_available:
             return failures.JOURNAL_UNAVAILABLE

@@ -36,6 +36,8 @@ INPUT_TIMEOUT_S = 30.0
 KEEP_ALIVE_TIMEOUT_S = 650.0
 """Above the 600 s for which cloud load balancers reuse an idle connection."""
 
+_DRAIN_IDLE_S = 6.0
+"""Above the 4 to 5 s for which the official SDKs reuse an idle connection."""
 _MAX_REFUSAL_DELAY_S = 1.0
 _QUERY_SLOT_TIMEOUT_S = 1.0
 """A query that runs longer is waiting for a failed router, not reading an outcome."""
@@ -69,6 +71,7 @@ class ClientConnection(asyncio.Protocol):
         "_slot_timer",
         "_transport",
         "call",
+        "is_reused",
         "is_serving",
         "timeout_at",
     )
@@ -76,7 +79,7 @@ class ClientConnection(asyncio.Protocol):
     def __init__(self, gate: Gate, create_handler: Callable[[], asyncio.Protocol]) -> None:
         self.call: Call | None = None
         """From its headers until its reply has been written."""
-        self.is_serving = False
+        self.is_serving = self.is_reused = False
         self.timeout_at = math.inf
         self._gate = gate
         self._create_handler = create_handler
@@ -137,15 +140,17 @@ class ClientConnection(asyncio.Protocol):
         self._release_resources()
         self._transport.abort()
 
-    @property
-    def is_busy(self) -> bool:
-        return bool(self.call or self._transport.get_write_buffer_size())
-
-    def close_if_idle(self) -> None:
-        """A connection that has not had a handler is new, and its first call is on the way."""
-        if self._handler and not (self.call or self._buffer or self._transport.is_closing()):
-            self._is_keep_alive = False
-            self._await_next_call()
+    def close_if_idle(self, now: float) -> bool:
+        """Return whether a call is in progress, or may still follow the previous one."""
+        if self.call or self._transport.get_write_buffer_size():
+            return True
+        if not (self.is_reused and self._is_keep_alive and self._handler):
+            return False
+        if self._buffer or now < self.timeout_at - KEEP_ALIVE_TIMEOUT_S + _DRAIN_IDLE_S:
+            return True
+        self._is_keep_alive = False
+        self._await_next_call()
+        return False
 
     def handle_timeout(self) -> None:
         if not self.call or self.call.reply:
@@ -358,7 +363,7 @@ class ClientConnection(asyncio.Protocol):
             self.timeout_at = self._gate.get_time() + INPUT_TIMEOUT_S
             self._transport.close()
             return
-        self.timeout_at = self._gate.get_time() + KEEP_ALIVE_TIMEOUT_S
+        self.is_reused, self.timeout_at = True, self._gate.get_time() + KEEP_ALIVE_TIMEOUT_S
         if pipelined := self._buffer:
             self._buffer = b""
             self.data_received(pipelined)

@@ -204,6 +204,7 @@ class Endpoints(abc.ABC):
                 parsed.metro,
             ),
             history=parsed.history,
+            is_drain_exempt=get_connection(request).is_reused,
             is_flex=parsed.options.service_tier == "flex",
             is_stored=parsed.options.store is not False,
         )

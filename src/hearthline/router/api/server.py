@@ -55,9 +55,8 @@ class ApiServer:
     def close_idle_connections(self) -> bool:
         """Make keep-alive clients reconnect. Return whether any call is still in progress."""
         connections = cast(list[ClientConnection], self.accounts.list_connections())
-        for connection in connections:
-            connection.close_if_idle()
-        return any(connection.is_busy for connection in connections)
+        now = self._gate.get_time()
+        return sum(connection.close_if_idle(now) for connection in connections) > 0
 
     def create_connection(self) -> ClientConnection:
         assert self._runner.server, "create_connection before start"

@@ -44,6 +44,8 @@ class Submission(msgspec.Struct, frozen=True):
     route: Route = msgspec.field(default_factory=Route)
     history: bytes = b""
     """For `Outcome.history`."""
+    is_drain_exempt: bool = False
+    """It came on a connection that this router had offered to keep alive before its drain."""
 
 
 class Cursor(msgspec.Struct):

@@ -48,6 +48,8 @@ class RequestTable:
         dependencies, tenant = self._dependencies, submission.tenant
         runtime, admission = dependencies.runtime, dependencies.admission
         now = runtime.get_time()
+        if dependencies.readiness.is_draining and not submission.is_drain_exempt:
+            return failures.DRAINING
         if failure := dependencies.readiness.find_refusal(now):
             return failure
         if not dependencies.journal.space.has_space(tenant):

@@ -125,7 +125,8 @@ def _render_failed(info: RequestInfo, failure: Failure) -> dict[str, Any]:
     response = render_response(info, get_failure_status(failure.code))
     # OpenAI's schema enumerates the values of `error.code`.
     code = "invalid_prompt" if failure.status == HTTPStatus.BAD_REQUEST else "server_error"
-    response["error"] = {"code": code, "message": failure.message}
+    if response["status"] == "failed":
+        response["error"] = {"code": code, "message": failure.message}
     response["hearthline"] = {"error_code": failure.code}
     return response
 

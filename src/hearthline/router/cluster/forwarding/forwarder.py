@@ -166,8 +166,9 @@ class Forwarder:
         return self._runtime.get_time() - submission.received_at < TARGET_FIRST_TOKEN_S
 
     async def _submit_remotely(self, router: RemoteRouter, submission: Submission) -> RequestHandle:
-        if self._readiness.is_draining:
+        if self._readiness.is_draining and not submission.is_drain_exempt:
             raise RequestError(failures.DRAINING)
+        submission = replace(submission, is_drain_exempt=False)
         time_left_s = submission.received_at + ANSWER_TIMEOUT_S - self._runtime.get_time()
         try:
             with self._admission.hold_forwarded(
