@@ -1,0 +1,1 @@
+"""A black-box check of the promises. It imports nothing from `hearthline`."""

@@ -1,0 +1,222 @@
+"""Deploys metros on loopback, with the commands and files of docs/deployment.md."""
+
+import asyncio
+import hashlib
+from dataclasses import dataclass
+
+import tomli_w
+
+from .processes import HEARTHLINE, ServiceManager
+
+MODEL = "hearthline-8b"
+API_KEYS = {tenant: f"hl-test-key-of-{tenant}" for tenant in ("acme", "globex", "initech")}
+SLOT_COUNT, IDLE_WATTS, WATTS_PER_SLOT = 12, 50, 25
+FULL_WATTS = IDLE_WATTS + SLOT_COUNT * WATTS_PER_SLOT
+ENGINE = {
+    "slots": SLOT_COUNT,
+    "context_tokens": 32768,
+    "prefill_tokens_per_s": 40_000,
+    "decode_tokens_per_s": 30,
+}
+HAPROXY_CONFIG = """\
+global
+  nbthread 1
+  maxconn 2000
+listen entry
+  mode http
+  bind {address}
+  timeout connect 1s
+  timeout client 11m
+  timeout server 11m
+  balance leastconn
+  default-server inter 1s fall 2 rise 1
+  option redispatch 1
+  option http-no-delay
+  option abortonclose
+  option httpchk GET /readyz
+"""
+
+
+@dataclass(frozen=True)
+class Metro:
+    name: str
+    router_count: int
+    replica_count: int
+    home_count: int
+    neighbour: str = ""
+
+    @property
+    def routers(self):
+        return [f"{self.name}-router-{index}" for index in range(self.router_count)]
+
+    @property
+    def replicas(self):
+        return [f"{self.name}-replica-{index}" for index in range(self.replica_count)]
+
+    @property
+    def homes(self):
+        return [f"{self.name}-home-{index}" for index in range(self.home_count)]
+
+
+def list_home_services(home):
+    return [f"{home}-engine", f"{home}-watchdog", home]
+
+
+class Deployment(ServiceManager):
+    """If the first metro has no homes, it is an entry behind HAProxy that forwards to the rest."""
+
+    def __init__(self, directory, record, metros):
+        super().__init__(directory, record)
+        self.metros = metros
+        self.routers = [router for metro in metros for router in metro.routers]
+        self.homes = record.homes = [home for metro in metros for home in metro.homes]
+        record.is_forwarding = not metros[0].homes
+
+    def list_endpoints(self, request, operation):
+        if self.record.is_forwarding:
+            return ["haproxy"]
+        # Without a forwarding table, an idempotency key is scoped to one metro.
+        metro = self.metros[request.prompt_tokens % len(self.metros)]
+        return metro.routers if operation == "submit" else self.routers
+
+    def get_url(self, name, listener="api"):
+        return f"http://{self.get_address(name, listener)}"
+
+    def add_service(self, name, command, config):
+        (self.directory / f"{name}.toml").write_text(tomli_w.dumps(config))
+        self.get_service(name).command = [HEARTHLINE, *command.split(), "--config", f"{name}.toml"]
+
+    async def deploy_metros(self):
+        await self.run_command("credentials create-authority authority")
+        token_hash = await self.run_command("credentials create-admin-token admin-token")
+        metros = [
+            {
+                "name": metro.name,
+                "admin_urls": [self.get_url(name, "admin") for name in metro.routers],
+            }
+            for metro in self.metros
+        ]
+        admin_config = {"token_path": "admin-token", "metros": metros}
+        (self.directory / "admin.toml").write_text(tomli_w.dumps(admin_config))
+        panel_config = {
+            "listen": self.get_address("panel", "api"),
+            "log_path": "panel.jsonl",
+            "budget_watts": dict.fromkeys(self.homes, FULL_WATTS),
+        }
+        self.add_service("panel", "fake-panel", panel_config)
+        self.start_services(["panel"])
+        await asyncio.gather(*(self._deploy_metro(metro, token_hash) for metro in self.metros))
+        if self.record.is_forwarding:
+            self._start_haproxy()
+        await self.run_command("status")
+
+    async def _deploy_metro(self, metro, token_hash):
+        options = f"--metro {metro.name} --authority-directory authority --output-directory"
+        commands = [
+            f"journal issue-credentials {name} {options} {name}-journal"
+            + " --host 127.0.0.1" * (name in metro.replicas)
+            for name in metro.replicas + metro.routers
+        ]
+        commands += [f"credentials issue-router {name} {options} {name}" for name in metro.routers]
+        await self.run_command(commands[0])  # This one creates the journal's authority.
+        await asyncio.gather(*map(self.run_command, commands[1:]))
+        for name in metro.replicas:
+            self.add_service(name, "journal", self._build_replica_config(metro, name))
+        for name in metro.routers:
+            self.add_service(name, "router", self._build_router_config(metro, name, token_hash))
+        self.start_services(metro.replicas)
+        await self.run_command(f"journal --config {metro.replicas[0]}.toml bootstrap")
+        self.start_services(metro.routers)
+        await asyncio.gather(*(self._deploy_home(metro, home) for home in metro.homes))
+
+    def _build_replica_config(self, metro, name):
+        listeners = ("client", "peer", "supervisor")
+        replicas = [
+            {"name": replica}
+            | {f"{kind}_address": self.get_address(replica, kind) for kind in listeners}
+            for replica in metro.replicas
+        ]
+        return {
+            "name": name,
+            "data_directory": f"{name}-data",
+            "credentials_directory": f"{name}-journal",
+            "replicas": replicas,
+        }
+
+    def _build_router_config(self, metro, name, token_hash):
+        weights = {other.name: other.home_count for other in self.metros}
+        return {
+            "router_id": name,
+            "metro": metro.name,
+            "credentials_directory": name,
+            "admin_token_hashes": [token_hash],
+            **{
+                f"{kind}_address": self.get_address(name, kind) for kind in ("api", "admin", "link")
+            },
+            "enrolment": {
+                "address": self.get_address(name, "enrolment"),
+                "authority_directory": "authority",
+            },
+            "journal": {
+                "etcd_endpoints": [
+                    f"https://{self.get_address(replica, 'client')}" for replica in metro.replicas
+                ],
+                "credentials_directory": f"{name}-journal",
+            },
+            "models": {MODEL: {"allowed_fields": ["fake_*"]}},
+            "forwarding_weights": weights if self.record.is_forwarding else {},
+            "tenants": [
+                {"name": tenant, "key_hashes": [hashlib.sha256(key.encode()).hexdigest()]}
+                for tenant, key in API_KEYS.items()
+            ],
+            "metros": [
+                {
+                    "name": other.name,
+                    "link_addresses": [self.get_address(peer, "link") for peer in other.routers],
+                    "is_neighbour": other.name == metro.neighbour,
+                }
+                for other in self.metros
+                if other != metro
+            ],
+        }
+
+    async def _deploy_home(self, metro, home):
+        engine, watchdog, _ = list_home_services(home)
+        common = ENGINE | {"model": MODEL, "pid_path": f"{engine}.pid"}
+        engine_config = {
+            "listen": self.get_address(engine, "api"),
+            "log_path": f"{engine}.jsonl",
+            "decode_slowdown_per_stream": 0.0,
+        }
+        gpu = {
+            "url": self.get_url(engine),
+            "idle_watts": IDLE_WATTS,
+            "active_watts": 0,
+            "watts_per_slot": WATTS_PER_SLOT,
+            "active_requests_metric": "fake_engine_active_requests",
+        }
+        config = {
+            "node_id": home,
+            "metro": metro.name,
+            "credentials_directory": home,
+            "state_directory": f"{home}-state",
+            "routers": [self.get_address(name, "link") for name in metro.routers],
+            "enrolment_addresses": [self.get_address(name, "enrolment") for name in metro.routers],
+            "panel_url": f"{self.get_url('panel')}/homes/{home}",
+            "watchdog": "external",
+            "engines": [common | gpu],
+        }
+        self.add_service(engine, "fake-engine", common | engine_config)
+        self.add_service(watchdog, "node watchdog", config)
+        self.add_service(home, "node", config)
+        token = await self.run_command(f"home token {home} --metro {metro.name}")
+        await self.run_command(f"home enrol --config {home}.toml", f"{token}\n")
+        self.start_services(list_home_services(home))
+
+    def _start_haproxy(self):
+        config = HAPROXY_CONFIG.format(address=self.get_address("haproxy", "api"))
+        for name in self.metros[0].routers:
+            config += f"  server {name} {self.get_address(name, 'api')} check\n"
+        (self.directory / "haproxy.cfg").write_text(config)
+        self.get_service("haproxy").command = ["haproxy", "-db", "-f", "haproxy.cfg"]
+        self.start_services(["haproxy"])

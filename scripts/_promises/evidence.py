@@ -1,0 +1,73 @@
+"""Joins a run's record with the engines' logs, the panel's log and the usage export."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import msgspec
+
+from .record import Record, read_json_lines
+
+
+@dataclass
+class Generation:
+    name: str
+    home: str
+    start: float
+    was_queued: bool
+    active_times: list[float] = field(default_factory=list)
+    """The times of the engine's log records during this generation, at most 0.1 s apart."""
+    stop_reason: str = ""
+
+
+class Evidence:
+    def __init__(self, directory):
+        self.directory = directory
+        self.record = msgspec.json.decode((directory / "record.json").read_bytes(), type=Record)
+        self.generations = defaultdict(list)
+        """By prompt tokens, in the order of their starts."""
+        self.activity = defaultdict(list)
+        """By home: pairs of a time and the number of generations that then computed."""
+        for home in self.record.homes:
+            self._read_engine_log(home)
+        for generations in self.generations.values():
+            generations.sort(key=lambda generation: generation.start)
+        self.usage, self.budgets = defaultdict(list), defaultdict(list)
+        for row in read_json_lines(directory / "usage.jsonl"):
+            self.usage[row["request_id"]].append(row)
+        for row in read_json_lines(directory / "panel.jsonl"):
+            budget_watts = 0 if row["silent"] else row["budget_watts"]
+            self.budgets[row["node_id"]].append((row["time_s"], budget_watts))
+
+    def _read_engine_log(self, home):
+        active = {}
+        for row in read_json_lines(self.directory / f"{home}-engine.jsonl"):
+            event, time_s = row["event"], row["time_s"]
+            if event == "boot":
+                active.clear()
+            elif event == "start":
+                active[row["run"]] = Generation(row["run"], home, time_s, row.get("queued", False))
+                self.generations[row["prompt_tokens"]].append(active[row["run"]])
+            elif event == "stop":
+                active.pop(row["run"]).stop_reason = row["reason"]
+            if event in ("start", "tick"):
+                self.activity[home].append((time_s, len(active)))
+                for generation in active.values():
+                    generation.active_times.append(time_s)
+
+    def list_faults(self, target_substring, start, end):
+        """Return the faults between `start` and `end` whose target's name has the substring."""
+        return [
+            fault
+            for fault in self.record.faults
+            if fault.start <= end
+            and fault.end >= start
+            and any(target_substring in target for target in fault.targets)
+        ]
+
+    def get_starvation_s(self, name_substrings, start, end):
+        """Return the longest wait for a core of a matching process, between `start` and `end`."""
+        totals = defaultdict(float)
+        for time_s, name, delay_s in self.record.run_queue_delays:
+            if start <= time_s <= end + 0.25 and any(part in name for part in name_substrings):
+                totals[name] += delay_s
+        return max(totals.values(), default=0)

@@ -1,0 +1,81 @@
+"""Records one scenario: `python -m _promises.run SCENARIO SEED DIRECTORY`, in new namespaces."""
+
+import asyncio
+import gc
+import os
+import sys
+from pathlib import Path
+from random import Random
+
+import aiohttp
+import msgspec
+
+from . import clients
+from .deployment import Deployment
+from .faults import Injector, run_program
+from .record import Record
+from .recorder import Recorder
+from .scenarios import SCENARIOS
+
+FAULT_FREE_S = 5
+# A usage record can be exported at most 30 s after the call that causes it.
+USAGE_DELAY_S = 40
+
+
+async def fetch_outcomes(recorder):
+    semaphore = asyncio.Semaphore(32)
+
+    async def fetch_outcome(request):
+        async with semaphore:
+            await clients.fetch_outcome(recorder, request)
+
+    try:
+        async with asyncio.timeout(2 * clients.OUTCOME_TIMEOUT_S):
+            await asyncio.gather(*map(fetch_outcome, recorder.requests))
+    except TimeoutError:
+        recorder.deployment.record.failures.append("the final fetches timed out")
+
+
+async def record_scenario(scenario, injector, recorder):
+    async def inject_faults():
+        await asyncio.sleep(FAULT_FREE_S)
+        await scenario.inject_faults(injector, recorder)
+        await asyncio.sleep(FAULT_FREE_S)
+
+    await recorder.deployment.deploy_metros()
+    await asyncio.sleep(FAULT_FREE_S)
+    async with asyncio.TaskGroup() as group:
+        faults = group.create_task(inject_faults())
+        for behaviours, rate_per_s in scenario.loads:
+            group.create_task(clients.generate_load(recorder, behaviours, rate_per_s, faults))
+    await recorder.deployment.run_command("status")
+    await recorder.deployment.run_command("usage export usage.jsonl")
+    await fetch_outcomes(recorder)
+    await asyncio.sleep(USAGE_DELAY_S)
+    await fetch_outcomes(recorder)
+    await recorder.deployment.run_command("usage export usage.jsonl")
+
+
+async def main(name, seed, directory):
+    if os.getpid() != 1:
+        sys.exit("run scripts/check-promises, which creates the network and PID namespaces")
+    gc.disable()  # A collection would add its pause to the recorded latencies.
+    await run_program("ip", "link", "set", "lo", "up")
+    scenario, record = SCENARIOS[name], Record()
+    deployment = Deployment(Path(directory), record, scenario.metros)
+    connector = aiohttp.TCPConnector(limit=0, force_close=True)
+    try:
+        async with (
+            aiohttp.ClientSession(connector=connector) as session,
+            asyncio.TaskGroup() as group,
+        ):
+            supervisor = group.create_task(deployment.supervise_services())
+            recorder = Recorder(deployment, session, Random(f"{name} {seed}"))
+            await record_scenario(scenario, Injector(deployment, session), recorder)
+            supervisor.cancel()
+    finally:
+        (deployment.directory / "record.json").write_bytes(msgspec.json.encode(record))
+
+
+if __name__ == "__main__":
+    asyncio.run(main(*sys.argv[1:]))

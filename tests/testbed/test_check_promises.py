@@ -1,0 +1,76 @@
+"""`scripts/check-promises` passes a correct record, and finds each violation planted in it."""
+
+import json
+import runpy
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from click.testing import CliRunner
+
+SCRIPT_PATH = Path(__file__).parents[2] / "scripts" / "check-promises"
+
+
+def build_run():
+    reply = {"router": "a-router-0", "status": 200, "request_id": "req_1", "outcome": "completed"}
+    reply |= {"text": "x.0 x.1 ", "attempts": [1], "usage": [10, 2, 0]}
+    submit = reply | {"operation": "submit", "start": 10, "end": 11, "deadline_s": 0.8}
+    fetch = reply | {"operation": "fetch", "start": 20, "end": 21}
+    refusal = {"operation": "submit", "router": "a-router-0", "start": 10, "status": 429}
+    bill = {"request_id": "req_1", "tenant": "acme", "node_id": "home", "status": "completed"}
+    bill |= {"prompt_tokens": 10, "completion_tokens": 2, "cached_tokens": 0}
+    bill |= {"is_adjustment": False, "is_estimated": False}
+    request = {"output_tokens": 2, "tenant": "acme", "key": "key"}
+    requests = [
+        request | {"prompt_tokens": 10, "calls": [submit, fetch]},
+        request | {"prompt_tokens": 11, "calls": [refusal]},
+    ]
+    return SimpleNamespace(
+        record={"homes": ["home"], "requests": requests},
+        fetch=fetch,
+        refusal=refusal,
+        usage=[bill],
+        engine=[{"event": "start", "time_s": 10.1, "run": "x", "prompt_tokens": 10}],
+        panel=[{"time_s": 0, "node_id": "home", "budget_watts": 350, "silent": False}],
+    )
+
+
+def append_copy(rows, **changes):
+    rows.append(rows[0] | changes)
+
+
+VIOLATIONS = {
+    "P1 one outcome": lambda run: run.fetch.update(outcome="request_cancelled"),
+    "P1 not lost": lambda run: run.fetch.update(status=404, outcome=""),
+    "P2 no splice": lambda run: run.fetch.update(text="x.0 y.1 "),
+    "P2 same completion": lambda run: run.fetch.update(text="y.0 y.1 "),
+    "P3 lease": lambda run: append_copy(run.panel, time_s=7, budget_watts=0),
+    "P4 prompt refusal": lambda run: run.refusal.update(replied_at=11),
+    "P4 no late start": lambda run: run.engine[0].update(time_s=11.1),
+    "P4 refusal runs nothing": lambda run: append_copy(run.engine, run="y", prompt_tokens=11),
+    "P5 foreign ID": lambda run: run.fetch.update(is_foreign=True),
+    "key has one ID": lambda run: run.fetch.update(operation="submit", request_id="req_2"),
+    "runs once per attempt": lambda run: append_copy(run.engine, run="y"),
+    "billed once": lambda run: append_copy(run.usage),
+    "bill equals usage": lambda run: append_copy(run.usage, is_adjustment=True),
+    "refusal is not billed": lambda run: append_copy(run.usage, request_id="req_2"),
+}
+
+
+@pytest.mark.parametrize("rule", [None, *VIOLATIONS])
+def test_only_a_planted_violation_fails_the_check(monkeypatch, tmp_path, rule):
+    run, directory = build_run(), tmp_path / "random-1"
+    if rule:
+        VIOLATIONS[rule](run)
+    directory.mkdir()
+    files = {"record.json": [run.record], "usage.jsonl": run.usage, "finished": []}
+    files |= {"home-engine.jsonl": run.engine, "panel.jsonl": run.panel}
+    for name, rows in files.items():
+        (directory / name).write_text("\n".join(map(json.dumps, rows)))
+    monkeypatch.syspath_prepend(SCRIPT_PATH.parent)
+    command = runpy.run_path(str(SCRIPT_PATH))["main"]
+
+    result = CliRunner().invoke(command, ["random", "--output-directory", str(tmp_path)])
+
+    assert (f"VIOLATION {rule}:" if rule else "PASS random-1") in result.output
+    assert result.exit_code == (1 if rule else 0)
