@@ -1,9 +1,9 @@
-"""HAProxy with least connections, weighted by prefill rate.
+"""HAProxy with least connections, among the GPUs that are fast enough for the prompt.
 
-HAProxy's own `balance leastconn` ignores weights among idle servers, and to one instance most
-servers look idle. So each prefill rate gets a backend of its own, and the frontend picks the
-backend with the lowest (connections per server + 1) / sqrt(rate). It avoids backends that are too
-slow for the size of the request's body. See journal/peers.md.
+HAProxy's own `balance leastconn` ignores weights among idle servers. So each prefill rate gets a
+backend of its own, and the frontend picks the backend with the lowest (connections per server + 1)
+* sqrt(rate), which leaves the fastest GPUs to long prompts. That cost is multiplied for a backend
+that is too slow for the size of the request's body. See journal/peers.md.
 """
 
 import math
@@ -17,11 +17,13 @@ from hearthline.testbed.fake_engine.prefix_cache import BYTES_PER_TOKEN
 from hearthline.testbed.grouping import group_by
 from hearthline.testbed.peers.config import Backend, ProxyConfig
 
-MAX_PREFILL_S = 0.6
+_SAFE_PREFILL_S = 0.42
+_UNSAFE_COST_FACTOR = 4
+_MAX_PREFILL_S = 0.6
 """A backend that needs longer for a prompt is chosen only if all healthy backends do."""
-
-_SLOW_BACKEND_PENALTY = 100_000
-_COST_SCALE = 10**9  # HAProxy's converters compute in integers.
+_TOO_SLOW_COST_SCALE = 10**9
+"""Divided by the rate, so that among backends that are too slow the faster ones cost less."""
+_MAX_COST = 10**18
 
 _PREAMBLE = """\
 global
@@ -67,6 +69,7 @@ frontend api
 _BACKEND_CHOICE = """\
   http-request set-var(txn.server_count) nbsrv({name})
   http-request set-var(txn.cost) be_conn({name}),div(txn.server_count),add(1),mul({unit_cost})
+  http-request set-var(txn.cost) var(txn.cost),mul({factor}) if {{ req.body_size gt {safe_bytes} }}
   http-request set-var(txn.cost) var(txn.cost),mul({penalty}) if {{ req.body_size gt {max_bytes} }}
   http-request set-var(txn.backend) str({name}) if {{ var(txn.cost),sub(txn.lowest_cost) lt 0 }}
   http-request set-var(txn.lowest_cost) var(txn.cost) if {{ var(txn.backend) -m str {name} }}
@@ -92,16 +95,18 @@ def prepare_arguments(config: ProxyConfig) -> list[str]:
 def _render_config(config: ProxyConfig) -> str:
     backends_by_rate = group_by(config.backends, lambda backend: backend.prefill_tokens_per_s)
     frontend = _PREAMBLE.format(
-        host=config.host, port=config.port, admin_port=config.admin_port, max_cost=_COST_SCALE**2
+        host=config.host, port=config.port, admin_port=config.admin_port, max_cost=_MAX_COST
     )
     sections = []
     for rate in sorted(backends_by_rate, reverse=True):
         name = f"prefill_{rate}"
         frontend += _BACKEND_CHOICE.format(
             name=name,
-            unit_cost=round(_COST_SCALE / math.sqrt(rate)),
-            penalty=_SLOW_BACKEND_PENALTY,
-            max_bytes=int(rate * MAX_PREFILL_S * BYTES_PER_TOKEN),
+            unit_cost=math.ceil(100 * math.sqrt(rate)),  # HAProxy computes in integers.
+            factor=_UNSAFE_COST_FACTOR,
+            safe_bytes=int(rate * _SAFE_PREFILL_S * BYTES_PER_TOKEN),
+            penalty=math.ceil(_TOO_SLOW_COST_SCALE / rate),
+            max_bytes=int(rate * _MAX_PREFILL_S * BYTES_PER_TOKEN),
         )
         sections.append(_render_backend(name, backends_by_rate[rate], config))
     # Used only while every check fails, as when all links are gray.
