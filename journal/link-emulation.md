@@ -84,7 +84,18 @@ and the delay line on the host:
 | Gray link, 10 streams of 40 messages/s for 60 s: latency p50 / p90 / p99 | 195 / 453 / 682 ms | 180 / 427 / 629 ms |
 | Gaps above 200 ms, per stream and minute | 58 | 53 |
 
-The comparison on a whole scenario is in [docs/links.md](../docs/links.md).
+`scripts/netem-check` compares them on a whole scenario:
+
+| 157 scored requests, one run each | netem, guest | TUN, guest | TUN, host |
+|---|---|---|---|
+| Completed | 157 | 157 | 157 |
+| First token within 800 ms | 72.0% | 75.8% | 75.2% |
+| First token p50 | 686 ms | 687 ms | 692 ms |
+| First token p99 | 2,552 ms | 1,548 ms | 1,393 ms |
+
+At this size the share has a standard error of 3.5 points, and p99 is set by the two slowest requests.
+A second TUN run on a heavily overloaded host gave 62.4%, 722 ms and 1,640 ms. Each guest run took
+up to 10 minutes on a busy machine.
 
 ## What failed
 

@@ -70,3 +70,30 @@ A proxy must see a reclaim in its health checks, and the home's streams must end
 | A health server on a second port | sglang-router checks only the worker's own URL. Not built |
 | Kill the engine after 2.5 s | Health checks pass until then, and it cannot express a partial cut. Not built |
 | **A drain call on the engine, `PUT /slot-limit`** | Chosen. Nothing on the data path, and the engine still knows nothing of power |
+
+## Tuning again on realistic engines
+
+A quarter of `realistic.toml` for 50 s on real processes: about 3,000 scored requests, eight runs at a time on
+4 cores each of an otherwise idle VM. A cell is one run's clean share, with a standard error of 0.2 to 0.5 points.
+The cost is (connections per server + 1) / rate^e, and a GPU is avoided if the prompt takes it over t seconds.
+
+| HAProxy | Seed 1 | Seed 2 |
+|---|---|---|
+| As above: five instances with all engines, e = 1, t = 0.4 | 96.1% | 93.1% |
+| `maxconn` at the slots; at 40% of them | 95.3%; 95.5% | |
+| `maxconn` at the slots and a check timeout of 200 ms, as in all later rows | 95.9% | 92.4% |
+| Each instance has its own 25 engines | 97.8% | 92.3% |
+| The same, e = 0.5, t = 0.6 | 98.4% | 96.3% |
+| One instance with 125 engines, as in all later rows; e = 1, t = 0.4 | 97.8% | 95.3% |
+| e = 0.5, t = 0.6 | 98.1% | 96.6% |
+| The same, with four times the cost above 0.42 s | 98.3% | 95.6% |
+| **The same with e = -0.5 (chosen)** | 99.0% | 96.3% |
+
+Per-server limits gain nothing alone, because an instance sees a fifth of a server's connections. Exact counts
+do, so instances now divide the engines. The surprise was the exponent: preferring the *slowest* GPU that is
+fast enough keeps the fast ones for long prompts. On the whole metro it took HAProxy from 97.27% to 98.41% at 1x,
+from 98.26% to 98.87% at 0.75x, and from 98.91% to 99.14% at 0.5x. Those runs used the published seed, which favours
+the peer. The price at 1x is 0.11% cut streams instead of 0.052%, and 34 ms a token instead of 22.
+
+sglang-router had 88.0% with all engines, 88.2% with its own, and 88.6% as one instance. Its instances share no prefix
+tree, so the load generator sends each conversation to one instance. Its thresholds were not tuned on conversations.

@@ -17,7 +17,7 @@ implemented that last design as modelled.
 Most runs were shortened to 45 s with the reclaim compressed into 20 s, which is harsher than the
 reference. Unless a row says otherwise it is seed 1 and one run. The p99 at 1x sits on a cliff between long
 prompts that got an idle RTX 5090 (about 480 ms) and those that did not (600 ms or more), so it is noisy:
-treat differences under 60 ms in one run as ties. docs/benchmarks.md has the figures from real processes.
+treat differences under 60 ms in one run as ties. docs/results.md has the figures from real processes.
 
 | | Within 800 ms, 1x | p99, 1x | Within 800 ms, 2x |
 |---|---|---|---|

@@ -63,14 +63,14 @@ async def start_proxy(stack, directory, policy, prefill_rates):
 
 
 @requires_haproxy
-async def test_haproxy_weights_idle_engines_by_prefill_rate(stack, tmp_path):
+async def test_haproxy_gives_short_prompts_to_slow_engines_first(stack, tmp_path):
     url, engine_urls = await start_proxy(stack, tmp_path, "haproxy", [1000, 12_000, 12_000])
     session = await stack.enter_async_context(aiohttp.ClientSession())
     active_counts = []
     for _ in range(7):
         await stack.enter_async_context(session.post(url, json=ENDLESS_BODY))
         active_counts.append([(await get_stats(engine))["active"] for engine in engine_urls])
-    assert active_counts[-2:] == [[0, 3, 3], [1, 3, 3]]
+    assert active_counts[-2:] == [[4, 1, 1], [5, 1, 1]]
 
 
 @requires_haproxy
@@ -84,9 +84,9 @@ async def test_haproxy_keeps_long_prompts_off_slow_engines(stack, tmp_path):
 
 @requires_haproxy
 async def test_reclaim_behind_haproxy_diverts_requests_and_cuts_streams(stack, tmp_path):
-    url, engine_urls = await start_proxy(stack, tmp_path, "haproxy", [9000, 1000])
-    panels_url = await stack.enter_async_context(serve_panels(FakePanelConfig({"fast": 450})))
-    home = PeerHome(get_panel_url(panels_url, "fast"), [create_engine(engine_urls[0], 8, 50, 50)])
+    url, engine_urls = await start_proxy(stack, tmp_path, "haproxy", [1000, 9000])
+    panels_url = await stack.enter_async_context(serve_panels(FakePanelConfig({"home": 450})))
+    home = PeerHome(get_panel_url(panels_url, "home"), [create_engine(engine_urls[0], 8, 50, 50)])
     stack.callback(asyncio.create_task(enforce_budgets([home])).cancel)
     short_body = build_chat_body(max_tokens=1)
 

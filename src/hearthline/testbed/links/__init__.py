@@ -1,4 +1,4 @@
-"""Packet-level emulation of home links, links between metros and partitions. See docs/links.md."""
+"""Packet-level emulation of home links, links between metros and partitions."""
 
 from hearthline.testbed.links.backends import open_links, open_machine_links
 from hearthline.testbed.links.interface import (

@@ -117,7 +117,7 @@ def create_sample(
         is_feasible=best_prefill_s <= _FEASIBLE_PREFILL_S,
         ttft_ms=ttft_ms,
         tpot_ms=_compute_tpot_ms(record) if is_completed and record.is_streaming else None,
-        busy_ms=(last_call.ended_at - record.scheduled_at) * 1000 if status == "busy" else None,
+        busy_ms=_compute_busy_ms(record) if status == "busy" else None,
         lag_ms=max(0.0, record.sent_at - record.scheduled_at) * 1000,
         prompt_tokens=record.prompt_tokens,
         previous_prompt_tokens=record.previous_prompt_tokens,
@@ -204,6 +204,12 @@ def get_quantile(sorted_values: Sequence[float], level: float) -> float | None:
 
 def divide(numerator: float, denominator: float) -> float | None:
     return round(numerator / denominator, 6) if denominator else None
+
+
+def _compute_busy_ms(record: RequestRecord) -> float:
+    """Return the time to the first busy reply, which excludes the delays before any retries."""
+    call = next(c for c in record.calls if c.http_status == HTTPStatus.TOO_MANY_REQUESTS)
+    return (call.ended_at - record.scheduled_at) * 1000
 
 
 def _compute_tpot_ms(record: RequestRecord) -> float | None:

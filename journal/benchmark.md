@@ -1,0 +1,36 @@
+# A benchmark that a customer would recognize
+
+**The problem.** Release 0.6.0 had 99.98% on its own benchmark. But a restarted stream counted as a success although
+a stock SDK raises, the engine had the predictor's formula and exact rates, only 20 scored seconds followed the
+reclaim, no request had an idempotency key, and all tenants cost the same.
+
+| Decision | Rejected | Reason |
+|---|---|---|
+| Decode steps are summed in closed form as contexts grow | One event for each step | The simulator's cost must not grow with the tokens |
+| Conversations come from quantiles, in four groups by turn count | Shipping the trace | The summary is close, as the next table shows |
+| Output tokens are not cached | Caching them | An open-loop client cannot put the engine's random answer into its next prompt |
+| A cancelled prefill and its resubmission on one GPU are one attempt | Counting engine starts | Overtaking would look like a move, and its own chunks like cache hits |
+| Peers run only as real programs | Models in the simulator | The model of HAProxy had 98.78% where the program had 97.98% |
+
+| | Mooncake's trace | 40,000 sampled conversations |
+|---|---|---|
+| Follow-ups; long follow-ups | 27.3%; 8.5% | 27.7%; 9.3% |
+| Mean prompt and output tokens | 5,825, 336 | 5,869, 344 |
+| Median follow-up: tokens, new tokens, interval | 6,466, 472, 116 s | 6,382, 462, 115 s |
+| Reusable tokens; feasible requests | 26.7%; 72.0% | 27.6%; 72.5% |
+
+## The baseline
+
+The tag `baseline-0.6.0` (commit 63232b5) is commit 4c5800e, which has 0.6.0's placement and agent, plus this testbed.
+It produced the rows of 0.6.0 and of the peers in [docs/results.md](../docs/results.md), one run each.
+
+| `realistic.toml`, worst phase | 1x | 1.2x | 1.3x | 1.4x | 1.5x | 1.6x | 1.8x |
+|---|---|---|---|---|---|---|---|
+| Simulated | 99.51% | 99.47% | | 99.34% | | 99.21% | 99.02% |
+| Real processes | 99.62% | | 99.38% | | 98.89% | | |
+
+The curve is so flat that a few tenths of a point move the capacity from 1.8x to under 1.5x. So a capacity needs real processes.
+
+Two real runs were repeated, and the page has the repeats. In the first ones, the VM's cores waited 682 and 957 s for
+the host's, against 110 and 9 s in the repeats. They had 96.78% clean at 1x, with one late busy reply, and 98.29% at 1.5x.
+The report called both valid: its rules do not notice a hypervisor that withholds a tenth of the cores.
