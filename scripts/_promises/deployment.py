@@ -118,7 +118,7 @@ class Deployment(ServiceManager):
             for name in metro.replicas + metro.routers
         ]
         commands += [f"credentials issue-router {name} {options} {name}" for name in metro.routers]
-        await self.run_command(commands[0])  # This one creates the journal's authority.
+        await self.run_command(f"{commands[0]} --new-authority")
         await asyncio.gather(*map(self.run_command, commands[1:]))
         for name in metro.replicas:
             self.add_service(name, "journal", self._build_replica_config(metro, name))
