@@ -24,6 +24,12 @@ at 64%. Scaling it by the size relative to the largest tenant ended that.
 up to 4,000 tokens missed 36 of 252 beside a flood of such prompts (five seeds). Ranking the fast GPUs separately left 13, and cost the flood 13%
 of its throughput. The rest need a fast GPU, and only one is reserved.
 
+**Slots understate long prompts.** Twelve prompts of 12,000 tokens hold an eighth of 12 homes' slots and all of their GPUs. On real processes, a light
+tenant lost 12 of 50 requests in the first 3 s. The reserve now follows the tenant's prefill rate too, and it lost none. The first prompt at each
+router can still take the reserved GPU. Counting that prompt itself was rejected: it could bar an idle fleet's only GPU with enough context.
+
+Admission and the exchange took 136 µs a request with 20 tenants at 3x, and 125 to 156 µs with 15,000.
+
 ## Retries
 
 No `Retry-After` helps in a lasting overload: each admitted retry is late already, and takes the slot of a first attempt.

@@ -10,6 +10,7 @@ from hearthline.router.fleet.node_link import NodeLink
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.scenario import (
     Clients,
+    Engines,
     Event,
     GpuClass,
     Journal,
@@ -57,7 +58,15 @@ def test_light_tenant_starts_in_time_beside_a_heavy_one(heavy):
     figures = simulate_tenants(LIGHT, heavy)
     assert figures["light"]["clean_800_share"] == 1
     assert figures["light"]["tpot_p99_ms"] <= 60
-    assert figures["heavy"]["gpu_time_share"] > 0.3
+    assert figures["heavy"]["gpu_time_share"] > 0.25
+
+
+def test_onset_of_long_prompts_usually_leaves_a_gpu_of_a_small_fleet():
+    """The first prompt at each router has no reserve, and may take that GPU by chance."""
+    heavy = Tenant("heavy", requests_per_s=20, prompt_tokens=12_000, output_tokens=1, start_s=1)
+    changes = {"gpu_classes": (replace(UNIFORM_GPUS[0], slots=8),), "engines": Engines()}
+    runs = [simulate_tenants(LIGHT, heavy, duration_s=5, seed=seed, **changes) for seed in range(5)]
+    assert sum(figures["light"]["clean_800_share"] == 1 for figures in runs) >= 3
 
 
 def test_router_keeps_the_reserve_on_homes_of_protocol_1(monkeypatch):

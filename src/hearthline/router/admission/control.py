@@ -27,6 +27,8 @@ from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.cost import SPILL_RESERVE_FACTOR
 from hearthline.router.placement.demand import Demand, compute_deadline_s, get_flex_deadline_s
 
+_SMALL_WORK = 8
+"""A tenant may start this much even if others were above the lower limit when the lag began."""
 _CERTAIN_OVERFLOW_RATIO = 2
 """A prompt estimated at this many contexts is refused at once. Below it, an engine decides."""
 
@@ -191,7 +193,8 @@ class AdmissionControl:
 
     def _can_start_work(self, tenant: str, work: int) -> bool:
         """A rate limit follows the lag within a second. This one bounds the lag at once."""
-        if self._limiter.is_active:
+        is_small = self._holdings.starting_work.amounts.get(tenant, 0) + work <= _SMALL_WORK
+        if self._limiter.is_active and not is_small:
             work += parameters.MAX_STARTING_WORK - parameters.LAGGING_STARTING_WORK
         return self._holdings.starting_work.has_room(tenant, work)
 

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from hearthline.journal.records import Mode
 from hearthline.protocol import parameters
 from hearthline.protocol.messages import Priority
+from hearthline.router.decay import DecayingSums
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.cost import CostModel
@@ -41,6 +42,8 @@ class Placer:
         self._fleet = fleet
         self._get_weight = get_weight
         self._moves = FairQueue(lambda demand: 1 / get_weight(demand.tenant))
+        self._token_rates = DecayingSums(1.0)
+        """Uncached prompt tokens per second of each tenant's searches."""
         self._repeating_moves: list[Waiter] = []
         self._flex_queues: dict[str, FlexQueue] = {}
 
@@ -84,6 +87,12 @@ class Placer:
         pool, now = fleet.get_pool(demand.model) or Pool(), self.get_time()
         slot_count = max(1, pool.local.slot_count)
         held_fraction = max(0.0, shares.get_count(demand.tenant) - 1) / slot_count
+        cached_tokens = fleet.find_prefix_holder(demand.model, demand.prompt.prefixes)
+        # A few long prompts can occupy every GPU of a small fleet, while they hold few slots.
+        prefill_rate = pool.local.mean_prefill_rate * max(1, len(pool.local.slots_by_gpu))
+        new_tokens = demand.prompt.token_count - sum(cached_tokens.values())
+        token_rate = self._token_rates.add_amount(demand.tenant, new_tokens, now) - new_tokens
+        used_fraction = max(held_fraction, 0.0 if queue_s else token_rate / prefill_rate)
         relative_size = shares.compare_with_largest(demand.tenant, self._get_weight, now)
         # Crowding streams on the fastest decoders costs capacity, which a full fleet needs.
         free_fraction = max(0.0, 1 - shares.get_total() / slot_count)
@@ -91,8 +100,8 @@ class Placer:
         costs = CostModel(
             pool,
             demand,
-            fleet.find_prefix_holder(demand.model, demand.prompt.prefixes),
-            min(parameters.MAX_RESERVE_FRACTION * relative_size, held_fraction),
+            cached_tokens,
+            min(parameters.MAX_RESERVE_FRACTION * relative_size, used_fraction),
             min(1.0, cut_count) * free_fraction**2,
         )
         return Search(self, costs, handle_result, fleet.loop_lag.standing_lag_s, queue_s)
