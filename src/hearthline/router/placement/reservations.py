@@ -51,6 +51,10 @@ class Reservation:
         """Return when the first token would reach the router."""
         return granted_at + self.gpu.node.health.rtt_s + self.first_token_s
 
+    def predict_cache_miss_s(self) -> float:
+        """Return the delay if the engine has evicted the prefix. A move would take longer."""
+        return self.pull.cached_tokens / self.gpu.state.prefill_tokens_per_s if self.pull else 0.0
+
     def release(self) -> None:
         node = self.gpu.node
         if node.receivers.pop(self.handle, None):

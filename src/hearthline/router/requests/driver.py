@@ -216,7 +216,7 @@ class OwnedRequest:
         offer, self._offer, info = self._offer, None, self.info
         assert offer, "SendGrant without an offer"
         node, get_time = offer.gpu.node, self._dependencies.runtime.get_time
-        predicted_at = offer.predict_first_token(now)
+        predicted_at = offer.predict_first_token(now) + offer.predict_cache_miss_s()
         self._attempt = Attempt(node, offer.handle, self, get_time, now, predicted_at)
         self._attempt.stall_detector.affects_reputation = not info.is_flex
         self._attempt.gpu_index = offer.gpu.index
