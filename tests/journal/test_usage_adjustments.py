@@ -167,3 +167,10 @@ async def test_delivery_that_loses_a_race_with_a_delete_is_refused(store):
     outcome = await finish_undelivered(journal, build_work("r0"))
     await journal.erase_outcome(outcome)
     assert not await journal.record_delivery(outcome, 300.0)
+
+
+async def test_delete_releases_the_held_usage_record(store):
+    journal = create_journal(store)
+    await journal.erase_outcome(await finish_undelivered(journal, build_work(build_id(0))))
+    await run_maintenance(store, 1)
+    assert len((await read_usage(store))[0]) == 1

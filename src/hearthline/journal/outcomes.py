@@ -138,7 +138,15 @@ class OutcomeStore:
 
     async def erase_outcome(self, outcome: Outcome) -> None:
         """Replace `outcome` with a tombstone, unless it has expired."""
-        await self._rewrite_outcome(outcome.info, lambda each, _: (_build_tombstone(each), []))
+
+        def erase_text(stored: Outcome, pending: PendingUsage | None) -> tuple[Outcome, _Puts]:
+            puts = []
+            if pending and pending.hold is not Hold.NONE:  # No delivery can follow.
+                key = keys.PENDING_USAGE + stored.info.request_id.encode()
+                puts.append((key, encode_value(replace(pending, hold=Hold.NONE), version=2)))
+            return _build_tombstone(stored), puts
+
+        await self._rewrite_outcome(outcome.info, erase_text)
 
     async def _rewrite_outcome(self, info: RequestInfo, modify: _Modify) -> bool:
         """Commit the result of the idempotent `modify`. Return False if it is absent or erased."""

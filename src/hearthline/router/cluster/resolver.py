@@ -136,7 +136,8 @@ class Resolver:
             if failure:
                 raise RequestError(failure)
         if not await self._journal.record_delivery(outcome, self._runtime.get_wall_time()):
-            raise RequestError(failures.EXPIRED)
+            tombstone = await self._journal.read_outcome(query.request_id, query.tenant)
+            raise RequestError(failures.DELETED if tombstone else failures.EXPIRED)
 
     async def _query_own_metro(self, query: Query, sink: Sink | None, created_at: float) -> Answer:
         get_time, timeout_at = self._runtime.get_time, self._get_timeout_at(query)
