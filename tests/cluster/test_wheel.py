@@ -24,6 +24,7 @@ def test_wheel_installed_outside_the_checkout_runs_the_demo(tmp_path):
     (site_packages,) = environment.glob("lib/*/site-packages")
     (site_packages / "dependencies.pth").write_text(sysconfig.get_path("purelib"))
     assert (site_packages / "hearthline/testbed/links/delay_line.c").exists()
+    assert "RouterDown" in (site_packages / "hearthline/deployment/files/alerts.yml").read_text()
 
     program = ["env", "-u", "PYTHONPATH", str(environment / "bin/hearthline")]
     with run_up(tmp_path / "state", "--demo", program=program) as up:

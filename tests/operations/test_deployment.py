@@ -2,6 +2,7 @@
 
 import re
 import shlex
+import shutil
 from pathlib import Path
 
 import pytest
@@ -10,9 +11,10 @@ from hearthline.cli._admin import AdminConfig
 from hearthline.config import load_config
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.node.config import NodeConfig
-from hearthline.protocol.authority import Authority
+from hearthline.protocol.authority import Authority, read_certificate
 from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.trust import TrustStore
 from hearthline.router.config import RouterConfig
 from tests.support.commands import run_hearthline
 from tests.support.operations import invoke_command
@@ -27,7 +29,7 @@ def test_example_configs_load_and_agree():
     (metro,) = load_config(DEPLOY_DIRECTORY / "admin.toml", AdminConfig).metros
     assert router.metro == node.metro == metro.name
     assert router.advertised_link_address in node.routers
-    assert f"http://{router.admin_address}" in metro.admin_urls
+    assert f"https://{router.admin_address}" in metro.admin_urls
     client_urls = tuple(f"https://{replica.client_address}" for replica in journal.replicas)
     assert router.journal.etcd_endpoints == client_urls
 
@@ -59,7 +61,11 @@ def test_runbook_covers_every_alert():
     assert [name for name in alerts if f"`{name}`" not in guide.partition("## Runbook")[2]] == []
 
 
-@pytest.mark.parametrize("path", sorted(DEPLOY_DIRECTORY.glob("*.service")), ids=lambda p: p.name)
+@pytest.mark.parametrize(
+    "path",
+    sorted(p for p in DEPLOY_DIRECTORY.glob("*.service") if "haproxy" not in p.name),
+    ids=lambda p: p.name,
+)
 def test_unit_runs_an_existing_command(path):
     (arguments,) = re.findall(r"^ExecStart=\S+/hearthline (.*)$", path.read_text(), re.MULTILINE)
     assert "Usage:" in invoke_command(*shlex.split(arguments), "--help").stdout
@@ -76,3 +82,44 @@ def test_secret_is_private_and_never_overwritten(tmp_path, command):
         "exists" in invoke_command("credentials", command, tmp_path / "secret", exit_code=2).stderr
     )
     assert path.read_text() == content
+
+
+def issue_journal_credential(directory, metro, output_directory, *options, exit_code=0):
+    return invoke_command(
+        *("journal", "issue-credentials", "r1", "--metro", metro, *options),
+        *("--authority-directory", directory, "--output-directory", output_directory),
+        exit_code=exit_code,
+    )
+
+
+@pytest.mark.parametrize(("name", "metro"), [("authorty", "denver"), ("authority", "denvr")])
+def test_typing_error_creates_no_journal_authority(tmp_path, name, metro):
+    issue_journal_credential(tmp_path / "authority", "denver", tmp_path / "first")
+    arguments = tmp_path / name, metro, tmp_path / "second"
+    assert "--new-authority" in issue_journal_credential(*arguments, exit_code=2).stderr
+    assert len(list(tmp_path.rglob("authority-key.pem"))) == 1
+    issue_journal_credential(*arguments, "--new-authority")
+
+
+def test_revoke_covers_the_issuer_and_unrecorded_credentials(tmp_path):
+    directory = tmp_path / "authority"
+    holder = "r1", "--metro", "denver", "--authority-directory", directory
+    invoke_command("credentials", "create-authority", directory)
+    assert "no record of r1" in invoke_command("credentials", "revoke", *holder, exit_code=2).stderr
+    issue = "credentials", "issue-router", *holder, "--output-directory", tmp_path / "link"
+    result = invoke_command(*issue, "--issuer-directory", directory, exit_code=2)
+    assert "never overwritten" in result.stderr
+    invoke_command(*issue, "--issuer-directory", tmp_path / "issuer")
+    issue_journal_credential(directory, "denver", tmp_path / "journal")
+    shutil.rmtree(directory / "journal-denver/issued")
+    assert (
+        "see --credential" in invoke_command("credentials", "revoke", *holder, exit_code=1).stderr
+    )
+    invoke_command(
+        "credentials", "revoke", *holder, "--credential", tmp_path / "journal/credential.pem"
+    )
+    issuer = Authority.load(tmp_path / "issuer").certificate
+    for source, name, others in ((".", "link", [issuer]), ("journal-denver", "journal", [])):
+        shutil.copy(directory / source / "trust.json", tmp_path / name)
+        expected = {each.serial_number for each in (read_certificate(tmp_path / name), *others)}
+        assert TrustStore(tmp_path / name).revoked_serial_numbers == expected

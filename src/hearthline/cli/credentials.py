@@ -95,8 +95,15 @@ def revoke_credentials(
     for (path, count), receivers in zip(counts.items(), ("routers", "replicas"), strict=False):
         if count:
             click.echo(f"Revoked {count}. Copy {path} to the {receivers}' `credentials_directory`.")
-        else:
-            click.echo(f"{path.parent} has no certificate of {holder.name}; see --credential.")
+    if directories := [path.parent for path, count in counts.items() if not count]:
+        # A replica has only a journal credential, but a router has both.
+        if directories != [authority_directory]:
+            raise click.ClickException(
+                f"{directories[0]} has no record of {holder.name}; see --credential"
+            )
+        click.echo(
+            f"{holder.name} has no recorded link credential. For a router, see --credential."
+        )
 
 
 @command.command("create-admin-token")

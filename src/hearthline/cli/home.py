@@ -4,19 +4,27 @@ import asyncio
 import datetime
 import secrets
 import sys
+import tomllib
 from pathlib import Path
 
 import click
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
+from msgspec.structs import replace
 
 from hearthline.cli import _admin
 from hearthline.cli._admin import MetroClient
-from hearthline.config import load_config
+from hearthline.cli._errors import convert_errors
+from hearthline.cli.deploy import root_option
+from hearthline.config import ConfigError, load_config
+from hearthline.deployment.bundle import HOME_UNITS, build_systemd_files
+from hearthline.deployment.configs import format_node_config
+from hearthline.deployment.fleet_file import DEFAULT_STATE_DIRECTORY
+from hearthline.deployment.installer import Installer
 from hearthline.journal.models import Quarantine
 from hearthline.journal.registry import AddToken, DrainHome, ReleaseHome, RevokeHome
 from hearthline.node.config import NodeConfig
-from hearthline.node.enrolment import enrol_home
+from hearthline.node.enrolment import decode_token, enrol_home
 from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.enrolment import Token
 from hearthline.router.admin.schema import Overview
@@ -35,18 +43,58 @@ def command() -> None:
 @command.command("token")
 @click.argument("node_id")
 @click.option("--lifetime-s", default=86_400.0, show_default=True, help="At most 90 days.")
+@click.option("--hardware", help="Its table in the fleet file, if there are several.")
 @_admin.metro_options
-def create_token(metros: list[MetroClient], node_id: str, lifetime_s: float) -> None:
+def create_token(
+    metros: list[MetroClient], node_id: str, lifetime_s: float, hardware: str | None
+) -> None:
     """Print a one-time token with which the home NODE_ID enrols. IDs are unique across metros."""
     if len(metros) != 1:
         raise click.UsageError("Name the home's metro with one --metro.")
     (metro,), secret = metros, secrets.token_hex(24)
     fields = {"node_id": node_id, "token_hash": hash_secret(secret), "lifetime_s": lifetime_s}
     change = load_config(None, AddToken, fields)
+    node_config = _build_node_config(metro, node_id, hardware)
     roots = x509.load_pem_x509_certificates(metro.call_any_router("/authority", str).encode())
     authority, *others = (root.public_bytes(Encoding.DER) for root in roots)
     _admin.apply_change(metros, change)
-    click.echo(Token(node_id, metro.name, secret, authority, tuple(others)).encode_text())
+    click.echo(
+        Token(node_id, metro.name, secret, authority, tuple(others), node_config).encode_text()
+    )
+
+
+def _build_node_config(metro: MetroClient, node_id: str, name: str | None) -> str:
+    tables = metro.config.hardware if metro.config else {}
+    if name is None and len(tables) <= 1:
+        name = next(iter(tables), "")
+        if not name:
+            return ""
+    if not metro.config or name is None or name not in tables:
+        raise ConfigError(f"--hardware is {name or 'missing'}, expected one of {list(tables)}")
+    addresses = next(each for each in metro.config.metros if each.name == metro.name)
+    if not addresses.enrolment_addresses:
+        raise ConfigError(f"{metro.name} has no machine with `enrols_homes`")
+    return format_node_config(node_id, addresses, name, tables[name]).decode()
+
+
+def _read_token() -> str:
+    return click.prompt("Token", hide_input=True) if sys.stdin.isatty() else sys.stdin.read()
+
+
+@command.command("install")
+@root_option
+def install_home(root: Path) -> None:
+    """On the home, as root: read a token, and enrol, configure and start the home with it."""
+    text, installer = _read_token(), Installer(root, "home")
+    if not (node_config := decode_token(text).node_config):
+        raise ConfigError("the token has no configuration; add `[hardware.NAME]` to the fleet file")
+    with convert_errors("cannot install the home"):
+        config = load_config(None, NodeConfig, tomllib.loads(node_config))
+        directory = installer.resolve_path(config.credentials_directory)
+        asyncio.run(enrol_home(replace(config, credentials_directory=directory), text, Runtime()))
+        files = build_systemd_files(HOME_UNITS, DEFAULT_STATE_DIRECTORY)
+        installer.install_bundle(files | {"node.toml": node_config.encode()}, should_restart=True)
+    click.echo(f"{config.node_id} is enrolled. Its files are in {installer.config_directory}")
 
 
 @command.command("enrol")
@@ -54,8 +102,7 @@ def create_token(metros: list[MetroClient], node_id: str, lifetime_s: float) -> 
 def enrol_with_token(config_path: Path) -> None:
     """On the home: read a token from standard input, and exchange it for a credential."""
     config = load_config(config_path, NodeConfig)
-    token = click.prompt("Token", hide_input=True) if sys.stdin.isatty() else sys.stdin.read()
-    asyncio.run(enrol_home(config, token, Runtime()))
+    asyncio.run(enrol_home(config, _read_token(), Runtime()))
     click.echo(f"{config.node_id} is enrolled. Its credential is in {config.credentials_directory}")
 
 

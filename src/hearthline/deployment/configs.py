@@ -1,0 +1,190 @@
+"""The content of each configuration file of a fleet. Nothing here reads or writes a file."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import msgspec
+import tomli_w
+
+from hearthline.config import Config, ConfigError, load_config
+from hearthline.deployment.admin_config import AdminConfig, MetroAddresses
+from hearthline.deployment.fleet_file import (
+    DEFAULT_STATE_DIRECTORY,
+    Entry,
+    FleetFile,
+    Machine,
+    format_address,
+)
+from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
+from hearthline.node.config import NodeConfig
+from hearthline.router.config import AdminToken, RouterConfig, list_other_metros
+
+ADMIN_TOKEN_FILE = "admin-token"
+
+_HAPROXY_CONFIG = """\
+global
+  default-path config
+  maxconn 50000
+  no strict-limits
+  ssl-default-bind-options ssl-min-ver TLSv1.2
+  log stderr format short daemon notice
+
+defaults
+  mode http
+  log global
+  # Without this, the kernel holds tokens for up to 200 ms.
+  option http-no-delay
+  option abortonclose
+  timeout connect 1s
+  timeout http-request 10s
+  timeout http-keep-alive 75s
+  # A reply may take as long as its request's timeout of an hour.
+  timeout client 65m
+  timeout server 65m
+  balance leastconn
+  # Only a failed connection is retried, because a repeated request could run twice.
+  retries 3
+  option redispatch 1
+  default-server check inter 1s fall 2 rise 1
+
+frontend api
+  bind {host}:{port} ssl crt certificate.pem
+  # An unready router still answers for stored requests, and names the cause of a refusal.
+  use_backend running if {{ nbsrv(ready) eq 0 }}
+  default_backend ready
+
+backend ready
+  option httpchk
+  http-check send meth GET uri /readyz ver HTTP/1.1 hdr Host localhost
+{servers}
+backend running
+{servers}"""
+
+
+def format_router_config(
+    fleet: FleetFile, site: Entry, machine: Machine, index: int, tokens: Sequence[AdminToken]
+) -> bytes:
+    ports = machine.ports
+    addresses = {each.name: each.link_addresses for each in fleet.sites}
+    table = {
+        "router_id": f"{machine.name}-{index}",
+        "metro": site.name,
+        "credentials_directory": f"router-{index}/credentials",
+        "api_address": f"127.0.0.1:{ports.router_api + index}",
+        "link_address": format_address(machine.listen_host, ports.link + index),
+        "advertised_link_address": format_address(machine.public_host, ports.link + index),
+        "admin_address": format_address(machine.private_host, ports.admin + index),
+        "admin_tls": True,
+        "admin_tokens": tokens,
+        "forwarding_weights": fleet.forwarding_weights,
+        "journal": {
+            "etcd_endpoints": [f"https://{each.client_address}" for each in _list_replicas(site)],
+            "credentials_directory": f"router-{index}/journal-credentials",
+            "witness_directory": machine.state_directory,
+        },
+        "metros": list_other_metros(site.name, addresses, fleet.list_neighbours(site.name)),
+    }
+    if machine.enrols_homes and index == 0:
+        address = format_address(machine.listen_host, ports.enrolment)
+        table["enrolment"] = {"address": address, "authority_directory": "issuer"}
+    return _format_config(RouterConfig, table, fleet.router, "router")
+
+
+def format_replica_config(fleet: FleetFile, site: Entry, machine: Machine) -> bytes:
+    table = {
+        "name": machine.name,
+        "data_directory": f"{machine.state_directory}/journal",
+        "credentials_directory": "journal-credentials",
+        "replicas": _list_replicas(site),
+    }
+    return _format_config(SupervisorConfig, table, fleet.replica, "replica")
+
+
+def format_admin_config(fleet: FleetFile) -> bytes:
+    metros = [
+        MetroAddresses(
+            site.name,
+            tuple(f"https://{address}" for address in site.admin_addresses),
+            tuple(site.list_enrolling_addresses("link")),
+            tuple(site.list_enrolling_addresses("enrolment")),
+        )
+        for site in fleet.sites
+    ]
+    for name, hardware in fleet.hardware.items():
+        format_node_config("home", metros[0], name, hardware)
+    table = {"token_path": ADMIN_TOKEN_FILE, "trust_directory": ".", "metros": metros}
+    return _format_config(AdminConfig, table, {"hardware": fleet.hardware}, "hardware")
+
+
+def format_node_config(
+    node_id: str, metro: MetroAddresses, hardware_name: str, hardware: Mapping[str, Any]
+) -> bytes:
+    table = {
+        "node_id": node_id,
+        "metro": metro.name,
+        "credentials_directory": f"{DEFAULT_STATE_DIRECTORY}/credentials",
+        "state_directory": f"{DEFAULT_STATE_DIRECTORY}/state",
+        "routers": metro.link_addresses,
+        "enrolment_addresses": metro.enrolment_addresses,
+        "watchdog": "external",
+        "engine_user": "hearthline-engine",
+    }
+    return _format_config(NodeConfig, table, hardware, f"hardware.{hardware_name}")
+
+
+def format_haproxy_config(machine: Machine) -> bytes:
+    servers = "".join(
+        f"  server router-{index} 127.0.0.1:{machine.ports.router_api + index}\n"
+        for index in range(machine.router_count)
+    )
+    host, port = machine.listen_host, machine.ports.api
+    return _HAPROXY_CONFIG.format(host=host, port=port, servers=servers).encode()
+
+
+def format_prometheus_config(fleet: FleetFile) -> bytes:
+    """Return JSON, which is also YAML."""
+    job = {
+        "job_name": "hearthline",
+        "scrape_interval": "15s",
+        "scheme": "https",
+        "tls_config": {"ca_file": "authority.pem"},
+        "static_configs": [
+            {"targets": site.admin_addresses, "labels": {"metro": site.name}}
+            for site in fleet.sites
+        ],
+    }
+    content = {"rule_files": ["alerts.yml"], "scrape_configs": [job]}
+    return msgspec.json.format(msgspec.json.encode(content)) + b"\n"
+
+
+def _list_replicas(site: Entry) -> list[ReplicaConfig]:
+    return [
+        ReplicaConfig(
+            each.name,
+            *(format_address(each.private_host, each.ports.journal + i) for i in range(3)),
+        )
+        for each in site.replicas
+    ]
+
+
+def _format_config(
+    config_type: type[Config], generated: Mapping[str, Any], added: Mapping[str, Any], source: str
+) -> bytes:
+    """Return valid TOML, or raise `ConfigError`. `added` is the fleet file's table `source`."""
+    table = _merge_tables(msgspec.to_builtins(generated), added, source)
+    try:
+        load_config(None, config_type, table)
+    except ConfigError as error:
+        raise ConfigError(f"[{source}] in the fleet file: {error.__cause__}") from error
+    return tomli_w.dumps(table).encode()
+
+
+def _merge_tables(table: dict[str, Any], added: Mapping[str, Any], source: str) -> dict[str, Any]:
+    for key, value in added.items():
+        if key not in table:
+            table[key] = value
+        elif key == "journal" and isinstance(value, dict):
+            _merge_tables(table[key], value, f"{source}.{key}")
+        else:
+            raise ConfigError(f"[{source}] in the fleet file sets `{key}`, which is generated")
+    return table

@@ -1,0 +1,204 @@
+"""The fleet file: every metro and entry, with its machines."""
+
+import collections
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec.structs import force_setattr, replace
+
+from hearthline.config import Config, Name
+from hearthline.journal.supervisor.config import REPLICA_COUNTS
+from hearthline.router.config import Scope
+
+DEFAULT_STATE_DIRECTORY = "/var/lib/hearthline"
+
+_Port = Annotated[int, msgspec.Meta(ge=1, le=65_000)]
+_Host = Annotated[
+    str,
+    msgspec.Meta(
+        pattern=r"^(?!-)(([A-Za-z0-9._-]|\{machine\}|\{metro\})+|[0-9a-f]*(:[0-9a-f]*){2,7})\Z"
+    ),
+]
+"""A DNS name or an IP address, in which `{machine}` and `{metro}` are replaced."""
+
+
+class Ports(Config, frozen=True):
+    api: _Port = 443
+    """HAProxy's."""
+    router_api: _Port = 8400
+    """Router N adds N to this, to `admin` and to `link`."""
+    admin: _Port = 8500
+    link: _Port = 8600
+    enrolment: _Port = 8700
+    journal: _Port = 2379
+    """A replica also uses the next two."""
+
+
+class Machine(Config, frozen=True):
+    name: Annotated[Name, msgspec.Meta(max_length=60)]
+    router_count: Annotated[int, msgspec.Meta(ge=0, le=64)] = 0
+    is_replica: bool = False
+    enrols_homes: bool = False
+    exports_usage: bool = False
+    public_host: _Host = ""
+    private_host: _Host = ""
+    listen_host: _Host = "0.0.0.0"
+    """Of the public ports."""
+    ports: Ports = Ports()
+    state_directory: Annotated[str, msgspec.Meta(pattern=r"^(/[\w.-]+){2,}\Z")] = (
+        DEFAULT_STATE_DIRECTORY
+    )
+
+    def __post_init__(self) -> None:
+        if not (self.router_count or self.is_replica or self.exports_usage):
+            raise ValueError(f"{self.name} needs `router_count`, `is_replica` or `exports_usage`")
+        if self.enrols_homes and not self.router_count:
+            raise ValueError(f"{self.name} has `enrols_homes`, which needs `router_count`")
+
+    def list_ports(self) -> list[int]:
+        ports, indexes = self.ports, range(self.router_count)
+        return [
+            *(
+                base + index
+                for base in (ports.router_api, ports.admin, ports.link)
+                for index in indexes
+            ),
+            *[ports.api] * bool(self.router_count),
+            *[ports.enrolment] * self.enrols_homes,
+            *range(ports.journal, ports.journal + 3 * self.is_replica),
+        ]
+
+
+class Entry(Config, frozen=True):
+    """Routers and a journal without homes. They forward every request."""
+
+    name: Name
+    machines: tuple[Machine, ...]
+
+    def __post_init__(self) -> None:
+        _check_unique(f"machine of {self.name}", (machine.name for machine in self.machines))
+        if not self.routers:
+            raise ValueError(f"{self.name} has no machine with `router_count`")
+        if len(self.replicas) not in REPLICA_COUNTS:
+            raise ValueError(
+                f"{self.name} has {len(self.replicas)} machines with `is_replica`, "
+                f"expected one of {REPLICA_COUNTS}"
+            )
+
+    @property
+    def routers(self) -> list[tuple[Machine, int]]:
+        """Each router's machine, and its index there."""
+        return [(each, index) for each in self.machines for index in range(each.router_count)]
+
+    @property
+    def replicas(self) -> list[Machine]:
+        return [machine for machine in self.machines if machine.is_replica]
+
+    @property
+    def link_addresses(self) -> list[str]:
+        return [format_address(m.public_host, m.ports.link + index) for m, index in self.routers]
+
+    @property
+    def admin_addresses(self) -> list[str]:
+        return [format_address(m.private_host, m.ports.admin + index) for m, index in self.routers]
+
+    def list_enrolling_addresses(self, port_name: Literal["link", "enrolment"]) -> list[str]:
+        """Homes store only these machines' addresses, so the others may come and go."""
+        machines = (machine for machine in self.machines if machine.enrols_homes)
+        return [format_address(m.public_host, getattr(m.ports, port_name)) for m in machines]
+
+
+class Metro(Entry, frozen=True):
+    weight: Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+    neighbours: tuple[Name, ...] = ()
+    """Each pair shares its homes in both directions."""
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if not any(machine.enrols_homes for machine in self.machines):
+            raise ValueError(f"{self.name} has no machine with `enrols_homes`")
+
+
+class FleetFile(Config, frozen=True):
+    metros: Annotated[tuple[Metro, ...], msgspec.Meta(min_length=1)]
+    api_certificate_path: Path
+    api_key_path: Path
+    entries: tuple[Entry, ...] = ()
+    public_host: _Host = ""
+    """With `private_host`, the default for each machine."""
+    private_host: _Host = ""
+    authority_directory: str = "authority"
+    output_directory: str = "generated"
+    ssh_command: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)] = (
+        *("ssh", "-l", "root"),
+        *("-oBatchMode=yes", "-oConnectTimeout=10", "-oServerAliveInterval=10"),
+    )
+    admin_tokens: dict[Name, Scope] = msgspec.field(default_factory=lambda: {"admin": "all"})
+    hardware: dict[Name, dict[str, Any]] = msgspec.field(default_factory=dict)
+    """For each kind of home, keys of its configuration."""
+    router: dict[str, Any] = msgspec.field(default_factory=dict)
+    """Further keys of every router's configuration."""
+    replica: dict[str, Any] = msgspec.field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        _check_unique("metro or entry", (site.name for site in self.sites))
+        for metro in self.metros:
+            names = [other.name for other in self.metros if other is not metro]
+            if unknown := [name for name in metro.neighbours if name not in names]:
+                raise ValueError(
+                    f"`neighbours` of {metro.name} has {unknown[0]}, expected one of {names}"
+                )
+        if not any(metro.weight for metro in self.metros):
+            raise ValueError("at least one metro needs a `weight` above 0")
+        for site in self.sites:
+            machines = tuple(self._resolve_hosts(site, machine) for machine in site.machines)
+            force_setattr(site, "machines", machines)
+        machines = tuple(machine for site in self.sites for machine in site.machines)
+        _check_unique(
+            "address", (format_address(m.private_host, p) for m in machines for p in m.list_ports())
+        )
+        if (exporter_count := sum(machine.exports_usage for machine in machines)) > 1:
+            raise ValueError(f"{exporter_count} machines have `exports_usage`, expected at most 1")
+
+    @property
+    def sites(self) -> tuple[Entry, ...]:
+        return (*self.metros, *self.entries)
+
+    @property
+    def machines(self) -> dict[str, tuple[Entry, Machine]]:
+        """By ID, which is METRO/MACHINE."""
+        return {f"{site.name}/{m.name}": (site, m) for site in self.sites for m in site.machines}
+
+    @property
+    def forwarding_weights(self) -> dict[str, float]:
+        weights = {m.name: m.weight for m in self.metros} | {e.name: 0.0 for e in self.entries}
+        return weights if len(weights) > 1 else {}
+
+    def list_neighbours(self, name: str) -> set[str]:
+        pairs = ({metro.name, other} for metro in self.metros for other in metro.neighbours)
+        return {other for pair in pairs if name in pair for other in pair} - {name}
+
+    def _resolve_hosts(self, site: Entry, machine: Machine) -> Machine:
+        hosts = {
+            "private_host": machine.private_host or self.private_host,
+            "public_host": machine.public_host or self.public_host,
+            "listen_host": machine.listen_host,
+        }
+        for key, pattern in hosts.items():
+            if not pattern and (machine.router_count or key == "private_host"):
+                raise ValueError(f"{site.name}/{machine.name} has no `{key}`")
+            hosts[key] = pattern.format(machine=machine.name, metro=site.name)
+        return replace(machine, **hosts)
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def _check_unique(kind: str, values: Iterable[str]) -> None:
+    """Ignores case, as DNS, certificates and some file systems do."""
+    for value, count in collections.Counter(map(str.lower, values)).items():
+        if count > 1:
+            raise ValueError(f"the {kind} {value} appears {count} times")

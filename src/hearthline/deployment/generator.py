@@ -1,0 +1,250 @@
+"""Writes a fleet's output directory. A file that is still correct is not touched.
+
+machines/METRO/MACHINE/   a server's bundle
+operators/TOKEN/          what the operator's commands need
+prometheus/               Prometheus's configuration
+manifest.json             what the last run wrote
+"""
+
+import contextlib
+import datetime
+import ssl
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+from cryptography import x509
+
+from hearthline.config import ConfigError
+from hearthline.deployment import bundle, configs
+from hearthline.deployment.configs import ADMIN_TOKEN_FILE
+from hearthline.deployment.fleet_file import Entry, FleetFile, Machine
+from hearthline.deployment.revocation import revoke_holder
+from hearthline.journal.supervisor.credentials import (
+    JOURNAL_HOSTNAME,
+    get_journal_authority_directory,
+)
+from hearthline.protocol.authority import AUTHORITY_KEY_FILE, CREDENTIAL_LIFETIME, Authority
+from hearthline.protocol.certificates import is_signed_by, list_alternative_names
+from hearthline.protocol.credentials import (
+    AUTHORITY_FILE,
+    CREDENTIAL_FILE,
+    generate_admin_token,
+    hash_secret,
+)
+from hearthline.protocol.files import update_private_file
+from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.trust import TRUST_FILE
+from hearthline.router.config import AdminToken, Scope
+
+_MANIFEST_FILE = "manifest.json"
+_RENEWAL_MARGIN = CREDENTIAL_LIFETIME / 3
+
+
+class _Manifest(msgspec.Struct, frozen=True):
+    machine_ids: list[str] = []
+    paths: list[str] = []
+    forwarding_weights: dict[str, float] = {}
+
+
+@dataclass(frozen=True, slots=True)
+class Changes:
+    paths: list[str]
+    """Written or deleted."""
+    has_replaced_credentials: bool
+    has_new_weights: bool
+
+
+class Generator:
+    """Its methods raise `ConfigError`, `OSError` or `ValueError`."""
+
+    def __init__(self, fleet: FleetFile, base_directory: Path) -> None:
+        self.output_directory = base_directory / fleet.output_directory
+        self._fleet = fleet
+        self._authority_directory = base_directory / fleet.authority_directory
+        self._files: dict[str, bytes] = {}
+        self._credential_paths: list[str] = []
+        path = self.output_directory / _MANIFEST_FILE
+        self._previous = msgspec.json.decode(
+            path.read_bytes() if path.exists() else b"{}", type=_Manifest
+        )
+
+    def generate_files(self, revoked_ids: Collection[str]) -> Changes:
+        """Nothing is written before every configuration has been validated."""
+        fleet, previous = self._fleet, self._previous
+        self._check_revocations(revoked_ids)
+        self._check_authorities()
+        self._add_configs()
+        before = self._read_files(previous.paths)
+        for machine_id in revoked_ids:
+            metro, _, name = machine_id.partition("/")
+            revoke_holder(self._authority_directory, metro, name)
+        self._write_credentials()
+        for path, content in self._files.items():
+            update_private_file(self.output_directory / path, content)
+        paths = sorted([*self._files, *self._credential_paths])
+        self._delete_files(set(previous.paths).difference(paths))
+        manifest = _Manifest(list(fleet.machines), paths, fleet.forwarding_weights)
+        update_private_file(self.output_directory / _MANIFEST_FILE, msgspec.json.encode(manifest))
+        changed = sorted({path for path, _ in before.items() ^ self._read_files(paths).items()})
+        replaced = set(changed).intersection(before, self._credential_paths)
+        return Changes(
+            changed,
+            any(not path.endswith(TRUST_FILE) for path in replaced),
+            bool(before) and fleet.forwarding_weights != previous.forwarding_weights,
+        )
+
+    def _check_revocations(self, revoked_ids: Collection[str]) -> None:
+        machine_ids = self._fleet.machines.keys()
+        if listed := sorted(machine_ids & set(revoked_ids)):
+            raise ConfigError(f"remove {listed[0]} from the fleet file before revoking it")
+        if removed := sorted(set(self._previous.machine_ids) - machine_ids - set(revoked_ids)):
+            options = " ".join(f"--revoke {machine_id}" for machine_id in removed)
+            raise ConfigError(f"machines have left the fleet file; restore them, or pass {options}")
+
+    def _check_authorities(self) -> None:
+        """A mistyped `authority_directory` must not give a running fleet new credentials."""
+        directories = [self._authority_directory] * bool(self._previous.machine_ids)
+        for metro in {machine_id.partition("/")[0] for machine_id in self._previous.machine_ids}:
+            directories.append(get_journal_authority_directory(self._authority_directory, metro))
+        for directory in directories:
+            if not (directory / AUTHORITY_KEY_FILE).exists():
+                raise ConfigError(
+                    f"{directory} lacks the authority of the credentials in {self.output_directory}"
+                )
+
+    def _add_configs(self) -> None:
+        fleet, tokens = self._fleet, []
+        admin_config = configs.format_admin_config(fleet)
+        for directory, (name, scope) in self._list_token_directories().items():
+            path = self.output_directory / directory / ADMIN_TOKEN_FILE
+            secret = path.read_text().strip() if path.exists() else generate_admin_token()
+            tokens.append(AdminToken(name, scope, hash_secret(secret)))
+            self._files[f"{directory}/{ADMIN_TOKEN_FILE}"] = f"{secret}\n".encode()
+            self._files[f"{directory}/admin.toml"] = admin_config
+        self._files["prometheus/prometheus.yml"] = configs.format_prometheus_config(fleet)
+        self._files["prometheus/alerts.yml"] = bundle.read_packaged_file("alerts.yml").encode()
+        api_pem = _read_api_certificate(fleet)
+        for machine_id, (site, machine) in fleet.machines.items():
+            files = _build_bundle(fleet, site, machine, tokens, api_pem)
+            self._files |= {f"machines/{machine_id}/{name}": files[name] for name in files}
+
+    def _list_token_directories(self) -> dict[str, tuple[str, Scope]]:
+        tokens = {f"operators/{item[0]}": item for item in self._fleet.admin_tokens.items()}
+        for machine_id, (_, machine) in self._fleet.machines.items():
+            if machine.exports_usage:
+                tokens[f"machines/{machine_id}"] = ("usage-export", "usage")
+        return tokens
+
+    def _write_credentials(self) -> None:
+        self.output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        root = Authority.load_or_create(self._authority_directory)
+        root.allow_issuers()
+        for directory in ("prometheus", *self._list_token_directories()):
+            self._write_trust_files(root, directory)
+        for machine_id, (site, machine) in self._fleet.machines.items():
+            journal = Authority.load_or_create(
+                get_journal_authority_directory(root.directory, site.name)
+            )
+            directory, holder, hosts = (
+                f"machines/{machine_id}",
+                machine.name,
+                [machine.private_host],
+            )
+            for index in range(machine.router_count):
+                name, prefix = f"{holder}-{index}", f"{directory}/router-{index}"
+                identity = Identity(Role.ROUTER, name, site.name)
+                self._ensure_credential(root, f"{prefix}/credentials", identity, hosts, holder)
+                identity, path = (
+                    Identity(Role.JOURNAL, name, site.name),
+                    f"{prefix}/journal-credentials",
+                )
+                self._ensure_credential(journal, path, identity, [JOURNAL_HOSTNAME], holder)
+            if machine.is_replica:
+                identity, path = (
+                    Identity(Role.JOURNAL, holder, site.name),
+                    f"{directory}/journal-credentials",
+                )
+                self._ensure_credential(journal, path, identity, [JOURNAL_HOSTNAME, *hosts], holder)
+            if machine.enrols_homes:
+                self._credential_paths.append(path := f"{directory}/issuer/{AUTHORITY_KEY_FILE}")
+                if not self._read_valid_certificate(root, path):
+                    root.create_issuer((self.output_directory / path).parent, holder, site.name)
+
+    def _ensure_credential(
+        self,
+        authority: Authority,
+        directory: str,
+        identity: Identity,
+        hosts: list[str],
+        holder: str,
+    ) -> None:
+        self._credential_paths.append(path := f"{directory}/{CREDENTIAL_FILE}")
+        self._write_trust_files(authority, directory)
+        if certificate := self._read_valid_certificate(authority, path):
+            names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
+            if list(names.value) == list_alternative_names(identity.role, hosts):
+                return
+        authority.issue_credentials(self.output_directory / directory, identity, hosts, holder)
+
+    def _read_valid_certificate(self, authority: Authority, path: str) -> x509.Certificate | None:
+        """Return None if it is missing, revoked, from an earlier root, or due for renewal."""
+        try:
+            certificate = x509.load_pem_x509_certificate(
+                (self.output_directory / path).read_bytes()
+            )
+        except (FileNotFoundError, ValueError):
+            return None
+        is_valid = (
+            is_signed_by(certificate, [authority.certificate])
+            and not authority.is_revoked(certificate)
+            and certificate.not_valid_after_utc - datetime.datetime.now(datetime.UTC)
+            > _RENEWAL_MARGIN
+        )
+        return certificate if is_valid else None
+
+    def _write_trust_files(self, authority: Authority, directory: str) -> None:
+        authority.write_trust_files(self.output_directory / directory)
+        self._credential_paths += [f"{directory}/{AUTHORITY_FILE}", f"{directory}/{TRUST_FILE}"]
+
+    def _read_files(self, paths: Sequence[str]) -> dict[str, bytes]:
+        files = {path: self.output_directory / path for path in paths}
+        return {path: file.read_bytes() for path, file in files.items() if file.exists()}
+
+    def _delete_files(self, paths: Collection[str]) -> None:
+        for path in paths:
+            (self.output_directory / path).unlink(missing_ok=True)
+            with contextlib.suppress(OSError):  # The directory is not empty.
+                for parent in Path(path).parents[:-1]:
+                    (self.output_directory / parent).rmdir()
+
+
+def _build_bundle(
+    fleet: FleetFile, site: Entry, machine: Machine, tokens: Sequence[AdminToken], api_pem: bytes
+) -> bundle.Bundle:
+    files, units = {}, []
+    if machine.is_replica:
+        files["journal.toml"] = configs.format_replica_config(fleet, site, machine)
+        units.append(bundle.JOURNAL_UNIT)
+    for index in range(machine.router_count):
+        content = configs.format_router_config(fleet, site, machine, index, tokens)
+        files[f"router-{index}.toml"] = content
+        units.append(f"{bundle.ROUTER_UNIT_PREFIX}{index}.service")
+    if machine.router_count:
+        files["haproxy/haproxy.cfg"] = configs.format_haproxy_config(machine)
+        files["haproxy/certificate.pem"] = api_pem
+        units.append(bundle.HAPROXY_UNIT)
+    if machine.exports_usage:
+        units.append(bundle.USAGE_UNIT)
+    return files | bundle.build_systemd_files(units, machine.state_directory)
+
+
+def _read_api_certificate(fleet: FleetFile) -> bytes:
+    paths = fleet.api_certificate_path, fleet.api_key_path
+    try:
+        ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(*paths, password=b"")
+    except OSError as error:
+        message = f"cannot load the API's certificate from {paths[0]} and {paths[1]}: {error}"
+        raise ConfigError(message) from error
+    return b"\n".join(path.read_bytes() for path in dict.fromkeys(paths))

@@ -1,0 +1,135 @@
+"""Installs a bundle on the machine that runs this, through systemd's own tools."""
+
+import contextlib
+import http.client
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Literal
+
+from hearthline.config import ConfigError, load_config
+from hearthline.deployment import bundle
+from hearthline.protocol.addresses import split_address
+from hearthline.protocol.files import update_private_file, write_private_file
+from hearthline.protocol.trust import TRUST_FILE
+from hearthline.router.config import RouterConfig
+
+_READY_TIMEOUT_S = 300.0
+
+
+class Installer:
+    """Under a `root` other than /, as for a disk image, units are enabled and not started."""
+
+    def __init__(self, root: Path, kind: Literal["server", "home"]) -> None:
+        """A machine may have one bundle of each `kind`."""
+        self._kind = kind
+        self._root = root.resolve()
+        self._is_live = self._root == Path("/")
+        self._root_flags = [] if self._is_live else [f"--root={self._root}"]
+        self.config_directory = self.resolve_path(bundle.CONFIG_DIRECTORY)
+
+    def resolve_path(self, absolute_path: Path | str) -> Path:
+        return self._root / Path(absolute_path).relative_to("/")
+
+    def install_bundle(self, files: bundle.Bundle, *, should_restart: bool) -> None:
+        """Running routers and HAProxy reload. With `should_restart`, services restart in turn."""
+        units = files[bundle.UNITS_FILE].decode().split()
+        previous_units = self._read_installed("units")
+        if removed := [unit for unit in previous_units if unit not in units]:
+            _run_command("systemctl", *self._root_flags or ["--now"], "disable", *removed)
+        self._write_system_files(files)
+        self._write_config_files({k: v for k, v in files.items() if not k.startswith("systemd/")})
+        self._record_installed("units", units)
+        _run_command("systemctl", *self._root_flags, "enable", *units)
+        if not self._is_live:
+            return
+        running = [unit for unit in units if _has_succeeded("systemctl", "is-active", unit)]
+        _run_command("systemctl", "daemon-reload")
+        _run_command("systemctl", "start", *units)
+        for unit in running:
+            if should_restart and unit != bundle.HAPROXY_UNIT:
+                self._restart_unit(unit)
+            elif unit == bundle.HAPROXY_UNIT or unit.startswith(bundle.ROUTER_UNIT_PREFIX):
+                _run_command("systemctl", "reload", unit)
+
+    def _write_system_files(self, files: bundle.Bundle) -> None:
+        config_name = f"hearthline-{self._kind}.conf"
+        paths = {
+            bundle.USERS_FILE: f"/etc/sysusers.d/{config_name}",
+            bundle.DIRECTORIES_FILE: f"/etc/tmpfiles.d/{config_name}",
+        }
+        units = (name for name in files if name.endswith((".service", ".timer")))
+        paths |= {name: f"/etc/systemd/system/{Path(name).name}" for name in units}
+        for name, absolute_path in paths.items():
+            path = self.resolve_path(absolute_path)
+            path.parent.mkdir(parents=True, exist_ok=True)
+            update_private_file(path, files[name])
+            path.chmod(0o644)
+        _run_command("systemd-sysusers", *self._root_flags, config_name)
+        _run_command("systemd-tmpfiles", *self._root_flags, "--create", config_name)
+
+    def _write_config_files(self, files: bundle.Bundle) -> None:
+        """Each file gets its directory's owner. Trust lists apply at once, so they come last."""
+        for name in sorted(files, key=lambda name: name.endswith(TRUST_FILE)):
+            path = self.config_directory / name
+            status = next(filter(Path.exists, path.parents)).stat()
+            owner = status.st_uid, status.st_gid
+            for directory in [each for each in reversed(path.parents) if not each.exists()]:
+                directory.mkdir(mode=0o700)
+                os.chown(directory, *owner)
+            if not path.exists() or path.read_bytes() != files[name]:
+                write_private_file(path, files[name], owner)
+        for name in set(self._read_installed("files")) - files.keys():
+            (self.config_directory / name).unlink(missing_ok=True)
+        self._record_installed("files", list(files))
+
+    def _record_installed(self, suffix: str, names: list[str]) -> None:
+        path = self.config_directory / f"installed-{self._kind}-{suffix}"
+        update_private_file(path, "\n".join(names).encode())
+
+    def _read_installed(self, suffix: str) -> list[str]:
+        path = self.config_directory / f"installed-{self._kind}-{suffix}"
+        return path.read_text().split() if path.exists() else []
+
+    def _restart_unit(self, unit: str) -> None:
+        is_ready: Callable[[], bool] = partial(_has_succeeded, "systemctl", "is-active", unit)
+        if unit == bundle.JOURNAL_UNIT:
+            arguments = "journal", f"--config={self.config_directory}/journal.toml", "status"
+            is_ready = partial(_has_succeeded, sys.executable, "-P", "-m", "hearthline", *arguments)
+            _wait_until(is_ready, f"{unit} was not restarted, because `journal status` fails")
+        elif unit.startswith(bundle.ROUTER_UNIT_PREFIX):
+            index = unit.removeprefix(bundle.ROUTER_UNIT_PREFIX).removesuffix(".service")
+            config = load_config(self.config_directory / f"router-{index}.toml", RouterConfig)
+            is_ready = partial(_is_router_ready, config.api_address)
+        _run_command("systemctl", "restart", unit)
+        _wait_until(is_ready, f"{unit} is not ready {_READY_TIMEOUT_S:g} s after its restart")
+
+
+def _run_command(*command: str) -> None:
+    result = subprocess.run(command, capture_output=True, text=True)
+    if result.returncode:
+        raise ConfigError(f"`{' '.join(command)}` failed: {result.stderr.strip()}")
+
+
+def _has_succeeded(*command: str) -> bool:
+    return not subprocess.run(command, capture_output=True).returncode
+
+
+def _is_router_ready(api_address: str) -> bool:
+    connection = http.client.HTTPConnection(*split_address(api_address), timeout=2)
+    with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+        connection.request("GET", "/readyz")
+        return connection.getresponse().status == 200
+    return False
+
+
+def _wait_until(is_done: Callable[[], bool], error_message: str) -> None:
+    timeout_at = time.monotonic() + _READY_TIMEOUT_S
+    while not is_done():
+        if time.monotonic() > timeout_at:
+            raise ConfigError(error_message)
+        time.sleep(1.0)

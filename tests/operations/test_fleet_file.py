@@ -1,0 +1,192 @@
+"""`hearthline deploy` on the example fleet file, without running the fleet."""
+
+import os
+import random
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from hearthline.config import ConfigError, load_config
+from hearthline.deployment.fleet_file import FleetFile
+from hearthline.router.config import RouterConfig
+from tests.support.generated_fleet import write_api_certificate
+from tests.support.operations import invoke_command
+
+EXAMPLE_PATH = Path(__file__).parents[2] / "deploy/fleet.toml"
+R2_LINE = '  { name = "r2", router_count = 3, enrols_homes = true },\n'
+needs_systemd = pytest.mark.skipif(
+    os.geteuid() != 0 or not shutil.which("systemd-analyze"),
+    reason="needs root and systemd's tools",
+)
+
+
+@pytest.fixture(scope="module")
+def example_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("example")
+    write_api_certificate(directory)
+    invoke_command("deploy", "generate", shutil.copy(EXAMPLE_PATH, directory))
+    return directory
+
+
+@pytest.fixture
+def directory(example_directory, tmp_path):
+    return shutil.copytree(example_directory, tmp_path / "fleet")
+
+
+def regenerate_files(directory, old="", new="", *options, exit_code=0):
+    """Return the command's output, and the generated files that it changed."""
+
+    def read_files():
+        paths = filter(Path.is_file, directory.glob("generated/*/**/*"))
+        return {
+            (str(path.relative_to(directory / "generated")), path.read_bytes()) for path in paths
+        }
+
+    path, before = directory / "fleet.toml", read_files()
+    assert old in path.read_text()
+    path.write_text(path.read_text().replace(old, new, 1))
+    result = invoke_command("deploy", "generate", path, *options, exit_code=exit_code)
+    return result.output, {name for name, _ in before ^ read_files()}
+
+
+def load_router(directory, machine_id, index=0):
+    path = directory / f"generated/machines/{machine_id}/router-{index}.toml"
+    return load_config(path, RouterConfig)
+
+
+def test_routers_know_neighbours_weights_and_entries(example_directory):
+    router = load_router(example_directory, "boulder/m2", 1)
+    assert (router.router_id, router.advertised_link_address) == ("m2-1", "m2.boulder.example:8601")
+    others = [
+        (metro.name, len(metro.link_addresses), metro.is_neighbour) for metro in router.metros
+    ]
+    assert others == [("denver", 6, True), ("virginia", 24, False)]
+    entry = load_router(example_directory, "virginia/e1")
+    assert entry.forwarding_weights == {"denver": 400, "boulder": 150, "virginia": 0}
+    assert entry.enrolment is router.enrolment is None
+
+
+def test_no_root_key_leaves_the_authority_directory(example_directory):
+    paths = list(filter(Path.is_file, (example_directory / "generated").rglob("*")))
+    content = "".join(path.read_text() for path in paths)
+    key_paths = list(example_directory.glob("authority/**/authority-key.pem"))
+    assert [path.read_text().splitlines()[2] in content for path in key_paths] == [False] * 4
+    assert {path.stat().st_mode & 0o777 for path in paths} == {0o600}
+
+
+def test_repeat_changes_only_what_an_edit_affects(directory):
+    assert regenerate_files(directory)[1] == set()
+    output, changed = regenerate_files(directory, "weight = 150", "weight = 200")
+    assert "forwarding set denver=400 boulder=200 virginia=0" in output
+    assert {Path(name).suffix for name in changed} == {".toml"}
+    output, changed = regenerate_files(directory, "router_count = 3", "router_count = 4")
+    assert {Path(name).parts[3] for name in changed if name.endswith(".pem")} == {"router-3"}
+    assert "--restart" not in output
+    output, changed = regenerate_files(directory, '"j2",', '"j2", private_host = "fd00::2",')
+    expected = ["machines/denver/j2/journal-credentials/credential.pem"]
+    assert [name for name in changed if name.endswith(".pem")] == expected
+    assert "--restart" in output
+    regenerate_files(directory, 'support = "read"', "")
+    tokens = load_router(directory, "denver/r1").admin_tokens
+    assert [token.name for token in tokens] == ["admin", "installers", "usage-export"]
+
+
+def test_removed_machine_is_revoked_and_returns_with_new_credentials(directory):
+    path = directory / "generated/machines/denver/r2/issuer/authority-key.pem"
+    issuer = path.read_bytes()
+    regenerate_files(directory, R2_LINE, "#r2\n", "--revoke", "denver/r2")
+    assert not path.parents[1].exists()
+    regenerate_files(directory, "#r2\n", R2_LINE)
+    assert path.read_bytes() != issuer
+    output, _ = regenerate_files(directory, "", "", "--revoke", "denver/r2", exit_code=2)
+    assert "remove denver/r2 from the fleet file" in output
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "cause"),
+    [
+        (R2_LINE, "", "pass --revoke denver/r2"),
+        ('["boulder"]', '["bolder"]', "`neighbours` of denver has bolder"),
+        ('"j3", is_replica = true', '"j3", router_count = 1', "2 machines with `is_replica`"),
+        ('"j3"', '"J2"', "j2 appears 2 times"),
+        ("router_count = 3", "routers = 3", "unknown field `routers`"),
+        ("{machine}.{metro}.internal", "{metro}.internal", "the address denver.internal:"),
+        ("{machine}.{metro}.example", "https://{machine}", "`$.public_host`"),
+        ("weight = 400", "weight = nan", "`$.metros[0].weight`"),
+        ("slots = 8", "slot = 8", "[hardware.rtx-4090]"),
+        ("[admin_tokens]", "[router]\nadmin_tls = false\n[admin_tokens]", "which is generated"),
+        ("[admin_tokens]", "[router.journal]\nretention_s = 0\n[admin_tokens]", "retention_s"),
+        (
+            "[admin_tokens]",
+            'authority_directory = "authorty"\n[admin_tokens]',
+            "lacks the authority",
+        ),
+        ("api/key.pem", "api/authority-key.pem", "cannot load the API's certificate"),
+    ],
+)
+def test_mistake_is_named_and_changes_nothing(directory, old, new, cause):
+    output, changed = regenerate_files(directory, old, new, exit_code=2)
+    assert cause in output
+    assert changed == set()
+
+
+def test_mutated_file_loads_or_is_refused(tmp_path):
+    rng, lines, loaded_count = random.Random(1), EXAMPLE_PATH.read_text().splitlines(), 0
+    for _ in range(300):
+        mutated = [line for line in lines for _ in range(rng.choices([0, 1, 2], [2, 60, 1])[0])]
+        (tmp_path / "fleet.toml").write_text("\n".join(mutated))
+        try:
+            fleet = load_config(tmp_path / "fleet.toml", FleetFile)
+        except ConfigError:
+            continue
+        loaded_count += 1
+        addresses = [address for site in fleet.sites for address in site.link_addresses]
+        assert len(set(addresses)) == len(addresses) > 0
+    assert 0 < loaded_count < 300
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
+def test_promtool_accepts_the_configuration(example_directory):
+    path = example_directory / "generated/prometheus/prometheus.yml"
+    assert b"rules found" in subprocess.check_output(["promtool", "check", "config", path])
+
+
+@needs_systemd
+def test_push_installs_valid_units_and_private_files(directory, tmp_path):
+    """In place of SSH, a shell installs below a directory that has the host's name."""
+    script = f'cd {tmp_path}/$0 && shift && {sys.executable} -m hearthline "$@" --root .'
+    regenerate_files(directory, "[admin", f"ssh_command = ['sh', '-c', '{script}']\n[admin")
+    roots = [tmp_path / f"{name}.denver.internal" for name in ("r1", "j1")]
+    for root in roots:
+        shutil.copytree("/lib/systemd/system", root / "lib/systemd/system", symlinks=True)
+        for program in ("opt/hearthline/bin/hearthline", "usr/sbin/haproxy", "bin/kill"):
+            (root / program).parent.mkdir(parents=True)
+            (root / program).touch(0o755)
+    result = invoke_command("deploy", "push", directory / "fleet.toml", "denver", exit_code=1)
+    assert result.stdout.count("installed") == 2
+    assert "denver/j3: " in result.stderr
+    for path in EXAMPLE_PATH.parent.glob("*.service"):
+        shutil.copy(path, roots[1] / "etc/systemd/system")
+    for root in roots:
+        units = sorted({path.name for path in root.glob("etc/systemd/system/**/hearthline-*")})
+        command = ["systemd-analyze", "verify", "--recursive-errors=no", f"--root={root}", *units]
+        assert subprocess.check_output(command, stderr=subprocess.STDOUT) == b""
+    users = dict(line.split(":")[2::-2] for line in (roots[0] / "etc/passwd").read_text().split())
+    for path in (roots[0] / "etc/hearthline").rglob("*.pem"):
+        expected = "hearthline-haproxy" if path.parent.name == "haproxy" else "hearthline"
+        assert (users[str(path.stat().st_uid)], path.stat().st_mode & 0o777) == (expected, 0o600)
+
+    regenerate_files(directory, "router_count = 3", "router_count = 2")
+    invoke_command("deploy", "push", directory / "fleet.toml", "denver/r1")
+    assert len(list(roots[0].glob("etc/systemd/system/*.wants/hearthline-router@*"))) == 2
+    assert list(roots[0].glob("etc/hearthline/router-2*/**/*.pem")) == []
+
+
+@needs_systemd
+def test_units_are_sandboxed():
+    paths = list(EXAMPLE_PATH.parent.glob("*.service"))
+    command = ["systemd-analyze", "security", "--offline=true", "--threshold=30", *paths]
+    assert subprocess.check_output(command, text=True).count("Overall exposure") == len(paths)
