@@ -10,7 +10,7 @@ from .deployment import ENGINE, IDLE_WATTS, WATTS_PER_SLOT
 from .record import CHAT_PATH, CLOSED_BY_CLIENT
 
 LEASE_S, THAW_S, DUPLICATE_S, REFUSAL_S, LATE_START_S = 3, 0.5, 10, 0.8, 0.2
-COALESCE_S = 0.2
+COALESCE_S, FORWARDING_SILENCE_S = 0.2, 0.6
 TRANSIT_S = 0.1
 """For a call's way to and from the router."""
 UNSTORED_MINIMUM_S, UNSTORED_MAXIMUM_S, READER_TIMEOUT_S = 60, 80, 30
@@ -153,16 +153,23 @@ def check_erasure(verdicts, evidence, request):
             )
 
 
+def may_have_been_resent(evidence, request):
+    """The SDK retries, and so does a forwarding router whose callee dies or is silent."""
+    call = request.calls[0]
+    faults = evidence.list_faults("-router-", call.start, call.replied_at)
+    has_died = any(fault.kind == "kill" and fault.start > call.start for fault in faults)
+    was_silent = call.replied_at - call.start > FORWARDING_SILENCE_S
+    return request.sdk_retries or (evidence.record.is_forwarding and (has_died or was_silent))
+
+
 def check_duplicates(verdicts, evidence, request):
     generations, label = evidence.generations[request.prompt_tokens], get_label(request)
     submits = request.list_calls("submit")
     if request.key:
         request_ids = {call.request_id for call in submits} - {""}
         verdicts.check_rule("key has one ID", len(request_ids) == 1, label, request_ids)
-    elif request.sdk_retries or (
-        evidence.record.is_forwarding and submits[0].replied_at - submits[0].start > 0.6
-    ):
-        return  # The SDK, or a forwarding router after 0.6 s of silence, may have sent it twice.
+    elif may_have_been_resent(evidence, request):
+        return
     if completions := request.list_completions():
         verdicts.check_rule(
             "runs once per attempt",
@@ -341,18 +348,18 @@ def check_leases(verdicts, evidence):
             )
 
 
+def may_be_billed_unseen(request):
+    """docs/api.md allows that after a broken connection, and after a repeat whose reply failed."""
+    statuses = [call.status for call in request.list_calls("submit")]
+    return not request.get_id() and (0 in statuses or 502 in statuses or 503 in statuses[1:])
+
+
 def check_unknown_bills(verdicts, evidence):
-    """A bill for an ID that no client has is allowed only for a call whose connection broke."""
     requests = evidence.record.requests
     id_counts = Counter(request.get_id() for request in requests if request.get_id())
     for request_id, count in id_counts.items():
         verdicts.check_rule("P5 ID has one request", count == 1, request_id)
-    unanswered = {
-        request.prompt_tokens
-        for request in requests
-        if any(call.status in (0, 502) for call in request.list_calls("submit"))
-        and not request.get_id()
-    }
+    unanswered = {request.prompt_tokens for request in requests if may_be_billed_unseen(request)}
     for row in itertools.chain(*evidence.usage.values()):
         if row["request_id"] not in id_counts:
             is_billed = row["prompt_tokens"] or row["completion_tokens"]
