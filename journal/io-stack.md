@@ -211,3 +211,22 @@ save most of that, and was not built because we would have to maintain it. A lon
 removes frames in proportion. Otherwise the remedy is more routers, which share nothing but the journal.
 
 [starvation.md](starvation.md) covers a restarted router's handshakes, and the pauses for huge pages.
+
+## Removing aiofastnet and the sliced reader
+
+Three routers ran one variant each, at 40 requests/s, on a busy machine. The assignment rotated, and the first router, in bold, also maintains the journal.
+
+| Variant | ms per request | Geometric mean |
+|---|---|---|
+| aiofastnet and slices | **7.79**, 6.69, 5.59 | 6.63 |
+| aiofastnet | 6.36, **7.92**, 5.42 | 6.49 |
+| uvloop's transports | 6.35, 6.21, **7.30** | 6.60 |
+
+Neither gained anything, so commit 86df766 removed both. Two saturated routers then had a busy p99 of 162 and 167 ms, on a VM that lacked cores;
+that case was not run with slices. The accept loop stays: uvloop accepts one connection in each iteration, and has no limit on handshakes.
+
+## Why callbacks gained so little
+
+The request's task went, and a stream has about a third of its former frames. We expected 0.7 of release 0.6.0's CPU, and measured about 0.9.
+A stream still runs about 380 distinct functions, because rebuilding requests and replies, limits for each tenant, fingerprints and the cost model took the place of the tasks.
+The profile is flat: writes to clients 10%, the cost model 7%, the request's driver 4%. Not tried: a longer coalescing limit, longer journal batches, and a Python built with PGO.
