@@ -27,11 +27,9 @@ global
   maxconn 50000
   no strict-limits
   ssl-default-bind-options ssl-min-ver TLSv1.2
-  log stderr format short daemon notice
 
 defaults
   mode http
-  log global
   # Without this, the kernel holds tokens for up to 200 ms.
   option http-no-delay
   option abortonclose

@@ -19,6 +19,8 @@ from hearthline.protocol.trust import TRUST_FILE
 from hearthline.router.config import RouterConfig
 
 _READY_TIMEOUT_S = 300.0
+_NEW_ROUTER_TIMEOUT_S = 20.0
+"""In a metro without homes, a router does not become ready."""
 
 
 class Installer:
@@ -50,6 +52,12 @@ class Installer:
         running = [unit for unit in units if _has_succeeded("systemctl", "is-active", unit)]
         _run_command("systemctl", "daemon-reload")
         _run_command("systemctl", "start", *units)
+        if bundle.HAPROXY_UNIT in running:
+            # After a reload, HAProxy uses every router until its first check.
+            added = [
+                u for u in units if u.startswith(bundle.ROUTER_UNIT_PREFIX) and u not in running
+            ]
+            _wait_until(lambda: all(map(self._is_ready, added)), _NEW_ROUTER_TIMEOUT_S)
         for unit in running:
             if should_restart and unit != bundle.HAPROXY_UNIT:
                 self._restart_unit(unit)
@@ -96,17 +104,22 @@ class Installer:
         return path.read_text().split() if path.exists() else []
 
     def _restart_unit(self, unit: str) -> None:
-        is_ready: Callable[[], bool] = partial(_has_succeeded, "systemctl", "is-active", unit)
+        is_ready = partial(self._is_ready, unit)
+        if unit == bundle.JOURNAL_UNIT and not _wait_until(is_ready, _READY_TIMEOUT_S):
+            raise ConfigError(f"{unit} was not restarted, because `journal status` fails")
+        _run_command("systemctl", "restart", unit)
+        if not _wait_until(is_ready, _READY_TIMEOUT_S):
+            raise ConfigError(f"{unit} is not ready {_READY_TIMEOUT_S:g} s after its restart")
+
+    def _is_ready(self, unit: str) -> bool:
         if unit == bundle.JOURNAL_UNIT:
             arguments = "journal", f"--config={self.config_directory}/journal.toml", "status"
-            is_ready = partial(_has_succeeded, sys.executable, "-P", "-m", "hearthline", *arguments)
-            _wait_until(is_ready, f"{unit} was not restarted, because `journal status` fails")
-        elif unit.startswith(bundle.ROUTER_UNIT_PREFIX):
+            return _has_succeeded(sys.executable, "-P", "-m", "hearthline", *arguments)
+        if unit.startswith(bundle.ROUTER_UNIT_PREFIX):
             index = unit.removeprefix(bundle.ROUTER_UNIT_PREFIX).removesuffix(".service")
             config = load_config(self.config_directory / f"router-{index}.toml", RouterConfig)
-            is_ready = partial(_is_router_ready, config.api_address)
-        _run_command("systemctl", "restart", unit)
-        _wait_until(is_ready, f"{unit} is not ready {_READY_TIMEOUT_S:g} s after its restart")
+            return _is_router_ready(config.api_address)
+        return _has_succeeded("systemctl", "is-active", unit)
 
 
 def _run_command(*command: str) -> None:
@@ -127,9 +140,10 @@ def _is_router_ready(api_address: str) -> bool:
     return False
 
 
-def _wait_until(is_done: Callable[[], bool], error_message: str) -> None:
-    timeout_at = time.monotonic() + _READY_TIMEOUT_S
+def _wait_until(is_done: Callable[[], bool], timeout_s: float) -> bool:
+    timeout_at = time.monotonic() + timeout_s
     while not is_done():
         if time.monotonic() > timeout_at:
-            raise ConfigError(error_message)
+            return False
         time.sleep(1.0)
+    return True
