@@ -188,7 +188,8 @@ def run_deploy(directory, *, mode, journal, router_count, restart_count, stream_
                 for router in routers[:restart_count]:
                     process = cluster.find_router_process(router.id)
                     process.send_signal(signal.SIGTERM)
-                    cluster.wait_for_exit(process, stream_s + 30)
+                    # A connection from before the drain may carry one more stream.
+                    cluster.wait_for_exit(process, 2 * stream_s + 30)
                     cluster.restart_member("router", router.id)
                     wait_until_ready(router, trust_path)
                     wait_for_routers()
