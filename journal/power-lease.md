@@ -4,7 +4,7 @@
 
 A home must be within its budget 3 s after a cut, also when its uplink is down, its panel is silent, its
 agent is paused or dead, or its engine ignores a cancel. Every second of the notice that streams cannot
-use means more restarted streams. The measured stop times are in [docs/homes.md](../docs/homes.md).
+use means more restarted streams. The timeline is in [docs/homes.md](../docs/homes.md).
 
 ## One rule
 

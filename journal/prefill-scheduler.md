@@ -1,0 +1,58 @@
+# The agent's prefill scheduler
+
+## Problem
+
+The agent handed every grant to the engine and assumed arrival order and one constant rate. llama-server prefills by slot
+index, a token costs more the deeper it lies, and a prefill stalls every stream. With that agent and the old search,
+`conversations.toml` started 25% of long follow-ups within 800 ms, and its p99 time per token was 72 ms. The scheduler alone
+gave 34% and 42 ms, on 100 homes instead of 400. The rest of the [result](../docs/homes.md#cache-size-and-engine) comes from the router's cost.
+Figures are simulated unless they say otherwise.
+
+## Learning durations
+
+A Kalman filter fits an overhead, a restore cost and a piecewise linear curve. The table has the mean logarithmic error of a
+prediction for 4,000 tokens, over 60 synthetic engines with noise of 14%.
+
+| | Steady | 10 samples after a threefold slowdown | 10 after its end |
+|---|---|---|---|
+| A constant drift of the common factor | -0.01 ± 0.03 | -0.41 | +0.08 |
+| **Residuals of one sign add drift** | -0.01 ± 0.02 | -0.03 | -0.01 |
+
+The learned error was first unbounded. After 300 arbitrary samples and 300 exact ones, 31 of 40 filters were still over 10% off,
+because a large error makes every sample look like noise. Bounding it left 13, and letting a large error loosen the weights left none.
+
+A deadline margin of twice the learned error, where that exceeds 20%, was dropped. On the llama-server variant (100 homes, two seeds)
+it raised on-time starts from 98.1 to 98.2%, and lowered long follow-ups from 57 to 48%. Its late starts probably come from saving
+a displaced conversation, which has a heavy tail and which the agent does not predict.
+
+## Pacing
+
+A prefill waits once, before it starts, and is never cancelled for pacing. At first the feasibility test ignored the stream that the
+new request would become. The overtaken prefill then had to resume at once, and stalled that stream.
+
+| One run each | Light tenant's p99 per token beside 8,000-token prompts, 12 homes | Conversations at 2x, 100 homes: clean / feasible |
+|---|---|---|
+| Only granted requests count as future streams | 70 ms | 0.856 |
+| That, and a long prefill's delay has a margin of 20% | 106 ms | |
+| Every queued request counts | 63 ms | |
+| **Both** | 50 ms | 0.838 |
+
+Pacing also costs a burst on a cold fleet about 0.8 points within 800 ms (100 requests, six seeds).
+
+## What failed
+
+- **Strictly one long prefill.** On a real llama-server on a CPU every prefill misses 800 ms, so a client that allowed 500 s was refused
+  beside a free slot. A second one is now accepted if it needs at most a third of its time.
+- **Checking a grant only on arrival.** It can now wait in the agent, and one started after 1.4 s behind flex work that ignored its cancel.
+  A request that has no engine call at its deadline is rejected, and moves.
+- **Taking an unexpected cache miss for a stall.** A GPU learns its cache's size from its first eviction. The router moved those requests:
+  with 65,536 cache tokens, 157 requests moved and 99.29% were on time. Allowing for a miss gave 18 and 99.94%.
+- **A cost for the square of the wait,** to shorten the slowest first tokens. Over four seeds on 100 homes, one setting took p99 from 5.6 to 5.0 s
+  and long follow-ups from 67 to 65%. Another gave 5.7 s and 68%.
+
+## On a real engine
+
+llama-server b9222 ran SmolLM2-135M on two threads of an overloaded machine, with batches of 64 tokens and the target raised to 5 s.
+A short request overtook a prefill of 1,230 tokens three times, and started after 1.3 to 2.0 s. The long one took 25 to 32 s. Its resubmissions
+computed 910, 910 and 654 tokens, and reported `cached_tokens` of 0. Of 14 conversations, two recent ones hit the cache and started in about
+1 s. The two oldest missed, and the agent learned a size of 5,856 tokens.
