@@ -32,14 +32,17 @@ def _print_history(history: RequestHistory) -> None:
     def format_elapsed(wall_time: float | None) -> str:
         return f"+{wall_time - history.created_at:.3f} s" if wall_time else ""
 
+    parts = ", ".join(f"{name} {ms}" for name, ms in history.first_token_parts_ms.items())
     created_at = datetime.datetime.fromtimestamp(history.created_at, datetime.UTC)
     _admin.print_table(
         [
             ("Request", history.request_id),
             ("Tenant", history.tenant),
             ("Model", f"{history.model!r}, {history.mode}, deadline {history.deadline_ms} ms"),
+            ("Prompt", f"{history.prompt_tokens} tokens" if history.prompt_tokens else "unknown"),
             ("Accepted", created_at.isoformat(timespec="milliseconds")),
             ("Status", history.status + (f" at {history.owner}" if history.owner else "")),
+            ("First token", f"{history.first_token_ms} ms: {parts}" if parts else "not recorded"),
         ]
     )
     click.echo()

@@ -1,77 +1,183 @@
 """`hearthline status`."""
 
-import collections
+from dataclasses import dataclass
 
 import click
 
 from hearthline.cli import _admin
 from hearthline.cli._admin import AdminError, MetroClient
-from hearthline.router.admin.schema import Overview
-from hearthline.router.fleet.homes import HomeState
+from hearthline.router.admin.schema import (
+    PREVIOUS_RELEASE,
+    HomeTotals,
+    MetroView,
+    Overview,
+    RouterRemoval,
+    Traffic,
+)
+from hearthline.router.admin.summaries import sum_homes, summarize_fleet
 
-_COLUMNS = ("ROUTER", "STATE", "REQUESTS", "STREAMS", "ACCEPTED", "REFUSED", "MOVES", "ADMIN URL")
+_COLUMNS = (
+    *("ROUTER", "STATE", "REQUESTS", "STREAMS", "ACCEPTED", "REFUSED", "MOVES"),
+    *("ADMIN URL", "RELEASE"),
+)
+
+
+@dataclass(slots=True)
+class _MetroStatus:
+    view: MetroView
+    overviews: dict[str, Overview | None]
+    """By admin URL."""
 
 
 @click.command()
+@click.option(
+    "--forget",
+    "router_id",
+    metavar="ROUTER",
+    help="Stop expecting a router that crashed and will not return.",
+)
 @_admin.json_option
 @_admin.metro_options
-def command(metros: list[MetroClient], as_json: bool) -> None:
-    """Show each metro's homes, journal and routers. Exits 1 unless every router is ready."""
-    results = _admin.call_concurrently(
-        lambda target: target[0].call_router(target[1], "/overview", Overview),
-        [(metro, url) for metro in metros for url in metro.admin_urls],
-    )
-    overviews: dict[str, dict[str, Overview | None]] = {metro.name: {} for metro in metros}
-    problems = []
-    for (metro, url), result in results:
-        overviews[metro.name][url] = None if isinstance(result, AdminError) else result
-        if isinstance(result, AdminError):
-            problems.append(f"{metro.name}: {result.message}")
-        elif not result.readiness.is_ready:
-            problems.append(f"{metro.name}: {result.readiness.router_id} is not ready")
+def command(metros: list[MetroClient], router_id: str | None, as_json: bool) -> None:
+    """Show the fleet, and each metro's traffic, homes, journal and routers.
+
+    Exits 1 if a router is not ready, a journal replica does not vote, or a metro has no capacity.
+    """
+    if router_id:
+        _forget_router(metros, router_id)
+    statuses: list[_MetroStatus] = []
+    for _, status in _admin.call_concurrently(_fetch_status, metros):
+        assert isinstance(status, _MetroStatus)
+        statuses.append(status)
+    views = [status.view for status in statuses]
     if as_json:
-        _admin.print_json(overviews)
+        _admin.print_json({status.view.name: status.overviews for status in statuses})
     else:
-        for name, overviews_by_url in overviews.items():
-            _print_metro(name, overviews_by_url)
-    if problems:
+        for status in statuses:
+            _print_metro(status)
+        if len(views) > 1:
+            _print_fleet(views)
+    if problems := [f"{view.name}: {problem}" for view in views for problem in view.problems]:
         raise AdminError("\n".join(problems))
 
 
-def _print_metro(name: str, overviews_by_url: dict[str, Overview | None]) -> None:
-    click.echo(f"Metro {name}")
-    if overviews := [overview for overview in overviews_by_url.values() if overview]:
-        # A router that is cut off, or has just started, sees fewer homes than there are.
-        best = max(overviews, key=lambda o: (o.is_journal_available, o.readiness.node_count))
-        counts = collections.Counter(home.state for home in best.local_homes)
-        states = ", ".join(f"{counts[state]} {state}" for state in reversed(HomeState))
-        click.echo(f"Homes:   {states}\nJournal: {_describe_journal(best)}")
-    rows = [_build_row(url, overview) for url, overview in overviews_by_url.items()]
+def _forget_router(metros: list[MetroClient], router_id: str) -> None:
+    results = _admin.call_concurrently(
+        lambda metro: metro.call_any_router("/routers/forget", bool, RouterRemoval(router_id)),
+        metros,
+    )
+    if not any(result is True for _, result in results):
+        causes = [f"{m.name}: {e.message}" for m, e in results if isinstance(e, AdminError)]
+        raise AdminError("\n".join(causes) or f"no metro is missing a router {router_id!r}")
+
+
+def _fetch_status(metro: MetroClient) -> _MetroStatus:
+    """A failed call becomes one of the view's problems."""
+    results = _admin.call_concurrently(
+        lambda url: metro.call_router(url, "/overview", Overview), metro.admin_urls
+    )
+    overviews = {url: result for url, result in results if isinstance(result, Overview)}
+    problems = [result.message for _, result in results if isinstance(result, AdminError)]
+    problems += [
+        f"router {overview.readiness.router_id}: {_get_state(overview)}"
+        for overview in overviews.values()
+        if not overview.readiness.is_ready
+    ]
+    view = MetroView(metro.name, [])
+    if overviews:
+        url, best = max(overviews.items(), key=lambda item: _rank_overview(item[1]))
+        view.homes, view.journal = sum_homes(best.local_homes), best.journal
+        try:
+            if best.release:
+                view = metro.call_router(url, "/metro", MetroView)
+        except AdminError as error:
+            problems.append(error.message)
+    view.problems = list(dict.fromkeys(view.problems + problems))
+    return _MetroStatus(view, {url: overviews.get(url) for url in metro.admin_urls})
+
+
+def _rank_overview(overview: Overview) -> tuple[bool, bool, int]:
+    has_metro_view = bool(overview.release)
+    return has_metro_view, overview.is_journal_available, overview.readiness.node_count
+
+
+def _print_fleet(views: list[MetroView]) -> None:
+    fleet, healthy_count = summarize_fleet(views), sum(not view.problems for view in views)
+    title = f"Fleet: {healthy_count} of {len(views)} metros are healthy"
+    click.secho(title, fg="green" if healthy_count == len(views) else "red", bold=True)
+    _print_figures(fleet.homes, fleet.traffic)
+    if names := [view.name for view in views if not view.routers]:
+        click.echo(f"These totals lack {', '.join(names)}.")
+
+
+def _print_metro(status: _MetroStatus) -> None:
+    view = status.view
+    health, colour = ("UNHEALTHY", "red") if view.problems else ("healthy", "green")
+    click.secho(f"Metro {view.name}{' (entry)' * view.is_entry}: {health}", fg=colour, bold=True)
+    _print_figures(view.homes, view.traffic)
+    listed_ids = {each.readiness.router_id for each in status.overviews.values() if each}
+    if listed_ids:
+        click.echo(f"Journal: {_describe_journal(view)}")
+    rows = [_build_row(url, overview) for url, overview in status.overviews.items()]
+    rows += [
+        (router.router_id, router.state, "", "", "", "", "", "?", router.release)
+        for router in view.routers
+        if router.router_id not in listed_ids
+    ]
     _admin.print_table([_COLUMNS, *rows])
     click.echo()
 
 
-def _describe_journal(overview: Overview) -> str:
-    if not (overview.is_journal_available and (journal := overview.journal)):
-        return "unavailable"
+def _print_figures(homes: HomeTotals, traffic: Traffic | None) -> None:
+    if traffic:
+        click.echo(f"Traffic: {_describe_traffic(traffic)}")
+    if any(homes.states.values()):
+        # A home states its own release, which must not control the terminal.
+        releases = {f"on {ascii(name)[1:-1]}": count for name, count in homes.releases.items()}
+        for label, counts in (
+            ("Homes:", homes.states),
+            ("Slots:", homes.slots),
+            ("Agents:", releases),
+        ):
+            click.echo(f"{label:<9}" + ", ".join(f"{n} {name}" for name, n in counts.items()))
+
+
+def _describe_traffic(traffic: Traffic) -> str:
+    text = f"{traffic.accepted_per_s:.1f} requests/s accepted in the last minute"
+    if traffic.refused_share is not None:
+        text += f", {traffic.refused_share:.1%} refused"
+    if traffic.on_time_share is not None:
+        text += f", {traffic.on_time_share:.1%} on time, p99 {traffic.first_token_p99_ms:.0f} ms"
+    return text
+
+
+def _describe_journal(view: MetroView) -> str:
+    replicas = f", {view.voter_count} of {view.replica_count} replicas" * bool(view.replica_count)
+    if not (journal := view.journal):
+        return f"unavailable{replicas}"
     return (
         f"available, {journal.used_bytes / 2**20:.1f} of {journal.quota_bytes / 2**20:.0f} MiB, "
-        f"{journal.unexported_batch_count} usage batches to export"
+        f"{journal.unexported_batch_count} usage batches to export{replicas}"
     )
+
+
+def _get_state(overview: Overview) -> str:
+    if overview.readiness.is_ready:
+        return "ready"
+    return "draining" if overview.is_draining else "not ready"
 
 
 def _build_row(url: str, overview: Overview | None) -> tuple[object, ...]:
     if not overview:
-        return ("?", "no answer", "", "", "", "", "", url)
-    readiness = overview.readiness
-    state = "ready" if readiness.is_ready else "draining" if overview.is_draining else "not ready"
+        return ("?", "no answer", "", "", "", "", "", url, "")
     return (
-        readiness.router_id,
-        state,
-        readiness.request_count,
+        overview.readiness.router_id,
+        _get_state(overview),
+        overview.readiness.request_count,
         overview.stream_count,
         overview.accepted_count,
         sum(overview.refusals.values()),
         sum(overview.moves.values()),
         url,
+        overview.release or PREVIOUS_RELEASE,
     )

@@ -113,6 +113,21 @@ class Record(Stored, frozen=True):
     """For operators: the last `MAX_ABANDONED_ATTEMPTS`, oldest first."""
 
 
+class FirstTokenTiming(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """For operators: the parts of the time until the owner could relay the first token."""
+
+    socket_ms: int
+    """Before the router read the request."""
+    placement_ms: int
+    """Until the grant, with any forwarding and any earlier attempt that gave no token."""
+    network_ms: int
+    """The round-trip time of the home's link."""
+    home_ms: int
+    """The home's queue and the prefill."""
+    journal_ms: int
+    """How long the token waited for the request's commit."""
+
+
 class Outcome(Stored, frozen=True):
     """The final state of a request: a completion, or a failure if `failure` is set."""
 
@@ -135,6 +150,10 @@ class Outcome(Stored, frozen=True):
     """What the first delivery of the outcome adds to its bill. See `outcomes.py`."""
     history: bytes = b""
     """Opaque to the lifecycle: what the API needs to continue the conversation, up to 1 MiB."""
+    prompt_tokens: int = 0
+    """Only for a failure, which has no `usage`: the estimated size of the prompt."""
+    timing: FirstTokenTiming | None = None
+    """None if there was no token, or if another router had accepted the request."""
 
 
 class UsageRecord(Stored, frozen=True):

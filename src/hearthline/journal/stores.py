@@ -25,6 +25,10 @@ async def open_store(config: JournalConfig, router_id: str = "") -> Store:
     return EtcdStore(config.etcd_endpoints, ssl_context, config.quota_bytes, witness)
 
 
+def get_witness(store: Store) -> Witness:
+    """Return what is known of the store's replicas. SQLite has none."""
+    return store.witness if isinstance(store, EtcdStore) else Witness()
+
+
 def create_replica_collector(store: Store) -> WitnessCollector:
-    """Return the metrics of the store's replicas. SQLite has none, so its metrics are all 0."""
-    return WitnessCollector(store.witness if isinstance(store, EtcdStore) else Witness())
+    return WitnessCollector(get_witness(store))

@@ -8,7 +8,7 @@ from hearthline.node.interfaces import ChargedCalls
 from hearthline.node.jobs import Job
 from hearthline.node.scheduler import PrefillScheduler
 from hearthline.protocol import parameters
-from hearthline.protocol.messages import MAX_COUNT, GpuState
+from hearthline.protocol.messages import MAX_COUNT, GpuState, SlotLimit
 
 _MAX_FAILED_REQUESTS = 3
 _SUSPENSION_S = 2.0
@@ -56,7 +56,7 @@ class Gpu:
         self._inflow_tokens_per_s *= decay
         self._averaged_at, self._averaged_used_slots = now, used_slots
 
-    def build_state(self, allowed_slots: int, now: float) -> GpuState:
+    def build_state(self, allowed_slots: int, slot_limit: SlotLimit, now: float) -> GpuState:
         scheduler, (used_slots, flex_slots) = self.scheduler, self.count_slots()
         self.update_averages(used_slots, now)
         cache_tokens = self.cache.size_tokens
@@ -72,6 +72,7 @@ class Gpu:
             decode_slowdown=scheduler.decode_model.slowdown,
             flex_slots=flex_slots,
             cache_tokens=int(cache_tokens) if cache_tokens < MAX_COUNT else 0,
+            slot_limit=slot_limit,
         )
 
     def estimate_job(self, job: Job) -> None:

@@ -26,6 +26,7 @@ from hearthline.protocol.messages import (
     Priority,
     Pull,
     Reserve,
+    SlotLimit,
 )
 
 MIN_HOLD_S = 0.02
@@ -76,8 +77,10 @@ class SlotLedger:
         return self._compute_slot_limits((), now)
 
     def get_states(self, now: float) -> list[GpuState]:
-        allowed_slots = self.get_allowed_slots(now)
-        return [gpu.build_state(allowed_slots[gpu.index], now) for gpu in self.gpus]
+        return [
+            gpu.build_state(allowed_slots, self._classify_limit(gpu, allowed_slots, now), now)
+            for gpu, allowed_slots in zip(self.gpus, self.get_allowed_slots(now), strict=True)
+        ]
 
     def can_start_call(self, gpu: Gpu, now: float) -> bool:
         """Return whether one more engine call fits the GPU's slots and the newest lease."""
@@ -250,6 +253,20 @@ class SlotLedger:
             else 0
             for gpu in self.gpus
         ]
+
+    def _classify_limit(self, gpu: Gpu, allowed_slots: int, now: float) -> SlotLimit:
+        if allowed_slots >= gpu.config.slots:
+            return SlotLimit.NONE
+        if not self.is_accepting:
+            return SlotLimit.PAUSE
+        if not self._lease.is_in_force(now):
+            return SlotLimit.PANEL
+        # The watchdog may stop an engine that has no power, which is no failure of the engine.
+        budget_watts = self._lease.get_newest_watts(now)
+        spare_watts = compute_spare_watts(self._engines, [0] * len(self.gpus), budget_watts)
+        if compute_slot_limit(gpu.config, 0, spare_watts) and not gpu.is_available(now):
+            return SlotLimit.ENGINE
+        return SlotLimit.POWER
 
     def _try_enqueue(self, reservation: Reservation, now: float) -> bool:
         """A reservation that this displaces is declined by the next `pull_queued`."""

@@ -54,6 +54,17 @@ class GpuInfo(Fields, frozen=True):
     slots: _SlotCount
 
 
+class SlotLimit(enum.IntEnum):
+    """Why a GPU allows fewer slots than it has. Only for operators."""
+
+    NONE = 0
+    POWER = 1
+    PANEL = 2
+    """The lease has lapsed."""
+    ENGINE = 3
+    PAUSE = 4
+
+
 class GpuState(Fields, frozen=True):
     """A GPU's load when the message was sent."""
 
@@ -78,6 +89,7 @@ class GpuState(Fields, frozen=True):
     flex_slots: _SlotCount = 0
     cache_tokens: _Count = 0
     """The learned size of the engine's prefix cache, or 0 before the first eviction."""
+    slot_limit: SlotLimit = SlotLimit.NONE
 
 
 _GpuStates = Annotated[list[GpuState], msgspec.Meta(max_length=MAX_GPU_COUNT)]

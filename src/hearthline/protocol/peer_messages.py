@@ -64,6 +64,8 @@ class Invoke(Fields, frozen=True, tag=61):
 
     handle: int
     payload: bytes
+    is_admin: bool = False
+    """The payload is instead a query of the admin port, which may come from the same metro."""
 
 
 PeerMessage: TypeAlias = Call | Transfer | PullRegistry | Invoke | Relay | Reply | Abort

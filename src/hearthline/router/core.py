@@ -77,7 +77,7 @@ class Router:
         self.registry.add_listener(self._apply_registry)
         self._journal = RequestJournal(store, membership.journal_state, config.journal.retention_s)
         self.placer = create_placer(fleet, runtime, self.tenants.get_weight)
-        self._peers = Peers(network, runtime)
+        self.peers = Peers(network, runtime)
         rate_limits = RateLimits(self.tenants.get_rate_limit)
         self._counters = MetroCounters(fleet, self.placer.shares_by_model, rate_limits)
         commit_lag = CommitLag()
@@ -109,13 +109,13 @@ class Router:
             HedgeBudget(),
             Blame(fleet, admission),
             self.metrics,
-            functools.partial(transfer_request, runtime, membership, self._peers),
+            functools.partial(transfer_request, runtime, membership, self.peers),
         )
         dependencies.blame.completion_observers.append(self.auditor.sample_completion)
         self.requests = requests = RequestTable(config.metro, dependencies)
         self._recovery = recovery = Recovery(config.metro, dependencies, requests)
         self._resolver = Resolver(
-            config.metro, dependencies, requests, self._peers, recovery, config.journal.retention_s
+            config.metro, dependencies, requests, self.peers, recovery, config.journal.retention_s
         )
         # Twice the usual lifetime, for a flex request's wait and for a late expiry.
         key_lifetime_s = 2 * (REQUEST_TIMEOUT_S + config.journal.retention_s)
@@ -127,7 +127,7 @@ class Router:
             key_lifetime_s,
             config.forwarding_weights,
         )
-        self._metros = RemoteMetros(config.metro, runtime, self._peers, self.forwarding)
+        self._metros = RemoteMetros(config.metro, runtime, self.peers, self.forwarding)
         self.service = RouterService(
             config.metro,
             dependencies,
@@ -137,7 +137,7 @@ class Router:
             self.forwarding,
             self._metros,
         )
-        self._replication = RegistryReplication(self.registry, membership, self._peers, runtime)
+        self._replication = RegistryReplication(self.registry, membership, self.peers, runtime)
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
 
@@ -195,7 +195,7 @@ class Router:
 
     def accept_link(self, link: Link) -> LinkHandler:
         if link.peer.role is Role.ROUTER:
-            return self._peers.accept_link(
+            return self.peers.accept_link(
                 link,
                 self._resolver.answer_peer,
                 self._recovery.accept_transfer,
@@ -237,7 +237,7 @@ class Router:
         self.readiness.is_draining = self.readiness.is_stopping = True
         for loop in self._loops:
             loop.cancel()
-        self._peers.close_links("the router is stopping")
+        self.peers.close_links("the router is stopping")
         await self.membership.resign()
         await self.runtime.cancel_tasks()
         self.fleet.close_links("the router is stopping")
@@ -260,8 +260,8 @@ class Router:
             pinged_at = now
             self.fleet.handle_tick(now)
             self.placer.handle_tick()
-            send_counters(self._counters, self.membership, self._peers, now)
-            self._peers.handle_tick()
+            send_counters(self._counters, self.membership, self.peers, now)
+            self.peers.handle_tick()
             self.requests.handle_tick(now)
             self._recovery.handle_tick(now)
 

@@ -19,6 +19,7 @@ from hearthline.protocol.listener import Listener
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.admin.enrolment import create_enrolment_application
+from hearthline.router.admin.views import Views
 from hearthline.router.api.errors import is_safe_to_log
 from hearthline.router.api.server import ApiServer
 from hearthline.router.config import RouterConfig
@@ -54,13 +55,15 @@ async def serve_router(
             api_context = _create_api_context(config)
             api_server = await _serve_api(stack, router, api_context)
             network.trust.is_recorded = lambda home: router.registry.current.has_fingerprint(home)
-            await _serve_admin_ports(stack, router, network)
+            views = Views(router)
+            await _serve_admin_ports(stack, router, views, network)
             link_listener = network.listen(config.link_address, router.accept_link)
         except (OSError, ValueError) as error:
             raise ConfigError(f"router {config.router_id} cannot start: {error}") from error
         router.start(
             network.distribute_trust_list(),
             manage_garbage(router.requests.__len__),
+            views.run(),
         )
         stack.push_async_callback(router.stop)
         stack.callback(link_listener.close)
@@ -70,6 +73,7 @@ async def serve_router(
         )
         _logger.info("router started", extra={"router": config.router_id})
         await _wait_for_stop(router, api_server, stop_signals)
+        await views.announce_stop()
 
 
 async def _wait_for_stop(
@@ -140,9 +144,9 @@ async def _serve_api(
 
 
 async def _serve_admin_ports(
-    stack: contextlib.AsyncExitStack, router: Router, network: TlsNetwork
+    stack: contextlib.AsyncExitStack, router: Router, views: Views, network: TlsNetwork
 ) -> None:
-    config, application = router.config, create_admin_application(router, network.trust)
+    config, application = router.config, create_admin_application(router, views, network.trust)
     listener = await _serve_http(stack, application, config.admin_address)
     if config.admin_tls:
         network.secure_listener(listener, ssl.CERT_NONE)

@@ -1,8 +1,55 @@
 """The counters and histograms that the request lifecycle updates."""
 
-from prometheus_client import CollectorRegistry, Counter, Histogram
+import collections
+from collections.abc import Iterator
 
-_FIRST_TOKEN_BUCKETS_S = (0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 1.0, 1.5, 2.5, 5.0, 10.0)
+from prometheus_client import CollectorRegistry, Counter, Histogram, Metric
+from prometheus_client.core import CounterMetricFamily
+from prometheus_client.registry import Collector
+
+from hearthline.journal.records import UsageRecord
+from hearthline.protocol.errors import Failure
+
+MAX_TENANT_MODEL_PAIRS = 500
+OVERFLOW_LABEL = "(other)"
+
+FIRST_TOKEN_BUCKETS_S = (0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 1.0, 1.5, 2.5, 5.0, 10.0)
+
+
+class TenantCounts(Collector):
+    """Totals by tenant and model. Plain integers cost a request less than labelled counters."""
+
+    def __init__(self) -> None:
+        self._counts = collections.defaultdict[tuple[str, str], dict[str, int]](
+            lambda: collections.defaultdict(int)
+        )
+
+    def record_request(
+        self, tenant: str, model: str, result: str, usage: UsageRecord | None = None
+    ) -> None:
+        pair = tenant, model
+        if pair not in self._counts and len(self._counts) >= MAX_TENANT_MODEL_PAIRS:
+            pair = OVERFLOW_LABEL, OVERFLOW_LABEL
+        counts = self._counts[pair]
+        counts[result] += 1
+        if usage:
+            counts["prompt"] += usage.prompt_tokens
+            counts["completion"] += usage.completion_tokens
+
+    def collect(self) -> Iterator[Metric]:
+        for name, label, values in (
+            ("requests", "result", ("completed", "failed", "refused")),
+            ("tokens", "kind", ("prompt", "completion")),
+        ):
+            family = CounterMetricFamily(
+                f"hearthline_tenant_{name}",
+                f"The {name} of each tenant and model.",
+                labels=["tenant", "model", label],
+            )
+            for pair, counts in self._counts.items():
+                for value in counts.keys() & values:
+                    family.add_metric([*pair, value], counts[value])
+            yield family
 
 
 class Metrics:
@@ -32,10 +79,51 @@ class Metrics:
         self.first_token = Histogram(
             "hearthline_first_token_seconds",
             "Time from a streaming request's arrival to its first token at the router.",
-            buckets=_FIRST_TOKEN_BUCKETS_S,
+            buckets=FIRST_TOKEN_BUCKETS_S,
             registry=registry,
         )
+        self.late_first_tokens = Counter(
+            "hearthline_late_first_tokens",
+            "First tokens of streams that came after their request's deadline.",
+            registry=registry,
+        )
+        self.capacity_refusals = Counter(
+            "hearthline_capacity_refusals",
+            "Busy replies and 503s that this router decided. Another metro may then accept.",
+            registry=registry,
+        )
+        self.client_refusals = Counter(
+            "hearthline_client_refusals",
+            "Busy replies and 503s that this router's clients got, from any metro.",
+            registry=registry,
+        )
+        self.unauthorized = Counter(
+            "hearthline_unauthorized", "Replies with the status 401.", ["port"], registry=registry
+        )
+        self.tenants = TenantCounts()
+        registry.register(self.tenants)
         self.completions = self.outcomes.labels("completed")
         # Prometheus sees no increase in a series that first appears with the value 1.
         for status in ("no_capacity", "attempts_exhausted"):
             self.outcomes.labels(status)
+        for port in ("api", "admin"):
+            self.unauthorized.labels(port)
+
+    def record_refusal(self, failure: Failure, tenant: str = "") -> None:
+        """Count a refusal that this router decided. Its model is unchecked, so it is no label."""
+        self.refusals.labels(failure.code).inc()
+        if _is_capacity_refusal(failure):
+            self.capacity_refusals.inc()
+        if tenant:
+            self.tenants.record_request(tenant, "", "refused")
+
+    def record_reply(self, failure: Failure) -> None:
+        """Count a refusal that this router sends to a client."""
+        if _is_capacity_refusal(failure):
+            self.client_refusals.inc()
+        elif failure.status == 401:
+            self.unauthorized.labels("api").inc()
+
+
+def _is_capacity_refusal(failure: Failure) -> bool:
+    return failure.status == 503 or failure.code == "fleet_busy"

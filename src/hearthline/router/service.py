@@ -95,11 +95,13 @@ class RouterService:
             return None
         if is_keyed and self._lookup_budget.take_reading_budget(byte_count):
             return None  # It may repeat an accepted request, which only its body can show.
-        self._metrics.refusals.labels(failure.code).inc()
+        self._metrics.record_refusal(failure, tenant)
+        self._metrics.record_reply(failure)
         return failure
 
     def count_refusal(self, failure: Failure) -> None:
-        self._metrics.refusals.labels(failure.code).inc()
+        self._metrics.record_refusal(failure)
+        self._metrics.record_reply(failure)
 
     def get_rate_limit_headers(self, tenant: str) -> dict[str, str]:
         return self._admission.get_rate_limit_headers(tenant, self._runtime.get_time())
@@ -108,11 +110,16 @@ class RouterService:
         self.submitted_at = submission.received_at
         if self.forwarder.is_active or submission.idempotency_key is not None:
             return self.forwarder.submit(submission)
-        return self.submit_locally(submission)
+        return self.submit_locally(submission, is_only_try=True)
 
     async def submit_locally(
-        self, submission: Submission, conditions: Sequence[tuple[bytes, int]] = ()
+        self,
+        submission: Submission,
+        conditions: Sequence[tuple[bytes, int]] = (),
+        *,
+        is_only_try: bool = False,
     ) -> RequestHandle:
+        """Without `is_only_try`, a forwarder decides which reply the client gets."""
         self.submitted_at, key = submission.received_at, submission.idempotency_key
         idempotency_hash = b"" if key is None else hash_idempotency_key(submission.tenant, key)
         request = self._requests.submit_request(submission, idempotency_hash, conditions)
@@ -141,7 +148,9 @@ class RouterService:
                 lookup.cancel()
         if isinstance(found, IdempotencyClaim):
             return await self.open_repeat(submission, found)
-        raise self._create_refusal(self._delay_retry(found))
+        if is_only_try:
+            self._metrics.record_reply(found)
+        raise self._create_refusal(self._delay_retry(found), submission.tenant)
 
     def _delay_retry(self, failure: Failure) -> Failure:
         """While no home answers, the SDKs' two quick retries would both fall into the outage."""
@@ -155,10 +164,10 @@ class RouterService:
 
     async def open_repeat(self, submission: Submission, claim: IdempotencyClaim) -> RequestHandle:
         if claim.body_hash != submission.body_hash:
-            raise self._create_refusal(failures.KEY_REUSED)
+            raise self._create_refusal(failures.KEY_REUSED, submission.tenant)
         state = await self.describe(submission.tenant, claim.request_id)
         if isinstance(state, Outcome) and was_refused(state):
-            raise self._create_refusal(failures.KEY_RELEASED)
+            raise self._create_refusal(failures.KEY_RELEASED, submission.tenant)
         return _Handle(self, state.info if isinstance(state, Outcome) else state, state, None)
 
     async def describe(
@@ -193,8 +202,8 @@ class RouterService:
     async def delete(self, tenant: str, request_id: str) -> None:
         await self._resolver.resolve_query(Query(Operation.DELETE, tenant, request_id))
 
-    def _create_refusal(self, failure: Failure) -> RequestError:
-        self.count_refusal(failure)
+    def _create_refusal(self, failure: Failure, tenant: str) -> RequestError:
+        self._metrics.record_refusal(failure, tenant)
         return failures.create_client_error(failure, self._runtime.add_jitter)
 
     async def resolve_outcome(

@@ -12,17 +12,19 @@ from prometheus_client.aiohttp import make_aiohttp_handler
 from hearthline.journal.registry import Change, RegistryError
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.usage_export import CursorDeletedError, CursorMismatchError
+from hearthline.protocol.request_ids import parse_metro
 from hearthline.protocol.trust import TrustStore
 from hearthline.router.admin.access import TOKEN_KEY, check_change_scope, create_access_middleware
-from hearthline.router.admin.history import read_history
-from hearthline.router.admin.monitor import Monitor
-from hearthline.router.admin.schema import ForwardingState
+from hearthline.router.admin.schema import ForwardingState, RouterRemoval
 from hearthline.router.admin.usage_routes import list_usage_routes
+from hearthline.router.admin.views import Views
 from hearthline.router.audit.collector import AuditCollector
+from hearthline.router.cluster.peers import PeerUnavailableError
 from hearthline.router.core import Router
 
 _MAX_BODY_BYTES = 512 << 10
 """The largest change is a model with its canaries."""
+_MAX_SEARCH_LENGTH = 200
 _DASHBOARD_FILES = {
     "/": ("dashboard.html", "text/html"),
     "/dashboard.css": ("dashboard.css", "text/css"),
@@ -38,21 +40,28 @@ _RESPONSE_HEADERS = {
 _logger = logging.getLogger(__name__)
 
 
-def create_admin_application(router: Router, trust: TrustStore) -> web.Application:
+def create_admin_application(router: Router, views: Views, trust: TrustStore) -> web.Application:
     check_access = create_access_middleware(lambda: router.config, _PUBLIC_PATHS)
     application = web.Application(
         middlewares=[check_access, convert_errors], client_max_size=_MAX_BODY_BYTES
     )
-    application.on_response_prepare.append(_add_response_headers)
-    application.add_routes(_Endpoints(router, trust).list_routes())
+
+    async def prepare_response(request: web.Request, response: web.StreamResponse) -> None:
+        response.headers.update(_RESPONSE_HEADERS)
+        if response.status == web.HTTPUnauthorized.status_code:
+            router.metrics.unauthorized.labels("admin").inc()
+
+    application.on_response_prepare.append(prepare_response)
+    application.add_routes(_Endpoints(router, views, trust).list_routes())
     return application
 
 
 class _Endpoints:
-    def __init__(self, router: Router, trust: TrustStore) -> None:
+    def __init__(self, router: Router, views: Views, trust: TrustStore) -> None:
         self._router = router
         self._store = router.store
-        self._monitor = Monitor(router)
+        self._views = views
+        self._monitor = views.monitor
         registry = router.metrics.registry
         registry.register(self._monitor)
         registry.register(AuditCollector(router.auditor))
@@ -66,6 +75,10 @@ class _Endpoints:
             web.get("/status", self._get_readiness),
             web.get("/metrics", self._get_metrics),
             web.get("/overview", self._get_overview),
+            web.get("/metro", self._get_metro),
+            web.get("/fleet", self._get_fleet),
+            web.get("/homes", self._search_homes),
+            web.post("/routers/forget", self._forget_router),
             web.get("/models", self._get_models),
             web.get("/quarantines", self._get_quarantines),
             web.get("/authority", self._get_authority),
@@ -87,6 +100,31 @@ class _Endpoints:
     async def _get_overview(self, request: web.Request) -> web.Response:
         await self._monitor.sample_journal()
         return _create_response(self._monitor.describe_router())
+
+    async def _get_metro(self, request: web.Request) -> web.Response:
+        return _create_response(await self._views.describe_metro(has_history=False))
+
+    async def _get_fleet(self, request: web.Request) -> web.Response:
+        return _create_response(await self._views.describe_fleet(self._parse_metro(request)))
+
+    async def _search_homes(self, request: web.Request) -> web.Response:
+        text, metro = request.query.get("search", ""), self._parse_metro(request)
+        if len(text) > _MAX_SEARCH_LENGTH:
+            raise web.HTTPBadRequest(text=f"`search` exceeds {_MAX_SEARCH_LENGTH} characters")
+        return _create_response(await self._views.search_homes(text, metro))
+
+    def _parse_metro(self, request: web.Request) -> str:
+        if (metro := request.query.get("metro", "")) not in ("", *self._views.list_metros()):
+            raise web.HTTPNotFound(text=f"this router knows no metro {metro!r}")
+        return metro
+
+    async def _forget_router(self, request: web.Request) -> web.Response:
+        router_id = msgspec.json.decode(await request.read(), type=RouterRemoval).router_id
+        if is_removed := await self._views.forget_router(router_id):
+            _logger.info(
+                "router forgotten", extra={"router": router_id} | _describe_caller(request)
+            )
+        return _create_response(is_removed)
 
     async def _get_models(self, request: web.Request) -> web.Response:
         await self._router.registry.refresh()
@@ -126,10 +164,19 @@ class _Endpoints:
         return _create_response(None)
 
     async def _get_history(self, request: web.Request) -> web.Response:
-        if history := await read_history(self._store, request.match_info["request_id"]):
-            return _create_response(history)
+        request_id = request.match_info["request_id"]
+        metro = parse_metro(request_id) or ""
+        if metro not in self._views.list_metros():
+            metro = self._router.config.metro
+        try:
+            if history := await self._views.find_request(metro, request_id):
+                return _create_response(history)
+        except PeerUnavailableError:
+            raise web.HTTPServiceUnavailable(
+                text=f"the routers or the journal of {metro} do not answer"
+            ) from None
         raise web.HTTPNotFound(
-            text=f"the journal of {self._router.config.metro} has no such request; "
+            text=f"the journal of {metro} has no such request; "
             f"outcomes expire after {self._router.config.journal.retention_s:g} s"
         )
 
@@ -149,10 +196,6 @@ def _create_file_handler(name: str, content_type: str) -> Handler:
         return web.Response(body=content, content_type=content_type, charset="utf-8")
 
     return send_file
-
-
-async def _add_response_headers(request: web.Request, response: web.StreamResponse) -> None:
-    response.headers.update(_RESPONSE_HEADERS)
 
 
 @web.middleware

@@ -1,5 +1,7 @@
 """One request's history, read from the journal so that any router of its metro can give it."""
 
+import msgspec
+
 from hearthline.journal import keys, packs
 from hearthline.journal.records import Outcome, Record, RequestInfo, Work, decode_value
 from hearthline.journal.store import Store, Transaction
@@ -17,12 +19,18 @@ async def read_history(store: Store, request_id: str) -> RequestHistory | None:
             outcome.info, outcome, outcome.failure.code if outcome.failure else status
         )
         history.finished_at = outcome.finished_at
+        usage = msgspec.json.decode(outcome.usage or b"{}")
+        history.prompt_tokens = usage.get("prompt_tokens", outcome.prompt_tokens or None)
+        if outcome.timing:
+            parts = msgspec.structs.asdict(outcome.timing)
+            history.first_token_ms = sum(parts.values())
+            history.first_token_parts_ms = {k.removesuffix("_ms"): ms for k, ms in parts.items()}
         return history
     if not (entries and entries[0].key.startswith(keys.RECORD)):
         return None
     record, work = decode_value(entries[0].value, Record), decode_value(entries[1].value, Work)
     history = _build_history(work.info, record, "running" if record.node_id else "moving")
-    history.owner = record.owner
+    history.owner, history.prompt_tokens = record.owner, work.prompt.token_count
     return history
 
 

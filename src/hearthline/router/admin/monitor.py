@@ -1,9 +1,8 @@
 """A router's state for operators. It is computed on demand, so requests do not pay for it."""
 
 import asyncio
-import collections
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from prometheus_client import Counter, Histogram, Metric
 from prometheus_client.core import GaugeMetricFamily
@@ -13,12 +12,34 @@ from hearthline.journal.corruption import count_corrupt_values
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.usage_export import read_usage_backlog
 from hearthline.protocol.authority import read_certificate
-from hearthline.router.admin.schema import Home, JournalUsage, Overview, Readiness
+from hearthline.protocol.messages import SlotLimit
+from hearthline.router.admin.schema import (
+    PREVIOUS_RELEASE,
+    Home,
+    JournalUsage,
+    Overview,
+    Readiness,
+)
+from hearthline.router.admin.summaries import sum_homes
 from hearthline.router.core import Router
 from hearthline.router.fleet.homes import HomeState
+from hearthline.router.fleet.node_link import NodeLink
+from hearthline.runtime import get_release
 
 _JOURNAL_SAMPLE_MAX_AGE_S = 2.0
 """`/metrics` needs no token, so its callers must not be able to load the journal."""
+_REASON_BY_LIMIT = {
+    SlotLimit.NONE: "not reported",
+    SlotLimit.POWER: "power cut",
+    SlotLimit.PANEL: "panel does not answer",
+    SlotLimit.ENGINE: "engine is down",
+    SlotLimit.PAUSE: "paused",
+}
+_TRAFFIC_METRICS = (
+    *((name, "_total") for name in ("accepted", "outcomes", "refusals", "moves", "unauthorized")),
+    *((name, "_total") for name in ("capacity_refusals", "client_refusals", "late_first_tokens")),
+    ("first_token", "_bucket"),
+)
 
 
 class Monitor(Collector):
@@ -27,6 +48,9 @@ class Monitor(Collector):
         self._journal_usage: JournalUsage | None = None
         self._sampled_at = -math.inf
         self._sample_lock = asyncio.Lock()
+        self._releases: dict[str, str] = {}
+        """By home. It is kept after the link closes."""
+        router.fleet.node_listeners.append(self._record_release)
         directories = {
             "link": router.config.credentials_directory,
             "journal": router.config.journal.credentials_directory,
@@ -37,12 +61,12 @@ class Monitor(Collector):
             if directory
         }
 
-    async def sample_journal(self) -> None:
+    async def sample_journal(self) -> JournalUsage | None:
         """Refresh the journal's figures for `describe_router` and `collect`."""
         store, runtime = self._router.store, self._router.runtime
         async with self._sample_lock:
             if runtime.get_time() - self._sampled_at < _JOURNAL_SAMPLE_MAX_AGE_S:
-                return
+                return self._journal_usage
             try:
                 status, backlog = await store.get_status(), await read_usage_backlog(store)
             except StoreUnavailableError:
@@ -56,6 +80,7 @@ class Monitor(Collector):
                     now - (backlog.oldest_finished_at or now),
                 )
             self._sampled_at = runtime.get_time()
+            return self._journal_usage
 
     def describe_readiness(self) -> Readiness:
         router = self._router
@@ -79,10 +104,10 @@ class Monitor(Collector):
         router, metrics = self._router, self._router.metrics
         return Overview(
             self.describe_readiness(),
-            router.readiness.is_draining,
+            router.readiness.is_withdrawn,
             router.membership.is_journal_available,
             self._journal_usage,
-            [self._describe_home(node_id) for node_id in sorted(self._router.homes.metros)],
+            self.list_homes(includes_neighbours=True),
             sorted(self._router.homes.revoked_ids),
             self._router.requests.count_streams(),
             sum(_read_counts(metrics.accepted, "_total").values()),
@@ -90,20 +115,68 @@ class Monitor(Collector):
             _read_counts(metrics.refusals, "_total"),
             _read_counts(metrics.moves, "_total"),
             _read_counts(metrics.first_token, "_bucket"),
+            get_release(),
         )
+
+    @property
+    def is_entry(self) -> bool:
+        """Whether the forwarding table gives this metro no requests, so that it needs no homes."""
+        routing, metro = self._router.forwarding.routing, self._router.config.metro
+        if routing is None:
+            return False
+        return not routing.weights.get(metro) and metro not in routing.tenant_metros.values()
+
+    def count_usable_slots(self) -> int:
+        fleet = self._router.fleet
+        return sum(
+            gpu.state.allowed_slots
+            for node_id, node in fleet.nodes.items()
+            if not node.health.is_unresponsive and node_id not in fleet.withholding_reasons
+            for gpu in node.gpus
+            if not gpu.is_withheld
+        )
+
+    def list_homes(self, *, includes_neighbours: bool = False) -> list[Home]:
+        """Return each unrevoked home that is enrolled, has a token or has had a link."""
+        router = self._router
+        registry, now = router.registry.current, router.runtime.get_wall_time()
+        tokens = registry.tokens.values()
+        known_ids = {
+            node_id
+            for node_id, metro in router.homes.metros.items()
+            if includes_neighbours or metro == router.config.metro
+        }.union(registry.homes, (token.node_id for token in tokens if token.public_key))
+        invited_ids = {token.node_id for token in tokens if token.expires_at > now}
+        return [
+            self._describe_home(node_id)
+            if node_id in known_ids
+            else Home(node_id, router.config.metro, HomeState.PENDING.value)
+            for node_id in sorted((known_ids | invited_ids) - registry.revoked_homes)
+        ]
+
+    def read_totals(self) -> dict[str, float]:
+        """Return the counters from which `traffic.py` derives rates, as `NAME` or `NAME:LABEL`."""
+        metrics = self._router.metrics
+        return {
+            f"{name}:{label}" if label else name: count
+            for name, suffix in _TRAFFIC_METRICS
+            for label, count in _read_counts(getattr(metrics, name), suffix).items()
+            if count
+        }
 
     def collect(self) -> Iterator[Metric]:
         overview = self.describe_router()
-        homes = overview.local_homes
-        counts = collections.Counter(home.state for home in homes)
-        by_state = {state.value: float(counts[state]) for state in HomeState}
-        yield _build_gauge("homes", "Homes of this metro, by state.", "state", by_state)
-        by_kind = {
-            "installed": float(sum(home.slots for home in homes)),
-            "allowed": float(sum(home.allowed_slots for home in homes)),
-            "used": float(sum(home.used_slots for home in homes)),
-        }
-        yield _build_gauge("slots", "Slots of this metro's linked homes.", "kind", by_kind)
+        totals = sum_homes(overview.local_homes)
+        yield _build_gauge("homes", "Homes of this metro, by state.", "state", totals.states)
+        yield _build_gauge("slots", "Slots of this metro's linked homes.", "kind", totals.slots)
+        yield _build_gauge("home_releases", "Homes, by release.", "release", totals.releases)
+        yield _build_gauge("build_info", "This router's release.", "release", {get_release(): 1})
+        yield GaugeMetricFamily(
+            "hearthline_usable_slots",
+            "Allowed slots of the homes that can get work, with those of neighbours.",
+            self.count_usable_slots(),
+        )
+        yield GaugeMetricFamily("hearthline_entry", "1 if the metro only forwards.", self.is_entry)
         yield _build_gauge(
             "credential_expiry_timestamp_seconds",
             "When a certificate that this process has loaded expires.",
@@ -134,15 +207,27 @@ class Monitor(Collector):
             self._router.runtime.get_wall_time(),
         )
 
+    def _record_release(self, node: NodeLink) -> None:
+        self._releases[node.node_id] = (node.hello and node.hello.release) or PREVIOUS_RELEASE
+
     def _describe_home(self, node_id: str) -> Home:
-        homes = self._router.homes
-        home = Home(node_id, homes.metros[node_id], homes.classify_home(node_id).value)
-        if home.state != HomeState.GONE:
-            node = self._router.fleet.nodes[node_id]
-            home.slots = sum(gpu.info.slots for gpu in node.gpus)
-            home.allowed_slots = sum(gpu.state.allowed_slots for gpu in node.gpus)
-            home.used_slots = sum(gpu.state.used_slots for gpu in node.gpus)
-            home.rtt_ms = round(1000 * node.health.rtt_s, 1)
+        router = self._router
+        metro = router.homes.metros.get(node_id, router.config.metro)
+        state, node = router.homes.classify_home(node_id), router.fleet.nodes.get(node_id)
+        home = Home(node_id, metro, state.value, release=self._releases.get(node_id, ""))
+        if not node or state is HomeState.GONE:
+            home.reason = "link does not answer" if node else "no link"
+            return home
+        for gpu in node.gpus:
+            home.slots += gpu.info.slots
+            home.allowed_slots += gpu.state.allowed_slots
+            home.used_slots += gpu.state.used_slots
+        home.rtt_ms = round(1000 * node.health.rtt_s, 1)
+        if quarantine := router.registry.current.quarantined_homes.get(node_id):
+            home.reason = quarantine.reason
+        elif home.allowed_slots < home.slots:
+            limits = {g.state.slot_limit for g in node.gpus if g.state.allowed_slots < g.info.slots}
+            home.reason = ", ".join(_REASON_BY_LIMIT[limit] for limit in sorted(limits))
         return home
 
 
@@ -161,7 +246,7 @@ def _list_scalars(overview: Overview) -> Iterator[tuple[str, str, float]]:
         yield "usage_unexported_age_seconds", "Age of the oldest of those batches.", age_s
 
 
-def _build_gauge(name: str, description: str, label: str, values: dict[str, float]) -> Metric:
+def _build_gauge(name: str, description: str, label: str, values: Mapping[str, float]) -> Metric:
     gauge = GaugeMetricFamily(f"hearthline_{name}", description, labels=[label])
     for label_value, value in values.items():
         gauge.add_metric([label_value], value)

@@ -8,6 +8,9 @@ from hearthline.journal.records import AbandonedAttempt, UsageRecord
 from hearthline.journal.routing import ForwardingTable
 
 MAX_USAGE_PAGE_RECORDS = 30_000
+MAX_LISTED_HOMES = 50
+PREVIOUS_RELEASE = "0.6.0"
+"""Its routers and agents do not report their release."""
 
 UsageCursor = Annotated[int, msgspec.Meta(ge=0, lt=10**16)]
 
@@ -33,6 +36,24 @@ class Home(msgspec.Struct):
     allowed_slots: int = 0
     used_slots: int = 0
     rtt_ms: float | None = None
+    reason: str = ""
+    """Why it is gone, quarantined or capped."""
+    release: str = ""
+    """Empty if it has not linked since this router started."""
+
+
+class HomePage(msgspec.Struct):
+    homes: list[Home]
+    """At most `MAX_LISTED_HOMES`, with those that need attention first."""
+    match_count: int
+    unreachable_metros: list[str] = []
+
+
+class HomeTotals(msgspec.Struct):
+    states: dict[str, int] = {}
+    releases: dict[str, int] = {}
+    slots: dict[str, int] = {}
+    """`installed`, `allowed` and `used`."""
 
 
 class JournalUsage(msgspec.Struct):
@@ -59,10 +80,69 @@ class Overview(msgspec.Struct):
     moves: dict[str, int]
     first_token_buckets: dict[str, int]
     """Cumulative counts, by upper bound in seconds."""
+    release: str = ""
+    """Empty from `PREVIOUS_RELEASE`."""
 
     @property
     def local_homes(self) -> list[Home]:
         return [home for home in self.homes if home.metro == self.readiness.metro]
+
+
+class Traffic(msgspec.Struct):
+    """The requests of one interval. None is a figure without samples."""
+
+    accepted_per_s: float
+    refused_per_s: float
+    """Busy replies and 503s."""
+    moved_per_s: float
+    unauthorized_per_s: float
+    refused_share: float | None
+    on_time_share: float | None
+    """Of the streams' first tokens, those that met their request's deadline."""
+    first_token_p50_ms: float | None
+    first_token_p99_ms: float | None
+
+
+class RouterView(msgspec.Struct):
+    router_id: str
+    state: str
+    """`ready`, `draining`, `not ready`, `no answer`, or `unknown` for `PREVIOUS_RELEASE`."""
+    release: str = ""
+    stream_count: int | None = None
+
+
+class MetroView(msgspec.Struct):
+    """It has no `routers`, and no figures, if none of them answered."""
+
+    name: str
+    problems: list[str]
+    routers: list[RouterView] = []
+    is_entry: bool = False
+    homes: HomeTotals = msgspec.field(default_factory=HomeTotals)
+    journal: JournalUsage | None = None
+    replica_count: int = 0
+    voter_count: int = 0
+    traffic: Traffic | None = None
+    """Of the last minute."""
+    rates: dict[str, float] = {}
+    """Events per second in the last minute, by counter. Unlike `traffic`, they can be added."""
+    history: list[dict[str, float] | None] = []
+    """The `rates` of each interval, newest first. Empty unless it was asked for."""
+
+
+class FleetView(msgspec.Struct):
+    """`metros` has every metro. The other fields cover the selected metro, or else all."""
+
+    metros: list[MetroView]
+    homes: HomeTotals
+    traffic: Traffic | None
+    rates: dict[str, float]
+    history: list[Traffic | None]
+    history_interval_s: float
+
+
+class RouterRemoval(msgspec.Struct, forbid_unknown_fields=True):
+    router_id: str
 
 
 class UsagePage(msgspec.Struct):
@@ -96,6 +176,11 @@ class RequestHistory(msgspec.Struct):
     abandoned_attempts: list[AbandonedAttempt]
     owner: str | None = None
     finished_at: float | None = None
+    prompt_tokens: int | None = None
+    """The engine's count for a completion, and otherwise the router's estimate."""
+    first_token_ms: int | None = None
+    first_token_parts_ms: dict[str, int] = {}
+    """The fields of `FirstTokenTiming`, which add up to `first_token_ms`."""
 
 
 class ForwardingState(msgspec.Struct, frozen=True):

@@ -81,7 +81,8 @@ class _CallerLink:
     ) -> Reply:
         self._last_handle = handle = self._last_handle + 1
         reply = asyncio.get_running_loop().create_future()
-        call = self._calls[handle] = _PendingCall(cursor, sink, reply, type(message) is Invoke)
+        is_urgent = type(message) is Invoke and not message.is_admin
+        call = self._calls[handle] = _PendingCall(cursor, sink, reply, is_urgent)
         self.link.send(msgspec.structs.replace(message, handle=handle))
         try:
             return await call.reply
@@ -158,7 +159,9 @@ class _CalleeLink:
         record_counts: CountsHandler,
         answer_pull: PullHandler,
         answer_invoke: InvokeHandler,
+        answer_admin: InvokeHandler | None,
     ) -> None:
+        self._answer_admin = answer_admin
         self._answer_invoke = answer_invoke
         self._answer_pull = answer_pull
         self.link = link
@@ -211,7 +214,8 @@ class _CalleeLink:
     async def _serve_invoke(self, invoke: Invoke) -> None:
         answer: bytes | None = None
         try:
-            answer = await self._answer_invoke(invoke.payload)
+            if handler := self._answer_admin if invoke.is_admin else self._answer_invoke:
+                answer = await handler(invoke.payload)
         finally:
             if self._tasks.pop(invoke.handle, None):
                 self.link.send(Reply(invoke.handle, answer, None))
@@ -239,6 +243,7 @@ class Peers:
 
     def __init__(self, network: Network, runtime: Runtime) -> None:
         self.answer_pull: PullHandler = lambda digests: None
+        self.answer_admin: InvokeHandler | None = None
         self._network = network
         self._runtime = runtime
         self._callers: dict[str, _CallerLink] = {}
@@ -263,6 +268,7 @@ class Peers:
             record_counts,
             self.answer_pull,
             answer_invoke,
+            self.answer_admin,
         )
         self._links.append(callee)
         return callee
@@ -277,13 +283,13 @@ class Peers:
                 return msgspec.msgpack.decode(reply.answer, type=Answer)
         raise PeerUnavailableError
 
-    async def invoke(self, address: str, payload: bytes) -> bytes:
+    async def invoke(self, address: str, payload: bytes, *, is_admin: bool = False) -> bytes:
         """Return the answer to an `Invoke`. Raises `PeerUnavailableError` after a short silence."""
         caller = await self._open_negotiated_caller(address)
         if (
             caller
             and caller.link.version >= 2
-            and (answer := (await caller.call(Invoke(0, payload))).answer)
+            and (answer := (await caller.call(Invoke(0, payload, is_admin))).answer)
         ):
             return answer
         raise PeerUnavailableError

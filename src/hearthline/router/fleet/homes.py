@@ -13,8 +13,10 @@ _logger = logging.getLogger(__name__)
 class HomeState(enum.StrEnum):
     """The first state that applies, in this order."""
 
+    PENDING = "pending"
+    """It has a valid enrolment token, which it has not used."""
     GONE = "gone"
-    """It had a link since this router started, and now has none that answers."""
+    """It is enrolled or has had a link, and now has none that answers."""
     QUARANTINED = "quarantined"
     """It failed an audit."""
     DRAINED = "drained"

@@ -6,7 +6,15 @@ that we broke. The `usage` of a reply always has the counts of the usage record.
 
 import msgspec
 
-from hearthline.journal.records import Mode, Outcome, Prompt, Record, UsageRecord, Work
+from hearthline.journal.records import (
+    FirstTokenTiming,
+    Mode,
+    Outcome,
+    Prompt,
+    Record,
+    UsageRecord,
+    Work,
+)
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import TokenCounts, encode_usage
 from hearthline.router import failures
@@ -62,6 +70,7 @@ def settle_request(
     *,
     has_reader: bool,
     has_known_client: bool,
+    timing: FirstTokenTiming | None = None,
 ) -> Settlement:
     """Without `has_known_client`, a dead owner may have refused the request or cut its stream."""
     info, abandoned = work.info, record.abandoned_attempts
@@ -82,7 +91,14 @@ def settle_request(
                 is_estimated=True,
                 gpu_ms=progress.gpu_ms * token_count // progress.token_count,
             )
-        return Settlement(Outcome(*common, failure=failure, abandoned_attempts=abandoned), usage)
+        outcome = Outcome(
+            *common,
+            failure=failure,
+            abandoned_attempts=abandoned,
+            prompt_tokens=work.prompt.token_count,
+            timing=timing,
+        )
+        return Settlement(outcome, usage)
     counts = _correct_counts(result.counts, work.prompt, progress)
     is_estimated = counts is not result.counts
     usage = UsageRecord(
@@ -101,6 +117,7 @@ def settle_request(
         encode_usage(counts),
         abandoned_attempts=abandoned,
         history=work.history,
+        timing=timing,
     )
     if has_reader or is_ordered:
         return Settlement(outcome, usage)

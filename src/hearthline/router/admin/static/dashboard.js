@@ -1,26 +1,47 @@
-// Polls /overview and derives rates from its totals. Data reaches the page only as text nodes and
-// attribute values, never as markup.
+// Polls /fleet and renders it. Data reaches the page only as text nodes and attribute values, never
+// as markup.
 
-const POLL_INTERVAL_MS = 1000;
-const FETCH_TIMEOUT_MS = 5000;
-const CHART_WINDOW_S = 120;
-const FIGURE_WINDOW_S = 60;
-const SMOOTHING_WINDOW_S = 5;
-const HOME_STATES = ["idle", "busy", "capped", "gray", "gone", "drained", "quarantined"];
-const PLOT = { left: 40, right: 432, top: 8, bottom: 148 };
+const POLL_INTERVAL_MS = 1500;
+const FETCH_TIMEOUT_MS = 4500;
+const MAX_AGE_MS = POLL_INTERVAL_MS + FETCH_TIMEOUT_MS;
+const SEARCH_DELAY_MS = 200;
+const PLOT = { left: 44, top: 8, bottom: 148 };
 const NO_VALUE = "–";
 
-let samples = [];
+let updatedAt = 0;
 
 const getElement = (id) => document.getElementById(id);
+const main = document.querySelector("main");
 const setText = (id, text) => (getElement(id).textContent = text);
-const sumValues = (values) => Object.values(values).reduce((sum, value) => sum + value, 0);
+const getMetro = () => new URLSearchParams(location.search).get("metro") ?? "";
 const formatNumber = (value, digitCount = 0) =>
   Number.isFinite(value)
     ? value.toLocaleString("en", { maximumFractionDigits: digitCount })
     : NO_VALUE;
 const formatShare = (share) =>
   Number.isFinite(share) ? `${formatNumber(100 * share, 2)}%` : NO_VALUE;
+const formatCounts = (counts, separator) =>
+  Object.entries(counts)
+    .filter(([, count]) => count)
+    .map(([name, count]) => `${formatNumber(count)}${separator}${name}`)
+    .join(", ") || "none";
+
+class ResponseError extends Error {}
+
+async function fetchJson(path, parameters = {}) {
+  const token = sessionStorage.getItem("token");
+  const response = await fetch(`${path}?${new URLSearchParams(parameters)}`, {
+    headers: { Authorization: `Bearer ${token}` },
+    signal: AbortSignal.timeout(FETCH_TIMEOUT_MS),
+  });
+  if (response.status === 401 && token === sessionStorage.getItem("token")) {
+    sessionStorage.removeItem("token");
+    setText("sign-in-error", "This router does not accept that token.");
+    refreshPage();
+  }
+  if (!response.ok) throw new ResponseError(await response.text());
+  return response.json();
+}
 
 function createElement(tag, attributes, ...children) {
   const element = ["line", "path", "text"].includes(tag)
@@ -31,187 +52,253 @@ function createElement(tag, attributes, ...children) {
   return element;
 }
 
-function recordSample(overview, homes) {
-  const timeS = performance.now() / 1000;
-  const hasRestarted = overview.accepted_count < (samples.at(-1)?.accepted ?? 0);
-  samples = samples.filter((sample) => !hasRestarted && timeS - sample.timeS <= CHART_WINDOW_S);
-  const countHomes = (state) => homes.filter((home) => home.state === state).length;
-  samples.push({
-    timeS,
-    accepted: overview.accepted_count,
-    refused: sumValues(overview.refusals),
-    moved: sumValues(overview.moves),
-    buckets: overview.first_token_buckets,
-    ...Object.fromEntries(HOME_STATES.map((state) => [state, countHomes(state)])),
+const createRow = (cells, className = "") =>
+  createElement("tr", { class: className }, ...cells.map((cell) => createElement("td", {}, cell)));
+
+// Keeps each unchanged child, so that a selection of its text survives a poll.
+function updateChildren(id, children) {
+  const parent = getElement(id);
+  while (parent.children.length > children.length) parent.lastChild.remove();
+  children.forEach((child, index) => {
+    const current = parent.children[index];
+    if (!current) parent.append(child);
+    else if (!current.isEqualNode(child)) current.replaceWith(child);
   });
 }
 
-// Returns the rates and latencies of the windowS seconds that end at the sample `last`.
-function summarizeWindow(last, windowS) {
-  const first = samples.find((sample) => last.timeS - sample.timeS <= windowS);
-  const computeRate = (key) => (last[key] - first[key]) / (last.timeS - first.timeS);
-  const buckets = Object.keys(last.buckets).map((bound) => ({
-    boundMs: bound === "+Inf" ? Infinity : 1000 * Number(bound),
-    count: last.buckets[bound] - first.buckets[bound],
-  }));
-  return {
-    ...last,
-    accepted: computeRate("accepted"),
-    refused: computeRate("refused"),
-    moved: computeRate("moved"),
-    p50: estimateQuantile(buckets, 0.5),
-    p99: estimateQuantile(buckets, 0.99),
-    onTimeShare: buckets.find((bucket) => bucket.boundMs === 800).count / buckets.at(-1).count,
-  };
-}
-
-// Interpolates inside a bucket, as Prometheus's histogram_quantile does.
-function estimateQuantile(buckets, quantile) {
-  const rank = quantile * buckets.at(-1).count;
-  const index = buckets.findIndex((bucket) => bucket.count >= rank);
-  const [lower, upper] = [buckets[index - 1] ?? { boundMs: 0, count: 0 }, buckets[index]];
-  if (upper.boundMs === Infinity) return lower.boundMs;
-  const share = (rank - lower.count) / (upper.count - lower.count);
-  return lower.boundMs + share * (upper.boundMs - lower.boundMs);
-}
-
-function renderChart(name, points, keys) {
-  const values = points.flatMap((point) => keys.map((key) => point[key])).filter(Number.isFinite);
+function renderChart(name, fleet, keysByLabel) {
+  const points = fleet.history;
+  const series = Object.entries(keysByLabel);
+  const values = points.flatMap((point) => series.map(([, key]) => point?.[key] ?? 0));
   const quarter = Math.max(4, ...values) / 4;
   const magnitude = 10 ** Math.floor(Math.log10(quarter));
   const step = magnitude * [1, 2, 3, 5, 10].find((factor) => factor * magnitude >= quarter);
-  const getX = (ageS) => PLOT.right - ((PLOT.right - PLOT.left) * ageS) / CHART_WINDOW_S;
+  const right = getElement(`${name}-chart`).clientWidth - 8;
+  const sampledS = fleet.history_interval_s * points.findLastIndex(Boolean);
+  const windowS = Math.max(1, Math.ceil(sampledS / 120)) * 120;
+  const getX = (ageS) => right - ((right - PLOT.left) * ageS) / windowS;
   const getY = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / (4 * step);
   const createLabel = (x, y, text) => createElement("text", { x, y, "text-anchor": "end" }, text);
   const grid = [0, 1, 2, 3, 4].flatMap((index) => {
-    const y = getY(index * step);
-    const line = createElement("line", { x1: PLOT.left, x2: PLOT.right, y1: y, y2: y });
-    return [line, createLabel(PLOT.left - 6, y + 4, formatNumber(index * step))];
+    const [y, ageS] = [getY(index * step), (index * windowS) / 4];
+    return [
+      createElement("line", { x1: PLOT.left, x2: right, y1: y, y2: y }),
+      createLabel(PLOT.left - 6, y + 4, formatNumber(index * step)),
+      createLabel(getX(ageS) + 6, PLOT.bottom + 18, ageS ? `−${ageS / 60} min` : "now"),
+    ];
   });
-  const times = [90, 60, 30, 0].map((ageS) =>
-    createLabel(getX(ageS) + 6, PLOT.bottom + 18, ageS ? `−${ageS} s` : "now"),
-  );
-  const paths = keys.map((key) => {
+  const paths = series.map(([label, key]) => {
     const commands = points.map((point, index) => {
-      if (!Number.isFinite(point[key])) return "";
-      const command = Number.isFinite(points[index - 1]?.[key]) ? "L" : "M";
-      return `${command}${getX(points.at(-1).timeS - point.timeS)} ${getY(point[key])}`;
+      if (!Number.isFinite(point?.[key])) return "";
+      const position = `${getX(index * fleet.history_interval_s)} ${getY(point[key])}`;
+      return Number.isFinite(points[index - 1]?.[key]) ? `L${position}` : `M${position}h0`;
     });
-    return createElement("path", { class: key, d: commands.join("") });
+    return createElement("path", { class: label, d: commands.join("") });
   });
-  getElement(`${name}-chart`).replaceChildren(...grid, ...times, ...paths);
-  const legend = keys.map((key) => createElement("li", { class: key }, key));
-  getElement(`${name}-legend`).replaceChildren(...legend);
+  updateChildren(`${name}-chart`, [...grid, ...paths]);
+  const legend = series.map(([label]) => createElement("li", { class: label }, label));
+  updateChildren(`${name}-legend`, legend);
 }
 
-function renderTable(id, rows) {
-  const createRow = (cells) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
-  getElement(id).replaceChildren(...(rows.length ? rows : [["none", ""]]).map(createRow));
-}
-
-function renderHomes(homes) {
-  const container = getElement("homes");
-  // Cells are updated in place, because replacing one closes its tooltip.
-  while (container.children.length > homes.length) container.lastChild.remove();
-  homes.forEach((home, index) => {
-    const cell = container.children[index] ?? container.appendChild(createElement("span", {}));
-    const load = `${home.used_slots} of ${home.allowed_slots} allowed slots, ${home.rtt_ms} ms`;
-    cell.className = home.state;
-    cell.title = `${home.node_id}: ${home.state}${home.rtt_ms === null ? "" : `, ${load}`}`;
+function createMetroPanel(metro) {
+  const { traffic, journal, homes } = metro;
+  const rows = metro.routers.map(({ router_id, state, release, stream_count }) => {
+    const parts = [state, stream_count === null ? "" : `${stream_count} streams`, release];
+    const className = ["ready", "unknown"].includes(state) ? "" : "failed";
+    return createRow([router_id, parts.filter(Boolean).join(", ")], className);
   });
-  const createItem = (state) =>
-    createElement("li", { class: state }, `${samples.at(-1)[state]} ${state}`);
-  getElement("states").replaceChildren(...HOME_STATES.map(createItem));
-  const countSlots = (key) => formatNumber(sumValues(homes.map((home) => home[key])));
-  setText("homes-title", `${homes.length} homes`);
-  setText(
-    "slots",
-    `Slots: ${countSlots("used_slots")} in use, ${countSlots("allowed_slots")} allowed by ` +
-      `power leases, ${countSlots("slots")} installed`,
+  if (traffic) {
+    const size = journal && `${formatShare(journal.used_bytes / journal.quota_bytes)} full`;
+    const voters = metro.replica_count && `${metro.voter_count} of ${metro.replica_count} replicas`;
+    const hasFailed = !journal || metro.voter_count < metro.replica_count;
+    const text = [size ?? "unavailable", voters].filter(Boolean).join(", ");
+    rows.unshift(createRow(["Journal", text], hasFailed ? "failed" : ""));
+  } else {
+    rows.push(createRow(["Routers", "no answer"], "failed"));
+  }
+  if (traffic && (!metro.is_entry || Object.values(homes.states).some(Boolean))) {
+    const rate = formatNumber(traffic.accepted_per_s, 1);
+    rows.unshift(
+      createRow(["Requests", `${rate}/s, ${formatShare(traffic.refused_share ?? 0)} refused`]),
+      createRow(["Homes", formatCounts(homes.states, " ")]),
+      createRow(["Agents", formatCounts(homes.releases, " on ")]),
+    );
+  }
+  const link = createElement("a", { href: `?metro=${encodeURIComponent(metro.name)}` }, metro.name);
+  return createElement(
+    "div",
+    { class: `panel metro ${metro.problems.length ? "gone" : "busy"}` },
+    createElement("h2", {}, link, metro.is_entry ? " (entry)" : ""),
+    createElement("table", {}, ...rows),
   );
 }
 
-function renderTables(overview) {
-  for (const key of ["outcomes", "refusals", "moves"]) {
-    const counts = Object.entries(overview[key]).filter(([, count]) => count > 0);
-    counts.sort((left, right) => right[1] - left[1]);
-    renderTable(key, counts.map(([name, count]) => [name, formatNumber(count)]));
-  }
-  const journal = overview.journal ?? {};
-  const formatMebibytes = (byteCount) => formatNumber(byteCount / 2 ** 20);
-  renderTable("journal", [
-    ["State", overview.is_journal_available ? "available" : "unavailable"],
-    ["Routers with a session", formatNumber(overview.readiness.router_count)],
-    ["Size, MiB", `${formatMebibytes(journal.used_bytes)} of ${formatMebibytes(journal.quota_bytes)}`],
-    ["Oldest unexported usage, s", formatNumber(journal.unexported_age_s)],
-  ]);
+function renderHomeTotals({ states, slots }) {
+  const counts = Object.entries(states).filter(([, count]) => count);
+  const createItem = ([state, count]) =>
+    createElement("li", { class: state }, `${formatNumber(count)} ${state}`);
+  const createSegment = ([state, count]) => {
+    const segment = createElement("span", { class: state });
+    segment.style.flexGrow = count;
+    return segment;
+  };
+  updateChildren("states", counts.map(createItem));
+  updateChildren("state-bar", counts.map(createSegment));
+  const homeCount = counts.reduce((sum, [, count]) => sum + count, 0);
+  setText("homes-title", `Homes: ${formatNumber(homeCount)}`);
+  setText("slots", formatNumber(slots.used));
+  setText("slot-limits", `${formatNumber(slots.allowed)} of ${formatNumber(slots.installed)} allowed`);
 }
 
-function renderHealth(text) {
+function renderHealth(text, problems) {
   setText("health", text);
-  getElement("health").classList.toggle("ready", text === "Ready");
+  document.title = `${text} · Hearthline`;
+  getElement("health").classList.toggle("ready", text === "Healthy");
+  getElement("problems").hidden = !problems.length;
+  updateChildren("problems", problems.map((problem) => createElement("li", {}, problem)));
 }
 
-function renderOverview(overview) {
-  const { readiness } = overview;
-  const homes = overview.homes.filter((home) => home.metro === readiness.metro);
-  recordSample(overview, homes);
-  setText("identity", `Metro ${readiness.metro} · router ${readiness.router_id}`);
-  if (overview.is_draining) renderHealth("Draining");
-  else if (!overview.is_journal_available) renderHealth("Journal unavailable");
-  else renderHealth(readiness.is_ready ? "Ready" : "Not ready");
-  const minute = summarizeWindow(samples.at(-1), FIGURE_WINDOW_S);
-  setText("accepted", formatNumber(minute.accepted, 1));
-  setText("on-time", formatShare(minute.onTimeShare));
-  setText("latency", `${formatNumber(minute.p50)} / ${formatNumber(minute.p99)}`);
-  setText("refused", formatShare(minute.refused / (minute.refused + minute.accepted)));
-  setText("streams", formatNumber(overview.stream_count));
-  setText("requests", `${formatNumber(readiness.request_count)} unfinished requests`);
-  const points = samples.map((sample) => summarizeWindow(sample, SMOOTHING_WINDOW_S));
-  renderChart("latency", points, ["p50", "p99"]);
-  renderChart("rate", points, ["accepted", "refused", "moved"]);
-  renderChart("home", points, ["capped", "gray", "gone"]);
-  renderHomes(homes);
-  renderTables(overview);
-}
-
-async function refreshPage() {
-  const main = document.querySelector("main");
-  const token = sessionStorage.getItem("token");
-  getElement("sign-in").hidden = Boolean(token);
-  if (!token) {
-    main.hidden = true;
-    renderHealth("Signed out");
-    return;
+function renderFleet(fleet) {
+  const { metros, traffic } = fleet;
+  updatedAt = Date.now();
+  main.hidden = getElement("scope").hidden = false;
+  const problems = metros.flatMap(({ name, problems }) => problems.map((p) => `${name}: ${p}`));
+  renderHealth(problems.length ? "Unhealthy" : "Healthy", problems);
+  const options = metros.map(({ name }) => new Option(name, name));
+  updateChildren("scope", [new Option("Fleet", ""), ...options]);
+  getElement("scope").value = getMetro();
+  setText("accepted", formatNumber(traffic?.accepted_per_s, 1));
+  setText("refused", formatShare(traffic?.refused_share));
+  setText("on-time", formatShare(traffic?.on_time_share));
+  const latencies = [traffic?.first_token_p50_ms, traffic?.first_token_p99_ms];
+  setText("latency", latencies.map((latencyMs) => formatNumber(latencyMs)).join(" / "));
+  setText("unauthorized", formatNumber(traffic?.unauthorized_per_s, 2));
+  const selected = metros.filter(({ name }) => ["", name].includes(getMetro()));
+  selected.sort((left, right) => right.problems.length - left.problems.length);
+  updateChildren("metros", selected.map(createMetroPanel));
+  renderChart("rate", fleet, {
+    moved: "moved_per_s",
+    refused: "refused_per_s",
+    accepted: "accepted_per_s",
+  });
+  renderChart("latency", fleet, { p50: "first_token_p50_ms", p99: "first_token_p99_ms" });
+  renderHomeTotals(fleet.homes);
+  for (const id of ["outcomes", "refusals", "moves"]) {
+    const rows = Object.entries(fleet.rates)
+      .filter(([name]) => name.startsWith(`${id}:`))
+      .sort((left, right) => right[1] - left[1])
+      .map(([name, rate]) => createRow([name.slice(id.length + 1), formatNumber(rate, 2)]));
+    updateChildren(id, rows.length ? rows : [createRow([traffic ? "none" : NO_VALUE, ""])]);
   }
-  try {
-    const response = await fetch("overview", {
-      headers: { Authorization: `Bearer ${token}` },
-      signal: AbortSignal.timeout(FETCH_TIMEOUT_MS),
-    });
-    if (response.status === 401) {
-      sessionStorage.removeItem("token");
-      setText("sign-in-error", "This router does not accept that token.");
-      return;
+}
+
+function hideFigures(cause) {
+  main.hidden = true;
+  const since = updatedAt ? ` since ${new Date(updatedAt).toLocaleTimeString()}` : "";
+  renderHealth("No data", [`No figures${since}: ${cause}.`]);
+}
+
+function renderResults(note, rows = [], className = "") {
+  setText("result-note", note);
+  getElement("results").className = className;
+  updateChildren("results", rows);
+}
+
+function renderHomes(page) {
+  const rows = page.homes.map((home) => {
+    const isLinked = home.rtt_ms !== null;
+    const slots = `${home.used_slots} used, ${home.allowed_slots} of ${home.slots} allowed`;
+    const link = isLinked ? [slots, `${formatNumber(home.rtt_ms)} ms`] : ["", ""];
+    const cells = [home.node_id, home.state, home.reason, home.metro, home.release, ...link];
+    return createRow(cells, home.state);
+  });
+  const missing = page.unreachable_metros.join(", ");
+  const note = `${rows.length} of ${formatNumber(page.match_count)} matching homes`;
+  renderResults(missing ? `${note}. No answer from ${missing}` : note, rows, "homes");
+}
+
+function renderRequest(request) {
+  const parts = Object.entries(request.first_token_parts_ms).map((part) => part.join(" "));
+  const rows = [
+    ["Status", request.status],
+    ["Tenant", request.tenant],
+    ["Model", `${request.model}, ${request.mode}, deadline ${request.deadline_ms} ms`],
+    ["Prompt", `${formatNumber(request.prompt_tokens)} tokens`],
+    ["Accepted", new Date(1000 * request.created_at).toISOString()],
+    ["First token", parts.length ? `${request.first_token_ms} ms: ${parts.join(", ")}` : "not recorded"],
+    ...request.abandoned_attempts.map((lost) => [
+      `Attempt ${lost.attempt}`,
+      `${lost.node_id ?? NO_VALUE}, abandoned: ${lost.cause}`,
+    ]),
+    [`Attempt ${request.attempt}`, request.node_id ?? NO_VALUE],
+  ];
+  renderResults(request.request_id, rows.map((cells) => createRow(cells)));
+}
+
+// Returns a function that polls after delayMs, and discards the results of earlier polls.
+function createPoller(fetchResult, renderResult, renderError) {
+  let timer;
+  let generation = 0;
+  async function runPoll() {
+    if (!sessionStorage.getItem("token") || document.hidden) return;
+    const [ownGeneration, startedAt] = [generation, Date.now()];
+    try {
+      const result = await fetchResult();
+      const isFresh = Date.now() - startedAt < MAX_AGE_MS; // The device may have slept.
+      if (ownGeneration === generation && isFresh) renderResult(result);
+    } catch (error) {
+      console.warn(error);
+      const cause = error instanceof ResponseError ? error.message : "this router is unreachable";
+      if (ownGeneration === generation) renderError(cause);
     }
-    renderOverview(await response.json());
-    main.hidden = false;
-    main.classList.remove("stale");
-  } catch (error) {
-    console.warn(error);
-    renderHealth("Router unreachable");
-    main.classList.add("stale");
+    if (ownGeneration === generation) schedulePoll(POLL_INTERVAL_MS);
   }
+  function schedulePoll(delayMs) {
+    generation += 1;
+    clearTimeout(timer);
+    timer = setTimeout(runPoll, delayMs);
+  }
+  return schedulePoll;
 }
 
-// A fragment is never sent to the server, and this keeps it out of the address bar.
-function storeFragmentToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token) {
-    sessionStorage.setItem("token", token);
-    history.replaceState(null, "", location.pathname);
+const scheduleFleetPoll = createPoller(
+  () => fetchJson("fleet", { metro: getMetro() }),
+  renderFleet,
+  hideFigures,
+);
+const scheduleSearchPoll = createPoller(
+  () => {
+    const search = getElement("search").value.trim();
+    return search.startsWith("req_")
+      ? fetchJson(`requests/${encodeURIComponent(search)}`)
+      : fetchJson("homes", { search, metro: getMetro() });
+  },
+  (result) => (result.homes ? renderHomes(result) : renderRequest(result)),
+  renderResults,
+);
+
+function expireFigures() {
+  if (main.hidden || Date.now() - updatedAt <= MAX_AGE_MS) return;
+  hideFigures("waiting for an answer");
+  renderResults("");
+}
+
+function refreshPage() {
+  // A fragment is never sent to the server, and this keeps it out of the address bar.
+  const fragmentToken = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (fragmentToken) {
+    sessionStorage.setItem("token", fragmentToken);
+    history.replaceState(null, "", location.pathname + location.search);
   }
+  const isSignedIn = Boolean(sessionStorage.getItem("token"));
+  getElement("sign-in").hidden = isSignedIn;
+  if (!isSignedIn) {
+    main.hidden = getElement("scope").hidden = true;
+    renderHealth("Signed out", []);
+  }
+  expireFigures();
+  scheduleFleetPoll(0);
+  scheduleSearchPoll(0);
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {
@@ -219,10 +306,13 @@ getElement("sign-in").addEventListener("submit", (event) => {
   sessionStorage.setItem("token", getElement("token").value.trim());
   setText("sign-in-error", "");
   event.target.reset();
+  refreshPage();
 });
-addEventListener("hashchange", storeFragmentToken);
-storeFragmentToken();
-for (;;) {
-  await refreshPage();
-  await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-}
+getElement("scope").addEventListener("change", ({ target }) => {
+  location.search = new URLSearchParams({ metro: target.value });
+});
+getElement("search").addEventListener("input", () => scheduleSearchPoll(SEARCH_DELAY_MS));
+addEventListener("hashchange", refreshPage);
+document.addEventListener("visibilitychange", refreshPage);
+setInterval(expireFigures, 500);
+refreshPage();

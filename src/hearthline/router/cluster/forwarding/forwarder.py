@@ -124,6 +124,7 @@ class Forwarder:
         # A busy reply promises that nothing ran, and a silent router may have started the request.
         if unavailability and failure.status in _REFUSAL_STATUSES:
             failure = unavailability
+        self._metrics.record_reply(failure)
         raise failures.create_client_error(failure, self._runtime.add_jitter)
 
     def _select_target(

@@ -1,0 +1,127 @@
+"""Combines routers into a metro, and metros into the fleet. `problems` make a view red."""
+
+import collections
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from hearthline.router.admin.roster import RosterEntry
+from hearthline.router.admin.schema import (
+    MAX_LISTED_HOMES,
+    FleetView,
+    Home,
+    HomeTotals,
+    JournalUsage,
+    MetroView,
+    RouterView,
+)
+from hearthline.router.admin.traffic import INTERVAL_S, Counts, sum_counts, summarize_rates
+from hearthline.router.fleet.homes import HomeState
+
+_MAX_RELEASES = 10
+"""A home states its own release, so only the most common ones become labels."""
+_STATE_RANKS = {state.value: rank for rank, state in enumerate(HomeState)}
+del _STATE_RANKS[HomeState.PENDING]  # A batch of new tokens must not hide the failed homes.
+
+
+class RouterReport(msgspec.Struct):
+    """What a router tells the others of its metro."""
+
+    view: RouterView
+    instance_id: str
+    uptime_s: float
+    totals: Counts
+    roster: dict[str, RosterEntry]
+    homes: HomeTotals
+    usable_slots: int
+    is_journal_available: bool
+    replica_count: int
+    voter_count: int
+
+
+def sum_homes(homes: Sequence[Home]) -> HomeTotals:
+    counts = collections.Counter(home.state for home in homes)
+    return HomeTotals(
+        {state.value: counts[state] for state in reversed(HomeState)},
+        dict(collections.Counter(h.release for h in homes if h.release).most_common(_MAX_RELEASES)),
+        {
+            "installed": sum(home.slots for home in homes),
+            "allowed": sum(home.allowed_slots for home in homes),
+            "used": sum(home.used_slots for home in homes),
+        },
+    )
+
+
+def select_home_reporter(reports: Iterable[RouterReport]) -> RouterReport:
+    """A router that is cut off, or has just started, sees fewer homes than there are."""
+    return max(reports, key=lambda r: (r.homes.slots["installed"], r.is_journal_available))
+
+
+def select_listed_homes(homes: Iterable[Home]) -> list[Home]:
+    def rank_home(home: Home) -> tuple[int, str]:
+        # Busy and idle alternate too quickly to order a list.
+        state = HomeState.IDLE if home.state == HomeState.BUSY else home.state
+        return _STATE_RANKS.get(state, len(HomeState)), home.node_id
+
+    return sorted(homes, key=rank_home)[:MAX_LISTED_HOMES]
+
+
+def summarize_metro(
+    name: str,
+    reports: Sequence[RouterReport],
+    silent_routers: Sequence[RouterView],
+    journal: JournalUsage | None,
+    rates: Counts,
+    *,
+    is_entry: bool,
+) -> MetroView:
+    view = MetroView(
+        name,
+        [],
+        sorted((*(r.view for r in reports), *silent_routers), key=lambda each: each.router_id),
+        is_entry,
+        select_home_reporter(reports).homes,
+        journal,
+        max(report.replica_count for report in reports),
+        max(report.voter_count for report in reports),
+        summarize_rates(rates, is_fleet=False),
+        rates,
+    )
+    return replace(view, problems=list(_list_problems(view, reports)))
+
+
+def _list_problems(view: MetroView, reports: Sequence[RouterReport]) -> Iterator[str]:
+    if not view.is_entry and not any(report.usable_slots for report in reports):
+        yield "no capacity: no home of this metro or of a neighbour can take work"
+    if not any(report.is_journal_available for report in reports):
+        yield "the journal is unavailable"
+    if view.voter_count < view.replica_count:
+        yield f"only {view.voter_count} of {view.replica_count} journal replicas vote"
+    for router in view.routers:
+        if router.state not in ("ready", "unknown"):
+            yield f"router {router.router_id}: {router.state}"
+
+
+def summarize_fleet(metros: Sequence[MetroView], selected_name: str = "") -> FleetView:
+    selected = [metro for metro in metros if metro.routers and selected_name in ("", metro.name)]
+    rates, is_fleet = sum_counts(metro.rates for metro in selected), not selected_name
+    history = [
+        summarize_rates(sum_counts(filter(None, samples)), is_fleet=is_fleet)
+        if None not in samples
+        else None
+        for samples in itertools.zip_longest(*(metro.history for metro in selected))
+    ]
+    return FleetView(
+        [replace(metro, history=[]) for metro in metros],
+        HomeTotals(
+            sum_counts(metro.homes.states for metro in selected),
+            sum_counts(metro.homes.releases for metro in selected),
+            sum_counts(metro.homes.slots for metro in selected),
+        ),
+        summarize_rates(rates, is_fleet=is_fleet) if selected else None,
+        rates,
+        history,
+        INTERVAL_S,
+    )

@@ -1,0 +1,288 @@
+"""Lets any router describe the whole fleet, by queries over the links between routers.
+
+A router asks one router of each metro, which asks every router of its own. Only the history of
+rates comes from earlier polls, so no other figure is older than the call.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable
+from typing import TypeAlias, TypeVar
+
+import msgspec
+
+from hearthline.journal.store import StoreUnavailableError
+from hearthline.journal.stores import get_witness
+from hearthline.journal.witness.messages import Phase
+from hearthline.router.admin import summaries
+from hearthline.router.admin.history import read_history
+from hearthline.router.admin.monitor import Monitor
+from hearthline.router.admin.roster import Roster, RosterEntry
+from hearthline.router.admin.schema import (
+    PREVIOUS_RELEASE,
+    FleetView,
+    Home,
+    HomePage,
+    MetroView,
+    RequestHistory,
+    RouterView,
+)
+from hearthline.router.admin.summaries import RouterReport
+from hearthline.router.admin.traffic import INTERVAL_S, TrafficHistory
+from hearthline.router.cluster.peers import PeerUnavailableError
+from hearthline.router.core import Router
+from hearthline.runtime import get_release
+
+_ROUTER_TIMEOUT_S = 1.5
+_METRO_TIMEOUT_S = 3.5
+_HEDGE_DELAY_S = 0.3
+"""After this time without an answer, the next router of a metro is asked too."""
+_STOP_TIMEOUT_S = 0.3
+_MEMBER_CHECK_INTERVAL_S = 0.5
+
+_T = TypeVar("_T")
+
+
+class _GetRouter(msgspec.Struct, tag=True):
+    metro: str
+    router_id: str
+    roster: dict[str, RosterEntry]
+    has_homes: bool
+    """Without it, the answer's cost does not grow with the number of homes."""
+
+
+class _GetMetro(msgspec.Struct, tag=True):
+    metro: str
+    has_history: bool
+
+
+class _FindHomes(msgspec.Struct, tag=True):
+    metro: str
+    text: str
+    may_delegate: bool = True
+
+
+class _FindRequest(msgspec.Struct, tag=True):
+    metro: str
+    request_id: str
+
+
+_Query: TypeAlias = _GetRouter | _GetMetro | _FindHomes | _FindRequest
+
+
+class Views:
+    def __init__(self, router: Router) -> None:
+        config = router.config
+        self.monitor = Monitor(router)
+        self._router = router
+        self._metro, self._router_id = config.metro, config.router_id
+        self._get_time = router.runtime.get_time
+        self._started_at = self._get_time()
+        self._instance_id = router.runtime.generate_secret(8).hex()
+        self._witness = get_witness(router.store)
+        address = config.advertised_link_address or config.link_address
+        self._roster = Roster(config.router_id, address)
+        self._history = TrafficHistory(self._started_at)
+        self._home_reporter_id = config.router_id
+        router.peers.answer_admin = self._answer_peer
+
+    async def run(self) -> None:
+        """Poll this metro's routers once in each interval, and when its sessions change."""
+        polled_state: object = None
+        while True:
+            state = self._get_time() // INTERVAL_S, list(self._router.membership.members)
+            if state != polled_state:
+                polled_state = state
+                await self._poll_routers(has_homes=False)
+            await asyncio.sleep(_MEMBER_CHECK_INTERVAL_S)
+
+    async def announce_stop(self) -> None:
+        """Tell the other routers that this one's absence will be no failure."""
+        self._roster.remove_router(self._router_id)
+        await _try_call(self._poll_routers(has_homes=False), _STOP_TIMEOUT_S)
+
+    async def forget_router(self, router_id: str) -> bool:
+        """Stop expecting a router, and return whether it was known. A running one returns."""
+        if router_id not in self._roster.entries or router_id == self._router_id:
+            return False
+        self._roster.remove_router(router_id)
+        await self._poll_routers(has_homes=False)
+        return True
+
+    def list_metros(self) -> list[str]:
+        return sorted({self._metro, *(metro.name for metro in self._router.config.metros)})
+
+    async def describe_fleet(self, selected_name: str) -> FleetView:
+        async def fetch_metro(name: str) -> MetroView:
+            query = _GetMetro(name, has_history=selected_name in ("", name))
+            view = await _try_call(self._ask_metro(query, MetroView))
+            return view or MetroView(name, ["no router answers"])
+
+        metros = await asyncio.gather(*map(fetch_metro, self.list_metros()))
+        return summaries.summarize_fleet(metros, selected_name)
+
+    async def describe_metro(self, *, has_history: bool) -> MetroView:
+        (reports, silent_routers), journal = await asyncio.gather(
+            self._poll_routers(has_homes=True),
+            _try_call(self.monitor.sample_journal(), _ROUTER_TIMEOUT_S),
+        )
+        self._home_reporter_id = summaries.select_home_reporter(reports).view.router_id
+        rates = self._history.compute_recent_rates(self._get_time())
+        view = summaries.summarize_metro(
+            self._metro, reports, silent_routers, journal, rates, is_entry=self.monitor.is_entry
+        )
+        view.history = self._history.list_rates(self._get_time()) if has_history else []
+        return view
+
+    async def search_homes(self, text: str, metro: str) -> HomePage:
+        names = [metro] if metro else self.list_metros()
+        calls = (_try_call(self._ask_metro(_FindHomes(name, text), HomePage)) for name in names)
+        pages = await asyncio.gather(*calls)
+        return HomePage(
+            summaries.select_listed_homes(home for page in pages if page for home in page.homes),
+            sum(page.match_count for page in pages if page),
+            [name for name, page in zip(names, pages, strict=True) if not page],
+        )
+
+    async def find_request(self, metro: str, request_id: str) -> RequestHistory | None:
+        """Raises `PeerUnavailableError`, or for this router's metro `StoreUnavailableError`."""
+        histories = await self._ask_metro(_FindRequest(metro, request_id), list[RequestHistory])
+        return histories[0] if histories else None
+
+    async def _poll_routers(
+        self, *, has_homes: bool
+    ) -> tuple[list[RouterReport], list[RouterView]]:
+        """Return the reports of this metro's routers, and the routers that gave none."""
+        members = list(self._router.membership.members.values())
+        old_ids = {member.router_id for member in members if member.format_version < 2}
+        old_ids.discard(self._router_id)
+        addresses = self._roster.resolve_addresses(m for m in members if m.format_version >= 2)
+
+        async def poll_router(router_id: str) -> RouterReport | None:
+            report: RouterReport | None
+            if router_id == self._router_id:
+                report = self._build_report(has_homes=has_homes)
+            else:
+                query = _GetRouter(self._metro, router_id, self._roster.entries, has_homes)
+                call = self._ask_router(addresses[router_id], query, RouterReport)
+                report = await _try_call(call, _ROUTER_TIMEOUT_S)
+            if report:
+                self._roster.merge_entries(report.roster)
+                self._history.record_totals(
+                    router_id, report.instance_id, report.uptime_s, report.totals, self._get_time()
+                )
+            return report
+
+        router_ids = list(dict.fromkeys((self._router_id, *addresses)))
+        reports = list(filter(None, await asyncio.gather(*map(poll_router, router_ids))))
+        removed_ids = {k for k, entry in self._roster.entries.items() if entry.is_removed}
+        answering_ids = {report.view.router_id for report in reports}
+        return reports, [
+            RouterView(router_id, "unknown", PREVIOUS_RELEASE)
+            if router_id in old_ids
+            else RouterView(router_id, "no answer")
+            for router_id in ((addresses.keys() - removed_ids) | old_ids) - answering_ids
+        ]
+
+    def _build_report(self, *, has_homes: bool) -> RouterReport:
+        router, monitor = self._router, self.monitor
+        unready_state = "draining" if router.readiness.is_withdrawn else "not ready"
+        state = "ready" if router.service.is_ready else unready_state
+        return RouterReport(
+            RouterView(self._router_id, state, get_release(), router.requests.count_streams()),
+            self._instance_id,
+            self._get_time() - self._started_at,
+            monitor.read_totals(),
+            dict(self._roster.entries),
+            summaries.sum_homes(monitor.list_homes() if has_homes else []),
+            monitor.count_usable_slots() if has_homes else 0,
+            router.membership.is_journal_available,
+            self._witness.replica_count,
+            sum(status.phase is Phase.VOTER for status in self._witness.statuses.values()),
+        )
+
+    async def _find_homes(self, query: _FindHomes) -> HomePage:
+        """Every word of the text must occur in a home's ID, metro, state, reason or release."""
+        reporter = self._roster.entries.get(self._home_reporter_id)
+        if query.may_delegate and reporter and self._home_reporter_id != self._router_id:
+            delegated = _FindHomes(query.metro, query.text, may_delegate=False)
+            call = self._ask_router(reporter.link_address, delegated, HomePage)
+            if page := await _try_call(call, _ROUTER_TIMEOUT_S):
+                return page
+        homes, registry = self.monitor.list_homes(), self._router.registry.current
+        if words := set(query.text.lower().split()):
+            revoked_ids = registry.revoked_homes.intersection(registry.homes)
+            homes += [Home(node_id, self._metro, "revoked") for node_id in revoked_ids]
+
+        def is_match(home: Home) -> bool:
+            text = f"{home.node_id} {home.metro} {home.state} {home.reason} {home.release}".lower()
+            return all(word in text for word in words)
+
+        matches = list(filter(is_match, homes))
+        return HomePage(summaries.select_listed_homes(matches), len(matches))
+
+    async def _answer_query(self, query: _Query) -> bytes:
+        """An empty answer is none: the address now belongs to another router than was meant."""
+        if query.metro != self._metro:
+            return b""
+        answer: object
+        match query:
+            case _GetRouter():
+                if query.router_id != self._router_id:
+                    return b""
+                self._roster.merge_entries(query.roster)
+                answer = self._build_report(has_homes=query.has_homes)
+            case _GetMetro():
+                answer = await self.describe_metro(has_history=query.has_history)
+            case _FindHomes():
+                answer = await self._find_homes(query)
+            case _FindRequest():
+                history = await read_history(self._router.store, query.request_id)
+                answer = [history] if history else []
+        return msgspec.msgpack.encode(answer)
+
+    async def _answer_peer(self, payload: bytes) -> bytes:
+        try:
+            return await self._answer_query(msgspec.msgpack.decode(payload, type=_Query))
+        except (StoreUnavailableError, msgspec.DecodeError):
+            return b""
+
+    async def _ask_router(self, address: str, query: _Query, answer_type: type[_T]) -> _T:
+        payload = msgspec.msgpack.encode(query)
+        answer = await self._router.peers.invoke(address, payload, is_admin=True)
+        try:
+            return msgspec.msgpack.decode(answer, type=answer_type)
+        except msgspec.DecodeError as error:
+            raise PeerUnavailableError from error
+
+    async def _ask_metro(self, query: _Query, answer_type: type[_T]) -> _T:
+        """Return the first answer of a router of `query.metro`, or raise `PeerUnavailableError`."""
+        if query.metro == self._metro:
+            return msgspec.msgpack.decode(await self._answer_query(query), type=answer_type)
+        metros = self._router.config.metros
+        addresses = [
+            a for metro in metros if metro.name == query.metro for a in metro.link_addresses
+        ]
+
+        async def ask_after_delay(index: int) -> _T | None:
+            await asyncio.sleep(index * min(_HEDGE_DELAY_S, _ROUTER_TIMEOUT_S / len(addresses)))
+            return await _try_call(self._ask_router(addresses[index], query, answer_type))
+
+        tasks = [self._router.runtime.spawn_task(ask_after_delay(i)) for i in range(len(addresses))]
+        try:
+            with contextlib.suppress(TimeoutError):
+                for result in asyncio.as_completed(tasks, timeout=_METRO_TIMEOUT_S):
+                    if (answer := await result) is not None:
+                        return answer
+            raise PeerUnavailableError
+        finally:
+            for task in tasks:
+                task.cancel()
+
+
+async def _try_call(call: Awaitable[_T], timeout_s: float | None = None) -> _T | None:
+    try:
+        async with asyncio.timeout(timeout_s):
+            return await call
+    except (PeerUnavailableError, TimeoutError):
+        return None
