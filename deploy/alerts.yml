@@ -15,6 +15,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No router in {{ $labels.metro }} takes requests"}
 
+      - alert: NoCapacity
+        expr: max by (metro) (hearthline_usable_slots + hearthline_entry) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No home of {{ $labels.metro }} or of its neighbours can take work"}
+
       - alert: JournalUnavailable
         expr: max by (metro) (hearthline_journal_available) == 0
         for: 15s
@@ -73,19 +79,19 @@ groups:
 
       - alert: SlowFirstTokens
         expr: >
-          sum by (metro) (rate(hearthline_first_token_seconds_bucket{le="0.8"}[5m]))
-          / sum by (metro) (rate(hearthline_first_token_seconds_count[5m])) < 0.99
+          sum by (metro) (rate(hearthline_late_first_tokens_total[5m]))
+          / sum by (metro) (rate(hearthline_first_token_seconds_count[5m])) > 0.01
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "The first token's p99 in {{ $labels.metro }} is above 800 ms"}
+        annotations: {summary: "Over 1% of the first tokens in {{ $labels.metro }} miss their deadline"}
 
       - alert: FleetBusy
         expr: >
-          sum by (metro) (rate(hearthline_refusals_total{code="fleet_busy"}[5m]))
+          sum by (metro) (rate(hearthline_capacity_refusals_total[5m]))
           > 0.01 * sum by (metro) (rate(hearthline_accepted_total[5m]))
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "Over 1% of the requests in {{ $labels.metro }} get a busy reply"}
+        annotations: {summary: "Over 1% of the requests in {{ $labels.metro }} get a busy reply or a 503"}
 
       - alert: AcceptedRequestsFail
         expr: >
@@ -97,7 +103,7 @@ groups:
         expr: >
           min by (metro) (
             sum without (state) (hearthline_homes{state=~"gone|gray"})
-            / sum without (state) (hearthline_homes)
+            / sum without (state) (hearthline_homes{state!="pending"})
           ) > 0.15
         for: 5m
         labels: {severity: warning}
@@ -123,6 +129,7 @@ groups:
         expr: max by (metro) (hearthline_homes_with_expiring_certificate) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} homes in {{ $labels.metro }} have not renewed a certificate that expires within 14 days"}
+
       - alert: CredentialExpiring
         expr: hearthline_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

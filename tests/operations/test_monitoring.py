@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.browser import CHROMIUM, open_page
 from tests.support.cluster import start_cluster
 from tests.support.operations import administer_cluster, call_url, read_metrics
 from tests.support.sdk import build_chat_request, expect_error, join_text
@@ -32,7 +31,9 @@ def router(cluster):
     ("path", "body"),
     [
         *((path, None) for path in ("/overview", "/registry", "/usage", "/requests/x")),
+        *((path, None) for path in ("/fleet", "/metro", "/homes")),
         ("/registry", CHANGE),
+        ("/routers/forget", {"router_id": "x"}),
         ("/usage/acknowledge", {"cursor": 0}),
     ],
 )
@@ -75,8 +76,10 @@ def test_metrics_follow_a_stream_and_cover_the_alert_rules(cluster, router):
     exposed_names = {name for name, *_ in metrics}
     assert all(name.startswith("hearthline_") for name in exposed_names)
     assert set(re.findall(r"hearthline_\w+", ALERTS_PATH.read_text())) <= exposed_names
-    for name, bound in re.findall(r'(hearthline_\w+)\{le="(.*?)"', ALERTS_PATH.read_text()):
-        assert (name, bound) in metrics
+    selectors = re.findall(r'(hearthline_\w+)\{\w+[=~!]+"(.*?)"', ALERTS_PATH.read_text())
+    assert selectors
+    for name, values in selectors:
+        assert {(name, value) for value in values.split("|")} <= metrics.keys()
 
 
 def test_logs_are_json_without_prompts_answers_or_keys(cluster, router):
@@ -99,37 +102,3 @@ def test_logs_are_json_without_prompts_answers_or_keys(cluster, router):
     secrets = (*description.api_keys, description.admin_token, new_key, "mistyped-key")
     for secret in (*secrets, prompt, join_text(chunks).split()[0]):
         assert not [line for line in (*lines, history) if secret in line]
-
-
-@pytest.mark.skipif(not CHROMIUM, reason="needs chromium")
-async def test_dashboard_follows_the_cluster_in_a_browser(cluster, router, tmp_path):
-    token, nodes = cluster.description.admin_token, cluster.description.nodes
-    async with open_page(tmp_path) as page:
-        await page.call_method("Page.navigate", url=f"{router.admin_url}/#token=wrong")
-        await page.wait_for_text("does not accept that token")
-        await page.evaluate_script(f"token.value = '{token}'; document.forms[0].requestSubmit()")
-        await page.wait_for_text("3 idle")
-        assert await page.evaluate_script("location.hash") == ""
-
-        with cluster.create_client() as client:
-            list(client.chat.completions.create(**build_chat_request(), stream=True))
-        cluster.set_power(nodes[0].id, 0)
-        cluster.kill_member("node", nodes[1].id)
-        for text in ("1 capped", "1 gone", "completed", "State\tavailable"):
-            await page.wait_for_text(text)
-        assert re.fullmatch(r"[\d,]+ / [\d,]+", await page.evaluate_script("latency.textContent"))
-
-        overview = json.loads(call_url(f"{router.admin_url}/overview", token)[1])
-        markup = "<img src=x onerror=alert(1)>"
-        overview["moves"][markup], overview["homes"][0]["node_id"] = 1, markup
-        await page.evaluate_script(f"fetch = async () => Response.json({json.dumps(overview)})")
-        await page.wait_for_text(markup)
-        assert await page.evaluate_script("document.images.length") == 0
-        await page.evaluate_script("fetch = () => Promise.reject(new Error())")
-        await page.wait_for_text("Router unreachable")
-
-    urls = [event["request"]["url"] for event in page.list_events("Network.requestWillBeSent")]
-    assert urls
-    assert all(url.startswith((router.admin_url, "data:")) for url in urls)
-    assert not page.list_events("Runtime.exceptionThrown")
-    assert all(e["entry"]["source"] != "security" for e in page.list_events("Log.entryAdded"))

@@ -191,12 +191,14 @@ def _change_home(metros: list[MetroClient], change: RevokeHome | DrainHome, forc
 
 def _print_homes(overviews: dict[str, Overview]) -> None:
     rows: list[tuple[object, ...]] = [
-        ("METRO", "HOME", "STATE", "USED", "ALLOWED", "SLOTS", "RTT MS")
+        ("METRO", "HOME", "STATE", "USED", "ALLOWED", "SLOTS", "RTT MS", "RELEASE", "REASON")
     ]
     for metro, overview in overviews.items():
         for home in overview.local_homes:
             slots = (home.used_slots, home.allowed_slots, home.slots)
             rtt_ms = "" if home.rtt_ms is None else home.rtt_ms
-            rows.append((metro, home.node_id, home.state, *slots, rtt_ms))
-        rows += [(metro, node_id, "revoked", "", "", "", "") for node_id in overview.revoked_ids]
+            rows.append(
+                (metro, home.node_id, home.state, *slots, rtt_ms, home.release, home.reason)
+            )
+        rows += [(metro, node_id, "revoked", *[""] * 6) for node_id in overview.revoked_ids]
     _admin.print_table(rows)

@@ -132,8 +132,7 @@ def _print_figures(homes: HomeTotals, traffic: Traffic | None) -> None:
     if traffic:
         click.echo(f"Traffic: {_describe_traffic(traffic)}")
     if any(homes.states.values()):
-        # A home states its own release, which must not control the terminal.
-        releases = {f"on {ascii(name)[1:-1]}": count for name, count in homes.releases.items()}
+        releases = {f"on {name}": count for name, count in homes.releases.items()}
         for label, counts in (
             ("Homes:", homes.states),
             ("Slots:", homes.slots),

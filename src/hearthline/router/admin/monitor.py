@@ -208,7 +208,9 @@ class Monitor(Collector):
         )
 
     def _record_release(self, node: NodeLink) -> None:
-        self._releases[node.node_id] = (node.hello and node.hello.release) or PREVIOUS_RELEASE
+        release = (node.hello and node.hello.release) or PREVIOUS_RELEASE
+        # Commands print it, and a home must not send control characters to a terminal.
+        self._releases[node.node_id] = release if release.isprintable() else "invalid"
 
     def _describe_home(self, node_id: str) -> Home:
         router = self._router

@@ -39,6 +39,8 @@ class RouterReport(msgspec.Struct):
     is_journal_available: bool
     replica_count: int
     voter_count: int
+    history: list[Counts | None] = []
+    """Only for a router that has just started."""
 
 
 def sum_homes(homes: Sequence[Home]) -> HomeTotals:
@@ -109,7 +111,7 @@ def summarize_fleet(metros: Sequence[MetroView], selected_name: str = "") -> Fle
     rates, is_fleet = sum_counts(metro.rates for metro in selected), not selected_name
     history = [
         summarize_rates(sum_counts(filter(None, samples)), is_fleet=is_fleet)
-        if None not in samples
+        if any(sample is not None for sample in samples)
         else None
         for samples in itertools.zip_longest(*(metro.history for metro in selected))
     ]

@@ -58,6 +58,14 @@ class TrafficHistory:
                 if increase := total - baseline.get(name, 0):
                     interval.counts[name] = interval.counts.get(name, 0) + increase
 
+    def fill_gaps(self, history: list[Counts | None], now: float) -> None:
+        """Take the intervals that this router lacks from another router's `list_rates`."""
+        for age, rates in enumerate(history):
+            if rates is not None:
+                counts = {name: rate * INTERVAL_S for name, rate in rates.items()}
+                index = int(now // INTERVAL_S) - 1 - age
+                self._intervals.setdefault(index, _Interval(INTERVAL_S, counts))
+
     def compute_recent_rates(self, now: float) -> Counts:
         index = int(now // INTERVAL_S)
         return self._compute_rates(range(index - _RECENT_INTERVAL_COUNT, index + 1)) or {}

@@ -10,6 +10,7 @@ from collections.abc import Awaitable
 from typing import TypeAlias, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.stores import get_witness
@@ -49,6 +50,7 @@ class _GetRouter(msgspec.Struct, tag=True):
     roster: dict[str, RosterEntry]
     has_homes: bool
     """Without it, the answer's cost does not grow with the number of homes."""
+    has_history: bool
 
 
 class _GetMetro(msgspec.Struct, tag=True):
@@ -83,7 +85,6 @@ class Views:
         address = config.advertised_link_address or config.link_address
         self._roster = Roster(config.router_id, address)
         self._history = TrafficHistory(self._started_at)
-        self._home_reporter_id = config.router_id
         router.peers.answer_admin = self._answer_peer
 
     async def run(self) -> None:
@@ -126,7 +127,6 @@ class Views:
             self._poll_routers(has_homes=True),
             _try_call(self.monitor.sample_journal(), _ROUTER_TIMEOUT_S),
         )
-        self._home_reporter_id = summaries.select_home_reporter(reports).view.router_id
         rates = self._history.compute_recent_rates(self._get_time())
         view = summaries.summarize_metro(
             self._metro, reports, silent_routers, journal, rates, is_entry=self.monitor.is_entry
@@ -163,11 +163,13 @@ class Views:
             if router_id == self._router_id:
                 report = self._build_report(has_homes=has_homes)
             else:
-                query = _GetRouter(self._metro, router_id, self._roster.entries, has_homes)
+                is_new = self._get_time() - self._started_at < 2 * INTERVAL_S
+                query = _GetRouter(self._metro, router_id, self._roster.entries, has_homes, is_new)
                 call = self._ask_router(addresses[router_id], query, RouterReport)
                 report = await _try_call(call, _ROUTER_TIMEOUT_S)
             if report:
                 self._roster.merge_entries(report.roster)
+                self._history.fill_gaps(report.history, self._get_time())
                 self._history.record_totals(
                     router_id, report.instance_id, report.uptime_s, report.totals, self._get_time()
                 )
@@ -203,12 +205,14 @@ class Views:
 
     async def _find_homes(self, query: _FindHomes) -> HomePage:
         """Every word of the text must occur in a home's ID, metro, state, reason or release."""
-        reporter = self._roster.entries.get(self._home_reporter_id)
-        if query.may_delegate and reporter and self._home_reporter_id != self._router_id:
-            delegated = _FindHomes(query.metro, query.text, may_delegate=False)
-            call = self._ask_router(reporter.link_address, delegated, HomePage)
-            if page := await _try_call(call, _ROUTER_TIMEOUT_S):
-                return page
+        if query.may_delegate:
+            reports, _ = await self._poll_routers(has_homes=True)
+            reporter = summaries.select_home_reporter(reports)
+            if (router_id := reporter.view.router_id) != self._router_id:
+                address = reporter.roster[router_id].link_address
+                call = self._ask_router(address, replace(query, may_delegate=False), HomePage)
+                if page := await _try_call(call, _ROUTER_TIMEOUT_S):
+                    return page
         homes, registry = self.monitor.list_homes(), self._router.registry.current
         if words := set(query.text.lower().split()):
             revoked_ids = registry.revoked_homes.intersection(registry.homes)
@@ -231,7 +235,9 @@ class Views:
                 if query.router_id != self._router_id:
                     return b""
                 self._roster.merge_entries(query.roster)
-                answer = self._build_report(has_homes=query.has_homes)
+                answer = report = self._build_report(has_homes=query.has_homes)
+                if query.has_history:
+                    report.history = self._history.list_rates(self._get_time())
             case _GetMetro():
                 answer = await self.describe_metro(has_history=query.has_history)
             case _FindHomes():

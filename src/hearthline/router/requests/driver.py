@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import Mode, Outcome, Work
+from hearthline.journal.records import FirstTokenTiming, Mode, Outcome, UsageRecord, Work
 from hearthline.journal.requests import Finalized, OwnershipLostError, VersionedRecord
 from hearthline.journal.store import BATCH_DELAY_S
 from hearthline.protocol.errors import Failure, RequestError
@@ -79,6 +79,10 @@ class OwnedRequest:
         self._write: Write[Any] | None = None
         self._progress = Progress()
         self._outcome: Outcome | None = None
+        self._usage: UsageRecord | None = None
+        self._first_event: tuple[float, float, float] | None = None
+        """The times of its attempt's grant and of its arrival, and the link's round-trip time."""
+        self._acknowledged_at: float | None = None
         self._has_known_client = False
         table[work.info.request_id] = self
 
@@ -158,9 +162,13 @@ class OwnedRequest:
 
     def handle_first_event(self, now: float) -> None:
         info, demand = self.info, self._ticket.demand
+        if (attempt := self._attempt) and not self._first_event:
+            self._first_event = attempt.started_at, now, attempt.node.health.rtt_s
         is_measured = info.mode is Mode.STREAMING and demand.priority is Priority.NEW
         if is_measured and not self.state.record.was_restarted:
             self._dependencies.metrics.first_token.observe(now - demand.started_at)
+            if now > demand.deadline_at:
+                self._dependencies.metrics.late_first_tokens.inc()
 
     def handle_attempt_end(
         self, attempt: Attempt, result: events.Completed | events.AttemptLost
@@ -320,7 +328,9 @@ class OwnedRequest:
             dependencies.runtime.get_wall_time(),
             has_reader=has_reader,
             has_known_client=self._has_known_client,
+            timing=self._measure_first_token(),
         )
+        self._usage = settlement.deferred_usage or settlement.usage
         send = functools.partial(
             dependencies.journal.finalize_request,
             VersionedRecord(self.info.request_id, state.record, state.revision, self._work_bytes),
@@ -331,6 +341,19 @@ class OwnedRequest:
             should_release_key=was_refused(settlement.outcome),
         )
         self._start_write(send, self._handle_outcome)
+
+    def _measure_first_token(self) -> FirstTokenTiming | None:
+        if not self._first_event or self._acknowledged_at is None:
+            return None
+        demand, (granted_at, arrived_at, rtt_s) = self._ticket.demand, self._first_event
+        network_s = min(rtt_s, arrived_at - granted_at)
+        return FirstTokenTiming(
+            round(1000 * demand.waited_s),
+            round(1000 * (granted_at - demand.started_at)),
+            round(1000 * network_s),
+            round(1000 * (arrived_at - granted_at - network_s)),
+            round(1000 * max(0.0, self._acknowledged_at - arrived_at)),
+        )
 
     def _handle_outcome(self, finalized: Finalized) -> None:
         self._outcome = finalized.outcome
@@ -353,6 +376,7 @@ class OwnedRequest:
             return
         self.answer.set_result(effect.refusal)
         if not effect.refusal:
+            self._acknowledged_at = now
             self._has_known_client = not self.state.needs_confirmation
             self.is_submitter_expected = self.info.mode is not Mode.BACKGROUND
             self._dependencies.metrics.accepted.inc()
@@ -381,6 +405,8 @@ class OwnedRequest:
         outcome, dependencies = self._outcome, self._dependencies
         assert outcome, "PublishOutcome before CommitOutcome"
         self.readers.finish_readers(outcome)
+        info, result = self.info, "failed" if outcome.failure else "completed"
+        dependencies.metrics.tenants.record_request(info.tenant, info.model, result, self._usage)
         if outcome.failure:
             dependencies.metrics.outcomes.labels(outcome.failure.code).inc()
             return
