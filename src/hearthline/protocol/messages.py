@@ -241,7 +241,7 @@ class Reserve(Fields, frozen=True, tag=7):
     target_ms: int | None = None
     """Like `time_left_ms`, for the earlier due time that the node tries first.
 
-    None is `TARGET_FIRST_TOKEN_S` from now. A GPU holds one prefill that misses its target.
+    None is `TARGET_FIRST_TOKEN_S` from now.
     """
     kept_slots: int = 0
     """Slots that must remain free beside this request. Those of flex work count as free."""
@@ -290,7 +290,7 @@ class Grant(Fields, frozen=True, tag=11):
     is_compressed: bool = False
     """Whether `body` is a zstd frame that states its content size."""
     max_overrun_ms: int | None = None
-    """The node rejects the grant this long after the end of `Reserve.time_left_ms`. Signed."""
+    """The node rejects a grant that has no engine call this long after `time_left_ms`. Signed."""
     prompt_tokens: int = 0
     """Only for `Priority.FLEX`, whose reservation is made before the request is chosen."""
     prefixes: tuple[Prefix, ...] = ()
