@@ -20,6 +20,7 @@ from tests.support.cluster import start_cluster
 from tests.support.waiting import wait_until
 
 SLOTS = 2
+TENANT_COUNT = 9
 ONE_SLOT_WATTS = 65 + 42
 NOTICE_S = 3.0
 
@@ -88,8 +89,10 @@ class Outage:
     def start_streams(self, stack):
         slot_count = SLOTS * len(CASES)
         for index in range(slot_count):
-            # The last slots are reserved for tenants that hold few.
-            client = self.cluster.create_client(tenant_index=int(index >= 0.8 * slot_count))
+            # The last slots are reserved for tenants that hold few, so each gets a new tenant.
+            client = self.cluster.create_client(
+                tenant_index=max(0, index + TENANT_COUNT - slot_count)
+            )
             stream = client.with_options(max_retries=10).chat.completions.create(
                 model=self.cluster.description.model,
                 messages=[{"role": "user", "content": "Hello"}],
@@ -134,7 +137,9 @@ class Outage:
 def outage(tmp_path_factory):
     options = {"node_count": len(CASES), "router_count": 1, "adjust_config": adjust_config}
     with (
-        start_cluster(tmp_path_factory.mktemp("outage"), **options) as cluster,
+        start_cluster(
+            tmp_path_factory.mktemp("outage"), tenant_count=TENANT_COUNT, **options
+        ) as cluster,
         contextlib.ExitStack() as streams,
     ):
         outage = Outage(cluster)

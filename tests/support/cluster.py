@@ -113,10 +113,13 @@ def start_cluster(
     router_count: int | None = None,
     scenario: Scenario = DEFAULT_SCENARIO,
     adjust_config: ConfigAdjuster = lambda member_id, config: config,
+    tenant_count: int = 2,
 ) -> Iterator[RunningCluster]:
     """Run what `hearthline up --port 0` runs: by default 2 routers and 4 homes."""
     scenario = resize_scenario(scenario, node_count, router_count)
-    settings = ClusterSettings(journal=journal, adjust_config=adjust_config)
+    settings = ClusterSettings(
+        journal=journal, adjust_config=adjust_config, tenant_count=tenant_count
+    )
     stack = contextlib.AsyncExitStack()
     with _run_background_loop() as run_coroutine, open_links("none", []) as links:
         context = run_local_cluster(scenario, state_directory, settings, port=0)
