@@ -49,6 +49,7 @@ class RequestTrace:
     outcome: Outcome | None = None
     finished_at: float = float("inf")
     billed_at: float = float("inf")
+    has_usage: bool = False
 
 
 class Audit:
@@ -158,10 +159,15 @@ class Audit:
         return "" if self._cluster.plan.scenario.forwarding else metro, info.idempotency_hash
 
     def _observe_usage(self, pending: PendingUsage) -> None:
-        """A held record covers only the part of a completion that was delivered."""
-        usage = pending.usage
-        if usage.status == "completed" and pending.hold is Hold.NONE:
-            self.traces[usage.request_id].billed_at = self._cluster.runtime.get_wall_time()
+        """A held record covers only the part of a completion that was delivered.
+
+        A delete ends the hold, which does not make that record cover the rest.
+        """
+        trace = self.traces[pending.usage.request_id]
+        is_total = pending.is_delivery or (pending.hold is Hold.NONE and not trace.has_usage)
+        trace.has_usage = True
+        if is_total and pending.usage.status == "completed":
+            trace.billed_at = self._cluster.runtime.get_wall_time()
 
     def _observe_record(
         self, sender: Process, request_id: str, trace: RequestTrace, record: Record
