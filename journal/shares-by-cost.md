@@ -56,5 +56,8 @@ still cost 14 points, because tenants within their shares retry freely.
 | Starting at twice that rate | No such refusals, but 78% in time, all lost at the onset |
 | **That, with a bound on the work between admission and commit** | 96 to 98% in time |
 
+On an idle machine the core's goodput at 4 times is 57 to 71%, short of the goal of 80%. That implies that a refusal costs about a tenth of a
+one-token request. The late requests are probably those of the onset, which the higher of the two bounds admits; that was not checked.
+
 Ending an overloaded tenant's search after one round at first made half of a flood's searches fail on each other's holds (12 homes).
 The search now goes on if holds caused the declines.
