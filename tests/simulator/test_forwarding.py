@@ -181,3 +181,20 @@ def test_disconnect_of_a_blocking_client_reaches_the_owner():
     (trace,) = run_requests(cluster, [], disconnect).audit.traces.values()
     assert trace.outcome.failure.code == "request_cancelled"
     assert trace.finished_at - trace.records[0][0] < 1.5
+
+
+def test_repeat_whose_answer_is_lost_bills_nothing():
+    cluster, (request,) = create_fleet(), create_requests(1, output_tokens=200)
+    entry = cluster.hosts[ENTRY_ROUTER]
+
+    async def close_and_repeat():
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(submit_keyed(cluster, [request]), 0.5)
+        await asyncio.sleep(10)
+        asyncio.get_running_loop().call_later(0.045, setattr, entry, "is_partitioned", True)
+        asyncio.get_running_loop().call_later(2, setattr, entry, "is_partitioned", False)
+        (repeat,) = await submit_keyed(cluster, [request])
+        assert repeat.request_id is None
+
+    (trace,) = run_requests(cluster, [], close_and_repeat).audit.traces.values()
+    assert (trace.outcome.failure, trace.billed_at) == (None, float("inf"))

@@ -117,3 +117,19 @@ def test_request_of_a_router_with_a_slow_clock_does_not_time_out_at_its_adopter(
         assert await fetch_result(cluster, survivor_id, request_id) == "completed"
 
     run_script(cluster, check_adoption)
+
+
+def test_journal_time_goes_on_while_the_first_router_stalls():
+    cluster = create_cluster()
+    first, second, _ = cluster.routers.values()
+
+    async def stall_repeatedly():
+        started_s = second.router.membership.journal_state.time_s
+        for _ in range(5):
+            first.pause()
+            await asyncio.sleep(3)
+            first.resume()
+            await asyncio.sleep(3)
+        assert 24 < second.router.membership.journal_state.time_s - started_s < 31
+
+    run_script(cluster, stall_repeatedly)

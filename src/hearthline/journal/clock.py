@@ -14,6 +14,7 @@ from hearthline.runtime import Runtime
 
 MAX_STEP_S = 1.0
 """A reading plus this is an upper bound on the journal time of every earlier commit."""
+_MIN_STANDBY_STEP_S = 0.8 * MAX_STEP_S
 
 
 class ClockReading(Stored, frozen=True):
@@ -38,10 +39,13 @@ class JournalClock:
         self._entry: Entry | None = None
         self._seen_at = runtime.get_time()
 
-    async def advance_time(self, *, has_format_1_member: bool) -> None:
+    async def advance_time(self, *, has_format_1_member: bool, is_standby: bool = False) -> None:
+        """A standby writes only once the value has been unchanged for most of `MAX_STEP_S`."""
         await self._read_clock()
         now = self._get_time()
         step_s = min(MAX_STEP_S, now - self._seen_at)
+        if is_standby and step_s < _MIN_STANDBY_STEP_S:
+            return
         time_s = self.reading.time_s + step_s
         seen_s = time_s if has_format_1_member else self.reading.format_1_seen_s
         reading = ClockReading(time_s, seen_s)

@@ -22,6 +22,8 @@ from hearthline.runtime import Runtime
 _INTERVAL_S = 1.0
 _CLOCK_INTERVAL_S = MAX_STEP_S / 2
 _OTHER_SLICES_PER_PASS = 2
+_CLOCK_ROUTER_COUNT = 3
+"""One advances journal time, and the others stand by for it."""
 _MAX_CLOCK_SKEW_S = 60.0
 """Usage whose request ID is further in the future is batched without waiting for that time."""
 _MIN_BATCHING_DELAY_S = 1.0
@@ -82,9 +84,12 @@ class JournalMaintenance:
     async def _advance_clock(self) -> None:
         """The first member may be of release 0.6.0, which has no journal time."""
         membership = self._membership
-        capable_ids = (name for name, each in membership.members.items() if each.format_version > 1)
-        if membership.session_id == next(capable_ids, "") or self._should_free_space:
-            await self._clock.advance_time(has_format_1_member=self._has_format_1_member)
+        capable_ids = [name for name, each in membership.members.items() if each.format_version > 1]
+        is_primary = membership.session_id in capable_ids[:1] or self._should_free_space
+        if is_primary or membership.session_id in capable_ids[:_CLOCK_ROUTER_COUNT]:
+            await self._clock.advance_time(
+                has_format_1_member=self._has_format_1_member, is_standby=not is_primary
+            )
 
     async def _check_quota(self) -> None:
         self._space.update_limit(await self._store.get_status(), len(self._membership.members))

@@ -25,6 +25,8 @@ class Query(msgspec.Struct):
     cursor: Cursor | None = None
     wait_s: float | None = None
     """For `FETCH`: the time left before the answer is `request_pending`."""
+    is_delivery: bool = True
+    """False if no client receives the answer, which then bills nothing."""
     is_from_submitter: bool = False
     """From the router that forwarded the request. The callee answers from memory or not at all."""
 

@@ -135,7 +135,8 @@ class Resolver:
             )
             if failure:
                 raise RequestError(failure)
-        if not await self._journal.record_delivery(outcome, self._runtime.get_wall_time()):
+        now = self._runtime.get_wall_time()
+        if query.is_delivery and not await self._journal.record_delivery(outcome, now):
             tombstone = await self._journal.read_outcome(query.request_id, query.tenant)
             raise RequestError(failures.DELETED if tombstone else failures.EXPIRED)
 

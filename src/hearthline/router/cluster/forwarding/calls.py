@@ -4,7 +4,7 @@ from typing import TypeAlias
 
 import msgspec
 
-from hearthline.journal.records import IdempotencyClaim, Outcome, RequestInfo
+from hearthline.journal.records import IdempotencyClaim, RequestInfo
 from hearthline.journal.routing import ForwardingTable
 from hearthline.protocol.errors import Failure
 from hearthline.router.requests.interfaces import Submission
@@ -62,4 +62,3 @@ class Response(_Fields, frozen=True):
     status: RouterStatus | None = None
     claim: IdempotencyClaim | None = None
     info: RequestInfo | None = None
-    outcome: Outcome | None = None

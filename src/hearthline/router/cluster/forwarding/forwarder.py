@@ -194,9 +194,8 @@ class Forwarder:
             self._service,
             router.address,
             response.info,
-            response.outcome,
         )
-        if submission.mode is Mode.BACKGROUND and submission.idempotency_key is None:
+        if submission.mode is Mode.BACKGROUND:
             await handle.confirm()
         return handle
 
@@ -216,10 +215,9 @@ class _RemoteHandle:
         service: LocalService,
         address: str,
         info: RequestInfo,
-        outcome: Outcome | None,
     ) -> None:
         self.info = info
-        self.state = outcome or info
+        self.state: RequestInfo | Outcome = info
         self._runtime = runtime
         self._resolver = resolver
         self._service = service
@@ -229,7 +227,7 @@ class _RemoteHandle:
         """A confirmation that fails may have arrived, so the client gets the ID in any case."""
         with contextlib.suppress(RequestError):
             if not await self._query_owner(Operation.DESCRIBE):
-                await self._service.describe(self.info.tenant, self.info.request_id)
+                self.state = await self._service.describe(self.info.tenant, self.info.request_id)
 
     def abandon(self) -> None:
         self._runtime.spawn_task(self._query_owner(Operation.ABANDON))

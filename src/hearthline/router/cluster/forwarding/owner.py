@@ -12,7 +12,7 @@ from typing import Protocol
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.journal.records import IdempotencyClaim, Outcome
+from hearthline.journal.records import IdempotencyClaim
 from hearthline.journal.registry import RegistryError
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import Failure, RequestError
@@ -132,8 +132,7 @@ class Owner:
             handle = await self._service.submit_locally(submission)
         else:
             handle = await self.submit_keyed(submission)
-        outcome = handle.state if isinstance(handle.state, Outcome) else None
-        return Response(info=handle.info, outcome=outcome)
+        return Response(info=handle.info)
 
     async def _read_claim(self, idempotency_hash: bytes, table_digest: bytes) -> Response:
         await self._commit_table()
