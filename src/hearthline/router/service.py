@@ -165,10 +165,15 @@ class RouterService:
     async def open_repeat(self, submission: Submission, claim: IdempotencyClaim) -> RequestHandle:
         if claim.body_hash != submission.body_hash:
             raise self._create_refusal(failures.KEY_REUSED, submission.tenant)
-        state = await self.describe(submission.tenant, claim.request_id)
-        if isinstance(state, Outcome) and was_refused(state):
+        # A forwarder may never get this answer, so only its read of the request is billed.
+        is_delivery = not submission.needs_confirmation
+        query = Query(
+            Operation.DESCRIBE, submission.tenant, claim.request_id, is_delivery=is_delivery
+        )
+        answer = await self._resolver.resolve_query(query)
+        if answer.outcome and was_refused(answer.outcome):
             raise self._create_refusal(failures.KEY_RELEASED, submission.tenant)
-        return _Handle(self, state.info if isinstance(state, Outcome) else state, state, None)
+        return _Handle(self, answer.info, answer.outcome or answer.info, None)
 
     async def describe(
         self, tenant: str, request_id: str, cursor: Cursor | None = None
