@@ -257,6 +257,14 @@ def check_closed_stream(verdicts, evidence, request):
         )
 
 
+def may_start_late(evidence, request, generation):
+    """A lossy link can delay a grant, and so can the journal, which commits a key before it."""
+    list_faults = partial(evidence.list_faults, start=request.calls[0].start, end=generation.start)
+    has_lossy_link = any(fault.kind == "partition" for fault in list_faults("-router-"))
+    has_slow_commit = request.key and list_faults("-replica-")
+    return has_lossy_link or has_slow_commit or list_faults(generation.home)
+
+
 def check_admission(verdicts, evidence, request):
     submits, label = request.list_calls("submit"), get_label(request)
     generations = evidence.generations[request.prompt_tokens]
@@ -290,7 +298,7 @@ def check_admission(verdicts, evidence, request):
             )
         elif len(submits) == 1 and call.deadline_s and call.attempts == {1} and generations:
             first = generations[0]
-            if not evidence.list_faults(first.home, call.start, first.start):
+            if not may_start_late(evidence, request, first):
                 verdicts.check_time_limit(
                     "P4 no late start",
                     first.start - read_at - call.deadline_s - LATE_START_S,
