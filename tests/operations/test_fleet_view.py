@@ -170,6 +170,9 @@ def test_homes_come_from_enrolment_and_name_their_reason(cluster):
         return [(h["node_id"], h["state"], h["reason"], h["release"]) for h in homes]
 
     wait_until(lambda: list_rows() == expected_rows)
+    config_path = cluster.state_directory / nodes[2].id / "node.toml"
+    arguments = ["node", "status", "--config", str(config_path)]
+    wait_until(lambda: CliRunner().invoke(main, arguments).exit_code == 1)
     assert search_homes(cluster, "EAST+engine") == [nodes[2].id]
     assert "panel does not answer" in administer_cluster(cluster, "home", "list").stdout
     cluster.set_power(nodes[0].id, nodes[0].full_draw_watts)

@@ -12,12 +12,13 @@ from hearthline.router.admin.schema import (
     MetroView,
     Overview,
     RouterRemoval,
+    RouterView,
     Traffic,
 )
 from hearthline.router.admin.summaries import sum_homes, summarize_fleet
 
 _COLUMNS = (
-    *("ROUTER", "STATE", "REQUESTS", "STREAMS", "ACCEPTED", "REFUSED", "MOVES"),
+    *("ROUTER", "STATE", "REQUESTS", "STREAMS", "ACCEPTED", "ERRORS", "MOVES"),
     *("ADMIN URL", "RELEASE"),
 )
 
@@ -118,12 +119,13 @@ def _print_metro(status: _MetroStatus) -> None:
     listed_ids = {each.readiness.router_id for each in status.overviews.values() if each}
     if listed_ids:
         click.echo(f"Journal: {_describe_journal(view)}")
-    rows = [_build_row(url, overview) for url, overview in status.overviews.items()]
-    rows += [
-        (router.router_id, router.state, "", "", "", "", "", "?", router.release)
-        for router in view.routers
-        if router.router_id not in listed_ids
-    ]
+    rows = [_build_row(url, overview) for url, overview in status.overviews.items() if overview]
+    silent_urls = [url for url, overview in status.overviews.items() if not overview]
+    others = [(router, "?") for router in view.routers if router.router_id not in listed_ids]
+    if len(others) == len(silent_urls) == 1 and others[0][0].state == "no answer":
+        others = [(others[0][0], silent_urls.pop())]
+    others += [(RouterView("?", "no answer"), url) for url in silent_urls]
+    rows += [(each.router_id, each.state, *[""] * 5, url, each.release) for each, url in others]
     _admin.print_table([_COLUMNS, *rows])
     click.echo()
 
@@ -138,7 +140,8 @@ def _print_figures(homes: HomeTotals, traffic: Traffic | None) -> None:
             ("Slots:", homes.slots),
             ("Agents:", releases),
         ):
-            click.echo(f"{label:<9}" + ", ".join(f"{n} {name}" for name, n in counts.items()))
+            text = ", ".join(f"{count} {name}" for name, count in counts.items())
+            click.echo(f"{label:<9}{text or 'unknown'}")
 
 
 def _describe_traffic(traffic: Traffic) -> str:
@@ -166,9 +169,7 @@ def _get_state(overview: Overview) -> str:
     return "draining" if overview.is_draining else "not ready"
 
 
-def _build_row(url: str, overview: Overview | None) -> tuple[object, ...]:
-    if not overview:
-        return ("?", "no answer", "", "", "", "", "", url, "")
+def _build_row(url: str, overview: Overview) -> tuple[object, ...]:
     return (
         overview.readiness.router_id,
         _get_state(overview),

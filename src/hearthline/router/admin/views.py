@@ -94,7 +94,9 @@ class Views:
             state = self._get_time() // INTERVAL_S, list(self._router.membership.members)
             if state != polled_state:
                 polled_state = state
-                await self._poll_routers(has_homes=False)
+                # In its own task, an error is logged and does not end the router.
+                poll = self._router.runtime.spawn_task(self._poll_routers(has_homes=False))
+                await asyncio.wait([poll])
             await asyncio.sleep(_MEMBER_CHECK_INTERVAL_S)
 
     async def announce_stop(self) -> None:
