@@ -1,5 +1,6 @@
 """`status` and the dashboard, on an entry and two neighbouring metros. The tests run in order."""
 
+import functools
 import json
 import os
 import re
@@ -12,13 +13,16 @@ from msgspec.structs import replace
 from hearthline.cli import main
 from hearthline.runtime import get_release
 from hearthline.testbed.scenario import Metro
+from tests.support import waiting
 from tests.support.browser import CHROMIUM, open_page
 from tests.support.cluster import start_cluster
 from tests.support.operations import TWO_METROS, administer_cluster, call_url, read_metrics
 from tests.support.sdk import build_chat_request
-from tests.support.waiting import wait_until
 
 ENTRY_INDEX, EAST_INDEX, SECOND_EAST_INDEX, WEST_INDEX = range(4)
+
+# Each poll reaches every router.
+wait_until = functools.partial(waiting.wait_until, interval_s=0.3)
 
 
 @pytest.fixture(scope="module")

@@ -14,12 +14,14 @@ WAIT_TIMEOUT_S = 60.0
 _T = TypeVar("_T")
 
 
-def wait_until(get_result: Callable[[], _T], timeout_s: float = WAIT_TIMEOUT_S) -> _T:
+def wait_until(
+    get_result: Callable[[], _T], timeout_s: float = WAIT_TIMEOUT_S, interval_s: float = 0.02
+) -> _T:
     """Return the first true result of `get_result`."""
     deadline = time.monotonic() + timeout_s
     while not (result := get_result()):
         assert time.monotonic() < deadline, f"{get_result} is still {result!r} after {timeout_s} s"
-        time.sleep(0.02)
+        time.sleep(interval_s)
     return result
 
 
