@@ -198,3 +198,23 @@ def test_repeat_whose_answer_is_lost_bills_nothing():
 
     (trace,) = run_requests(cluster, [], close_and_repeat).audit.traces.values()
     assert (trace.outcome.failure, trace.billed_at) == (None, float("inf"))
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_keyed_request_whose_acknowledgement_is_lost_is_billed_only_for_a_repeat(is_repeated):
+    cluster, (request,) = create_fleet(), create_requests(1)
+    entry = cluster.hosts[ENTRY_ROUTER]
+
+    async def lose_acknowledgement():
+        asyncio.get_running_loop().call_later(0.045, setattr, entry, "is_partitioned", True)
+        asyncio.get_running_loop().call_later(2, setattr, entry, "is_partitioned", False)
+        (first,) = await submit_keyed(cluster, [request])
+        assert first.calls[0].http_status == 503
+        await asyncio.sleep(10)
+        if is_repeated:
+            (repeat,) = await submit_keyed(cluster, [request])
+            assert repeat.calls[0].result == "completed"
+
+    (trace,) = run_requests(cluster, [], lose_acknowledgement).audit.traces.values()
+    assert trace.outcome.failure is None
+    assert (trace.billed_at < float("inf")) == is_repeated

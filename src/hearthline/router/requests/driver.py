@@ -62,6 +62,8 @@ class OwnedRequest:
         """The submitter's refusal, or None for the acknowledgement."""
         self.is_submitter_expected = False
         """The submitter has the acknowledgement of a foreground request, and is not reading yet."""
+        self.is_forwarded = False
+        """Then the acknowledgement may be lost on its way to the router that has the client."""
         self._dependencies = dependencies
         self._table = table
         self._work = work
@@ -319,7 +321,10 @@ class OwnedRequest:
         self._release_capacity(now)
         if self._attempt:
             self._progress = self._attempt.measure_progress()
-        has_reader = bool(self.readers.waiters) or self.is_submitter_expected
+        # A keyed request runs without its forwarder's confirmation.
+        is_unconfirmed = self.is_forwarded and state.is_keyed
+        has_submitter = self.is_submitter_expected and not is_unconfirmed
+        has_reader = bool(self.readers.waiters) or has_submitter
         settlement = settle_request(
             self._work,
             state.record,
@@ -377,7 +382,7 @@ class OwnedRequest:
         self.answer.set_result(effect.refusal)
         if not effect.refusal:
             self._acknowledged_at = now
-            self._has_known_client = not self.state.needs_confirmation
+            self._has_known_client = not self.is_forwarded
             self.is_submitter_expected = self.info.mode is not Mode.BACKGROUND
             self._dependencies.metrics.accepted.inc()
             self._dependencies.hedge_budget.record_acceptance()

@@ -95,6 +95,7 @@ class RequestTable:
         request = OwnedRequest(
             dependencies, self.by_id, work, state, ticket, submission.body_hash, conditions
         )
+        request.is_forwarded = submission.needs_confirmation
         if submission.is_flex:
             ticket.wait_for_commit_turn(lambda: request.handle_event(events.Submitted()))
         else:
