@@ -293,5 +293,5 @@ class Router:
         members = self.membership.members.values()
         self.fleet.publish_directory(
             sorted({member.link_address for member in members}),
-            [metro.link_addresses for metro in self.config.metros if metro.is_neighbour],
+            {each.name: each.link_addresses for each in self.config.metros if each.is_neighbour},
         )

@@ -3,7 +3,7 @@
 import logging
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from hearthline.protocol import parameters
 from hearthline.protocol.link import Link
@@ -46,7 +46,7 @@ class Fleet:
         self._known_models: set[str] = set()
         self._pools: dict[str, Pool] = {}
         self._router_addresses: list[str] = []
-        self._neighbour_addresses: list[Sequence[str]] = []
+        self._neighbour_addresses: Mapping[str, Sequence[str]] = {}
 
     def accept_link(self, link: Link) -> NodeLink:
         node = NodeLink(
@@ -142,9 +142,9 @@ class Fleet:
                 node.handle_tick(now)
 
     def publish_directory(
-        self, router_addresses: list[str], neighbour_addresses: list[Sequence[str]]
+        self, router_addresses: list[str], neighbour_addresses: Mapping[str, Sequence[str]]
     ) -> None:
-        """Tell this metro's homes which routers to dial, if that has changed."""
+        """Tell the linked homes which routers to dial, if that has changed."""
         addresses = router_addresses, neighbour_addresses
         if addresses != (self._router_addresses, self._neighbour_addresses):
             self._router_addresses, self._neighbour_addresses = addresses
@@ -156,11 +156,15 @@ class Fleet:
             node.link.close(reason)
 
     def _send_directory(self, node: NodeLink) -> None:
-        if not self._router_addresses or node.link.peer.metro != self._metro:
+        if not self._router_addresses:
             return
         groups = [[address] for address in self._router_addresses]
-        for addresses in self._neighbour_addresses:
-            # Each home starts at its own offset, which spreads homes over the neighbour's routers.
-            offset = zlib.crc32(node.node_id.encode()) % len(addresses)
-            groups.append([*addresses[offset:], *addresses[:offset]])
-        node.link.send(Directory(groups))
+        if node.link.version >= 2:
+            neighbours = {name: list(each) for name, each in self._neighbour_addresses.items()}
+            node.link.send(Directory(groups, neighbours if node.is_local else None))
+        elif node.is_local:
+            for addresses in self._neighbour_addresses.values():
+                # Each home starts at its own offset, which spreads homes over those routers.
+                offset = zlib.crc32(node.node_id.encode()) % len(addresses)
+                groups.append([*addresses[offset:], *addresses[:offset]])
+            node.link.send(Directory(groups))
