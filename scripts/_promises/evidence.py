@@ -16,7 +16,7 @@ class Generation:
     was_queued: bool
     active_times: list[float] = field(default_factory=list)
     """The times of the engine's log records during this generation, at most 0.1 s apart."""
-    stop_reason: str = ""
+    was_cancelled_in_prefill: bool = False
 
 
 class Evidence:
@@ -48,7 +48,7 @@ class Evidence:
                 active[row["run"]] = Generation(row["run"], home, time_s, row.get("queued", False))
                 self.generations[row["prompt_tokens"]].append(active[row["run"]])
             elif event == "stop":
-                active.pop(row["run"]).stop_reason = row["reason"]
+                active.pop(row["run"]).was_cancelled_in_prefill = not row["token_count"]
             if event in ("start", "tick"):
                 self.activity[home].append((time_s, len(active)))
                 for generation in active.values():

@@ -171,11 +171,13 @@ def check_duplicates(verdicts, evidence, request):
     elif may_have_been_resent(evidence, request):
         return
     if completions := request.list_completions():
+        # An agent cancels a prefill that is overtaken, and resubmits it within the same attempt.
+        run_count = len(generations) - sum(
+            earlier.was_cancelled_in_prefill and earlier.home == later.home
+            for earlier, later in itertools.pairwise(generations)
+        )
         verdicts.check_rule(
-            "runs once per attempt",
-            len(generations) <= max(completions[0].attempts),
-            label,
-            len(generations),
+            "runs once per attempt", run_count <= max(completions[0].attempts), label, run_count
         )
     for earlier, later in itertools.combinations(generations, 2):
         overlap_times = [
