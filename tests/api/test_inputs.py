@@ -204,3 +204,18 @@ async def test_mutated_requests_are_accepted_or_refused_but_never_a_500(http, pa
             assert response.status in (200, 400), request
             statuses.add(response.status)
     assert statuses == {200, 400}
+
+
+async def test_input_that_grows_beyond_a_frame_s_metadata_is_a_413(http, service):
+    item = {"role": "user", "content": "Hi", "extra": "NUMBERS"}
+    numbers = ",".join(["1e15"] * 200_000)  # Each is encoded again with 18 characters.
+    body = json.dumps({"model": MODEL, "input": [item]}).replace('"NUMBERS"', f"[{numbers}]")
+    assert len(body) < MAX_BODY_BYTES
+    error = await read_error(await http.post("/v1/responses", data=body), 413)
+    assert (error["code"], service.submissions) == ("request_too_large", [])
+
+
+async def test_unknown_text_field_of_an_image_part_is_dropped(http):
+    part = {"type": "image_url", "image_url": "data:image/png;base64,AAAA", "text": 5}
+    messages = [{"role": "user", "content": [part]}]
+    assert (await http.post(CHAT, json=REQUEST | {"messages": messages})).status == 200

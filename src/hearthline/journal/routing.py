@@ -129,7 +129,8 @@ def hash_conversation(
     texts = [tenant, model, prompt_cache_key or ""]
     for message in messages:
         content = message.get("content") or ""
-        texts += [content] if isinstance(content, str) else [p.get("text") or "" for p in content]
+        values = [content] if isinstance(content, str) else [part.get("text") for part in content]
+        texts += [value if isinstance(value, str) else "" for value in values]
         if message["role"] == "user":
             break
     return hashlib.sha256("\0".join(texts).encode(errors="replace")).digest()[:16]

@@ -14,7 +14,7 @@ from aiohttp import web
 from hearthline.journal.records import Mode, Outcome, RequestInfo
 from hearthline.journal.routing import Route, hash_conversation
 from hearthline.protocol.credentials import hash_secret
-from hearthline.protocol.errors import RequestError
+from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import get_event_size
 from hearthline.protocol.validation import create_invalid_request_error
 from hearthline.router import failures
@@ -46,6 +46,15 @@ BuildSubmission: TypeAlias = Callable[[dict[str, Any], ParsedRequest], tuple[Sub
 _REQUEST_ID_PATTERN = "{request_id:[A-Za-z0-9._~-]{1,200}}"
 _EVENT_BYTES = 100
 """The memory and the rendering time of an event, as that of so many bytes of text."""
+_MAX_PROMPT_BYTES = 4 * inputs.MAX_BODY_BYTES
+_MAX_STORED_INPUT_BYTES = 3 * inputs.MAX_BODY_BYTES // 2
+"""With a prompt or an output, this must fit `MAX_FRAME_BYTES`, or a shared link would close."""
+_ENCODING_TOO_LARGE = Failure(
+    413,
+    "request_too_large",
+    f"After it is encoded again, the request exceeds {_MAX_PROMPT_BYTES} bytes for the engine "
+    f"or {_MAX_STORED_INPUT_BYTES} bytes of stored input.",
+)
 _logger = logging.getLogger(__name__)
 
 
@@ -177,6 +186,9 @@ class Endpoints(abc.ABC):
         model = self._catalogue.get_model(parsed.options.model)
         engine_request = build_engine_request(parsed.chat_fields, model)
         prompt = build_prompt(tenant, engine_request, msgspec.json.encode(engine_request))
+        stored_bytes = len(parsed.history) + len(parsed.api_context)
+        if len(prompt.body) > _MAX_PROMPT_BYTES or stored_bytes > _MAX_STORED_INPUT_BYTES:
+            raise RequestError(_ENCODING_TOO_LARGE)
         if model.context_tokens and (
             failure := check_context(prompt.token_count, model.context_tokens)
         ):
