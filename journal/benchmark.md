@@ -21,7 +21,8 @@ reclaim, no request had an idempotency key, and all tenants cost the same.
 
 ## The baseline
 
-The tag `baseline-0.6.0` (commit 63232b5) is commit 4c5800e, which has 0.6.0's placement and agent, plus this testbed.
+Release 0.6.0 (commit 6a48a01) lacks this testbed. So the baseline is commit 4c5800e, which still has 0.6.0's placement and agent,
+plus the testbed's changes in commits 353d308, e2e1813, 791c5a6 and 1459415.
 It produced the rows of 0.6.0 and of the peers in [docs/results.md](../docs/results.md), one run each.
 
 | `realistic.toml`, worst phase | 1x | 1.2x | 1.3x | 1.4x | 1.5x | 1.6x | 1.8x |

@@ -75,7 +75,7 @@ and all three runs are invalid for the load generator's lag. The figures below p
 ## Result
 
 Commit e275441 against release 0.4.0, on seeds from 201, which no tuning had used. Each cell is the mean share kept, and the number of seeds below 99%.
-[docs/promises.md](../docs/promises.md#overload) has the runs on real processes.
+`docs/promises.md` of release 0.6.0 (commit 6a48a01) has the runs on real processes.
 
 | 3x on 100 homes, except | Seeds | Onset, before | Now | Sustained, before | Now |
 |---|---|---|---|---|---|
@@ -154,7 +154,7 @@ The other cells count the seeds that missed, before and now, in the sustained ph
 
 On the 44 tuning seeds, 60 homes were below 95% 7 times before and 6 times now. One overload on 20 homes took 2.4 s to recover.
 
-[docs/promises.md](../docs/promises.md#overload) has the runs on real processes. On 11 simulated seeds, commit 81c1a0d has the same share within
+`docs/promises.md` of release 0.6.0 (commit 6a48a01) has the runs on real processes. On 11 simulated seeds, commit 81c1a0d has the same share within
 800 ms as release 0.5.0 in the reference: 99.985 against 99.988% at 1x, and 99.63% for both at 2x. Herding with 25 routers has 99.83 against 99.88%, within its noise.
 
 **Below about 100 homes the trade-off is real.** The free slots that searches need are a larger share of a small fleet, and the design keeps fair shares

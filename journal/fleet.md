@@ -200,7 +200,7 @@ What failed, mostly before the last changes to the overload control:
   old measure of room, it made 4% of searches fail with all metros at 3x.
 
 A wrong decision: the neighbours' loss with 100 homes was put down to the start of the run, because it did not
-appear with 400. [Real machines](../docs/fleet.md#spilling) showed that it lasts. In that ring of five, the
+appear with 400. [Real machines](#spilling) showed that it lasts. In that ring of five, the
 reduced simulator gives the worst other metro 94.2 to 97.8% over four seeds, against 98.2 to 99.7% before, and
 no gain in total. Nearly all of it is shedding after a false onset. Removing the second part does not help.
 Requiring twice the rise in occupancy for an onset restored 98.5 to 99.7%, and was not tested against the
@@ -230,7 +230,169 @@ power-loss run and half of each burst are unchecked. Copy and check the records 
 
 The power losses were repeated on 8 machines. At commit 742531c all 14,976 acknowledged requests were fetched again with no
 violation, but the run was invalid, because the routers' machines were saturated with 2 cores each. The same faults with 4 cores
-gave the run in [docs/fleet.md](../docs/fleet.md#power-loss).
+gave [the run below](#power-loss-in-one-metro).
+
+## Results of releases up to 0.6.0
+
+In this section, the "present rules" are those of releases 0.4.0 to 0.6.0. Release 0.7.0 replaced them.
+
+Figures that are not marked as simulated come from real processes on virtual machines with AMD EPYC cores.
+Their speed varies, and their network is a tunnel that takes 1 to 2 of each machine's cores. Homes ran 10
+to 20 to a process, and so without watchdogs, behind TUN links. Each run was made once. Shares are of offered
+streams with a first token within 800 ms. [The next section](#earlier-results) has older runs.
+
+The runs under Spilling and Herding are of commit d8f0655, on the same 25 machines with 4 cores.
+**Their reports are marked invalid, because the records of one load machine were lost.** Its
+requests were sent, but are neither counted nor checked. No machine with records was saturated, and no link
+emulator was more than 8 ms late at p99.
+
+### Power loss in one metro
+
+One metro of 100 homes at 110 requests/s for 170 s, at commit 53bfb79, with the `quarter/` scenarios' GPUs and links. It had 3
+machines with a replica, 2 with two routers, 2 with homes and 1 with load. Every power loss dropped the unsynced writes under
+`--data-dir`: a file that was appended to twice a second came back empty each time.
+
+**All 15,122 acknowledged requests completed and were fetched again by ID.** The run is valid, and had no violation and no restarted
+stream. 11,723 of them arrived before the last power loss.
+
+| Machines that lost power | At second | For | Effect on new requests |
+|---|---|---|---|
+| Two of the 4 routers | 10 | 5 s | One second at 81% |
+| One replica | 28 | 4 s | Each second stayed above 99% |
+| All replicas | 48 | 4 s | None served for 8 s |
+| All routers | 73 | 3 s | None served for 7 s |
+| All replicas and routers | 98 | 4 s | None served for 8 s |
+| The same, and one replica returned with an empty disk | 131 | 4 s | None served for 8 s |
+
+A repeat at commit 44d8114, with seed 61, also had no violation, and all 15,224 acknowledged requests were fetched again. It is marked
+invalid, because two replicas saturated their single cores.
+
+### Spilling
+
+At the 18,000 requests/s step of `scenarios/fleet.toml`, the hot metro is offered 900/s and its homes serve
+about 680/s. The others are at 600/s, and one of its two neighbours has lost 15% of its homes. The columns
+compare the present rules with those of release 0.3.0, which asked neighbours only from the second round.
+
+**Simulated** at full size: the hot metro and the three on each side, closed into a ring, for 25 s after a step
+from half that load, with the reclaims complete. Placement and admission are those of commit e367564. Routers'
+CPU time is not simulated, and real routers at 180 requests/s each are near the limit of a core.
+
+| 7 metros of 400 homes, simulated | Earlier rules, seed 1 | Seed 1 | Seed 2 |
+|---|---|---|---|
+| **The hot metro** | 85.0% | **96.4%** | **96.3%** |
+| The same, in the last 15 s | 82.9% | 94.9% | 94.5% |
+| The worst of the others | 99.60% | 99.88% | 99.91% |
+| All seven | 96.93% | 99.25% | 99.22% |
+| Served in another metro: of the hot one's requests | 6% | 23% | 24% |
+| Of its neighbours' | 0 to 3% | 10 to 18% | 9 to 19% |
+
+The whole fleet was not run with these rules, so its goal of 99% at that step is not shown on real machines.
+
+**Real processes** at a quarter of that size and load: five metros of 100 homes, with 2 routers and 1 replica
+each, in seconds 10 to 35. The fifth metro has no records, and under the earlier rules another was stopped before
+it had fetched its requests again. No violation was found.
+
+| 5 metros of 100 homes | Earlier rules | Commit d8f0655 |
+|---|---|---|
+| The hot metro | 83.3% | 91.1% |
+| Its neighbour with all of its homes | 100% | **98.3%** |
+| Its neighbour with a reclaim | 99.8% | **97.7%** |
+| A metro with a reclaim, two away | 97.9% | 98.2% |
+| All four | 94.0% | 95.8% |
+
+**Miss: the neighbours' own customers got busy replies.** Spilled work held their occupancy close to the level
+at which shedding begins, and a small metro's fluctuations then look like the onset of
+an overload. No accepted request missed its deadline. Since commit 3b7ef5f an onset also needs a rise in a
+router's own requests. **Simulated** with four seeds, the worst of the other metros then has 98.5 to 99.3%, against
+94.4 to 98.3% without that rule and 98.2 to 99.4% under the earlier rules. On separate machines it is untested.
+
+### Herding
+
+`scenarios/herding.toml`; four bursts had 99.75% within 800 ms. The run is marked invalid, because one of the two load machines' records were lost.
+Allow a minute before `--start-at`:
+the 60,000 TLS handshakes saturate the machines of routers and homes, and 31 sessions ended and were renewed.
+
+| Machines | Each runs | Busy cores of 4 before a burst, median | In the 5 s after one, highest |
+|---|---|---|---|
+| 10 | 15 routers, at 0.05 cores each | 1.7 | 2.3 |
+| 10 | 40 homes, whose agents take 0.018 cores each | 2.4 | 3.1 |
+| 3 | A replica. The leader takes 1.6 cores | 0.8 | 2.5 |
+| 2 | Load, with a p99 lag of 15 ms | 0.4 | 1.1 |
+
+### 17 of the 30 metros
+
+The latest large run predates the present [spilling](#spilling), and has **57% of the fleet**, which is what the budget for machines allowed: the first 17 metros
+of `scenarios/fleet.toml`, with the same load for each, at commit 4c068fe. That is 6,800 homes, 85 routers
+and 51 replicas on 153 machines, most with 8 cores. Each metro had 3 machines with routers and a replica, 4 with homes, and 2
+of 4 cores with load. During the first step a machine with two routers lost power, then one with a router
+and a journal's leader, each for 8 s, and one metro was cut off from its clients and the rest for 19 s. The
+table leaves that metro out. The hot metro and the faults weigh almost twice as much as among 30 metros.
+
+| Load for each metro, plus 300/s in the hot one | 300/s (1x) | 600/s (2x) | 900/s (3x) |
+|---|---|---|---|
+| Seconds, and requests | 60; 306,171 | 40; 396,253 | 20; 294,889 |
+| **Within 800 ms** (goal) | **99.87%** (99.9%) | **97.79%** (99%) | 71.8% |
+| The 9 metros with no reclaim, fault or extra load | 99.95% | 99.84% | 76.4% |
+| 3 metros with a 15% reclaim | 99.97% | 99.50% | 65.5% |
+| A fourth, with a starved router machine | 99.13% | 90.4% | 62.9% |
+| The hot metro, at 2, 3 and 4 times the peak load | 99.93% | 84.1% | 56.9% |
+| The 2 metros with a power loss | 99.59%, 99.82% | 99.90%, 99.85% | 74.2%, 75.8% |
+| Accepted and on time | 99.95% | 99.72% | 99.82% |
+| Goodput | 5,099/s | 9,710/s | 10,635/s |
+| First token: p50, and p99 of served streams | 296, 600 ms | 355, 749 ms | 475, 772 ms |
+| Busy replies, and their p99 | 52; 449 ms | 6,660; 477 ms | 81,808; 218 ms |
+| Restarted streams | 0.07% | 0 | 0 |
+| Router CPU for each offered request | 7.1 ms | 5.3 ms | 4.0 ms |
+| Busy cores, median and highest: servers, of 8 | 3.3, 6.2 | 3.8, 6.4 | 4.0, 6.3 |
+| Homes, of 8 | 3.2, 5.2 | 4.2, 6.0 | 4.4, 6.2 |
+| Load, of 4 | 1.6, 2.9 | 2.1, 2.8 | 2.3, 2.9 |
+| Load generator's lag, p99 | 3.1 ms | 4.3 ms | 6.0 ms |
+| Link emulator's p99 lateness in its worst 5 s, median and highest machine | 1.7, 6.8 ms | 1.8, 28 ms | 1.4, 9.4 ms |
+
+- **The report marks the run invalid,** for two reasons. One machine's link emulator was 28 ms late for
+  5 s; no other exceeded 8 ms. And 5 of the 34 load machines were stopped before they had fetched their
+  requests again, to stay within the budget.
+- **No violation of P1 to P3 was found.** All 959,413 accepted requests completed, and 800,014 of them were
+  fetched again by ID. No generation was duplicated.
+- **P4 was violated 7 times,** by one router at 2x, which replied or started 0.35 to 0.55 s after the deadline.
+- **Two machines were starved by their hypervisor.** Steal time was 65% of the busy time on that router's
+  machine and 42% on the late emulator's, against a median of 4%. The other three routers of that metro
+  stayed above 99.3% at 2x.
+- **Both share goals were missed.** Without the starved metro the first step has 99.92%, and the second
+  98.26%. The rest of that miss is the hot metro. Without both metros the second step has 99.77%.
+- **Busy replies at 3x missed their p99 of 50 ms.** In the last 15 s it was 179 ms, and at least 138 ms in
+  every metro, because over 1% of them followed a full search. Goodput was then 10,438/s, and no router lost
+  its session or its journal.
+- The cut-off metro was back at 99% 4 s after it healed. Its neighbours had 99.71% and 99.95%.
+
+### The run at full size
+
+The only run at full size is older still: commit b450f87 on 240 machines with 8 cores, with 12,000 homes, 150
+routers and 90 replicas, two power losses and one metro cut off. The table leaves that metro out.
+
+| Load on the fleet, plus 300/s in the hot metro | 9,000/s | 18,000/s | 27,000/s |
+|---|---|---|---|
+| **Within 800 ms** (goal) | **99.87%** (99.9%) | **97.65%** (99%) | 70.5% |
+| Goodput | 8,996/s | 17,431/s | 19,029/s |
+| Busy replies, and their p99 | 68; 367 ms | 9,679; 350 ms | 146,432; 234 ms |
+| Router CPU for each offered request | 7.8 ms | 6.1 ms | 4.5 ms |
+| Busy cores of the busiest machine | 5.2 | 5.9 | 5.9 |
+| Load generator's lag, p99 | 2.2 ms | 2.5 ms | 3.5 ms |
+
+All 1,671,245 accepted requests completed and were fetched again. **P4 was violated 14 times,** both share
+goals were missed, and the report marks the run invalid, because the link emulator of 2 machines was more than
+20 ms late. [The next section](#the-whole-fleet) has the details.
+
+### From 1 metro to 30
+
+One metro alone, three times (commit 8649c57), against that run's 20 undisturbed metros.
+
+| | 1 metro | 30 metros |
+|---|---|---|
+| First token p99 at 300 requests/s a metro | 572, 574, 609 ms | 584 ms, median |
+| Router CPU per request | 7.5, 8.0, 8.7 ms | 7.9 ms |
+| First token p99 of served streams at 600 requests/s | 756, 775, 775 ms | 776 ms, median |
+| Router CPU per request | 5.8, 5.9, 6.6 ms | 6.0 ms |
 
 ## Earlier results
 

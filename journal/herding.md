@@ -4,7 +4,7 @@
 
 `herding.toml` has 60,000 links and a burst of 400 requests. On one 32-core machine its runs were invalid, because the load
 generator lagged by 0.1 s. Release 0.5.0 had 96.9% of the burst's second within 800 ms, and 0.4.0 98.8%, in one run each.
-[docs/promises.md](../docs/promises.md#herding) has the result: valid runs, 99.0% over five seeds, and two seeds below the goal.
+`docs/promises.md` of release 0.6.0 (commit 6a48a01) has the result: valid runs, 99.0% over five seeds, and two seeds below the goal.
 
 Below, "late" counts requests of a burst's 400, and "engine" is the time until the prompt reached an engine, as p50/p90 in ms.
 

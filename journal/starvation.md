@@ -11,7 +11,7 @@ A machine that is slow for a while should cost refusals for that while, and noth
 The metro of `scenarios/quarter/router-faults.toml` without its events, at 1.5x (113 requests/s), on 8
 cores of a shared VM. The three routers were pinned to one core and the three replicas to another, which
 each group nearly fills. Busy loops then ran on those cores for 20 s. A temporary probe logged each router's
-transactions, tries, bytes and loop lag. [docs/promises.md](../docs/promises.md#stalls) has the alternating runs.
+transactions, tries, bytes and loop lag. `docs/promises.md` of release 0.6.0 (commit 6a48a01) has the alternating runs.
 
 ## What sustained the collapse
 
