@@ -77,8 +77,8 @@ def has_documented_cause(evidence, request):
         case "engine_crashed":
             # A request is a suspect of any crash before its first token, or if all have a token.
             faults = evidence.list_faults("-engine", submits[0].start, failed_at)
-            has_culprit = any(other.crash_count for other in evidence.record.requests)
-            return request.crash_count or (not has_culprit and len(faults) >= 2)
+            has_crash_cause = any(other.crash_count for other in evidence.record.requests)
+            return request.crash_count or (not has_crash_cause and len(faults) >= 2)
         case "attempts_exhausted":
             return len(evidence.generations[request.prompt_tokens]) >= 5
         case "request_not_acknowledged":

@@ -80,9 +80,9 @@ def test_crashing_requests_reach_two_engines_until_every_router_refuses_them(clu
             )
         has_crashed.set()
 
-    with cluster.create_client(0, 0) as client, cluster.create_client(1, 1) as bystander:
+    with cluster.create_client(0, 0) as client, cluster.create_client(1, 1) as other_client:
         script = engines[0].add_script([*ANSWER[:2], has_crashed.wait, RESET], ANSWER)
-        stream = create_chat(bystander, script, stream=True)
+        stream = create_chat(other_client, script, stream=True)
         request_id = next(stream).id
         for _ in range(3):
             script = engines[0].add_script([fail_health_checks, RESET])
@@ -91,8 +91,8 @@ def test_crashing_requests_reach_two_engines_until_every_router_refuses_them(clu
             assert len(script.requests) == 2
             wait_until(lambda: are_all_homes_usable(cluster))
         assert read_until_error(stream)[1].code == "attempt_abandoned"
-        assert fetch_text(bystander, request_id) == "Hi"
-        assert create_chat(bystander, engines[0].add_script(ANSWER)).choices
+        assert fetch_text(other_client, request_id) == "Hi"
+        assert create_chat(other_client, engines[0].add_script(ANSWER)).choices
     for router_index in range(2):
         with (
             cluster.create_client(router_index) as client,

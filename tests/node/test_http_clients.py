@@ -226,12 +226,12 @@ async def test_crash_is_charged_to_the_call_that_has_no_token():
 
     async with serve_script(respond) as url:
         engine = create_engine(url)
-        bystander = start_call(engine)
-        await wait_for_result(lambda: bystander.output, 0.01)
-        culprit = start_call(engine, BODY.replace(b"Hello", b"crash"))
-        await asyncio.gather(bystander.closed.wait(), culprit.closed.wait())
-    assert bystander.failure[0] is StopReason.ENGINE_FAILED
-    assert culprit.failure[0] is StopReason.ENGINE_CRASHED
+        running_call = start_call(engine)
+        await wait_for_result(lambda: running_call.output, 0.01)
+        crashing_call = start_call(engine, BODY.replace(b"Hello", b"crash"))
+        await asyncio.gather(running_call.closed.wait(), crashing_call.closed.wait())
+    assert running_call.failure[0] is StopReason.ENGINE_FAILED
+    assert crashing_call.failure[0] is StopReason.ENGINE_CRASHED
 
 
 async def test_every_reset_or_refused_connection_closes_its_call():

@@ -130,8 +130,8 @@ def test_no_salt_of_one_tenant_reaches_the_engine_cache_of_another():
         body = json.dumps(request).encode() + b"\r\n"
         return json.loads(build_prompt(tenant, request, body).body)["cache_salt"]
 
-    victim_salt = get_engine_salt("acme")
-    assert get_engine_salt("acme") == victim_salt
-    assert get_engine_salt("globex") != victim_salt
-    assert get_engine_salt("globex", cache_salt=victim_salt) != victim_salt
-    assert get_engine_salt("acme", cache_salt="team-2") != victim_salt
+    acme_salt = get_engine_salt("acme")
+    assert get_engine_salt("acme") == acme_salt
+    assert get_engine_salt("globex") != acme_salt
+    assert get_engine_salt("globex", cache_salt=acme_salt) != acme_salt
+    assert get_engine_salt("acme", cache_salt="team-2") != acme_salt

@@ -37,8 +37,8 @@ def report_crash(engine):
     outputs = list(engine.outputs.values())
     has_prefill = not all(output.record.token_count for output in outputs)
     for output in outputs:
-        is_bystander = has_prefill and output.record.token_count
-        reason = StopReason.ENGINE_FAILED if is_bystander else StopReason.ENGINE_CRASHED
+        has_other_cause = has_prefill and output.record.token_count
+        reason = StopReason.ENGINE_FAILED if has_other_cause else StopReason.ENGINE_CRASHED
         output.connection.refuse(reason, "killed by the test")
     engine.kill()
 
@@ -62,8 +62,8 @@ def test_crashing_requests_fail_alone_and_their_tenant_is_stopped(monkeypatch, c
     requests = [create_request(index, 500 * index, 200, 100) for index in range(60)]
     requests += [create_bad_request(index, 4000 * (index + 1), "other") for index in range(7)]
     requests.sort(key=lambda request: request.row.arrival_ms)
-    bad, bystanders = split_records(run_requests(cluster, requests))
-    assert {get_status(record) for record in bystanders} == {"completed"}
+    bad, others = split_records(run_requests(cluster, requests))
+    assert {get_status(record) for record in others} == {"completed"}
     codes = [get_last_call(record).error_code for record in bad]
     # The third verdict needs a tick to reach the other routers.
     blocked_at = min(c.ended_at for c in bad[2].calls if c.error_code == "engine_crashed") + 0.3

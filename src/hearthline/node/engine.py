@@ -99,13 +99,13 @@ class _Call:
         self.is_settled = True
         suspect = self.connection.suspect
         # A request usually crashes an engine before its first token.
-        is_bystander = self.has_output and self._engine.has_prefill()
+        has_other_cause = self.has_output and self._engine.has_prefill()
         if suspect is Suspect.NOTHING:
-            self._report_failure(reason, message, is_bystander)
+            self._report_failure(reason, message, has_other_cause)
         else:
             self.connection.cancel()
             self._is_connection_closed = asyncio.Event()
-            self._runtime.spawn_task(self._diagnose_failure(suspect, message, is_bystander))
+            self._runtime.spawn_task(self._diagnose_failure(suspect, message, has_other_cause))
 
     def handle_close(self) -> None:
         if self._is_connection_closed:
@@ -123,10 +123,10 @@ class _Call:
                 self.connection.cancel()
         return not self.is_cancelled
 
-    def _report_failure(self, reason: StopReason, message: str, is_bystander: bool) -> None:
+    def _report_failure(self, reason: StopReason, message: str, has_other_cause: bool) -> None:
         if self.is_cancelled:
             self.connection.cancel()
-        elif reason is StopReason.ENGINE_CRASHED and is_bystander:
+        elif reason is StopReason.ENGINE_CRASHED and has_other_cause:
             self._listener.handle_failure(StopReason.ENGINE_FAILED, message)
         else:
             self._listener.handle_failure(reason, message)
@@ -135,7 +135,9 @@ class _Call:
         self._engine.remove_call(self)
         self._listener.handle_close()
 
-    async def _diagnose_failure(self, suspect: Suspect, message: str, is_bystander: bool) -> None:
+    async def _diagnose_failure(
+        self, suspect: Suspect, message: str, has_other_cause: bool
+    ) -> None:
         """A request is at fault if the engine fails it, and then serves another in its slot."""
         is_closed, reason = self._is_connection_closed, StopReason.ENGINE_FAILED
         assert is_closed is not None
@@ -150,7 +152,7 @@ class _Call:
                 await probe.is_closed.wait()
                 if probe.has_finished:
                     reason = StopReason.INVALID_REQUEST
-        self._report_failure(reason, message, is_bystander)
+        self._report_failure(reason, message, has_other_cause)
         await is_closed.wait()
         self._release_slot()
 

@@ -185,8 +185,8 @@ class Accounts:
             largest = max((account.connections for account in self._accounts.values()), key=len)
             idle = (connection for connection in largest if not connection.is_serving)
             batch_size = min(_EVICTION_BATCH_SIZE, 1 + len(largest) // 8)
-            victims = list(itertools.islice(idle, batch_size))
-            for connection in victims or list(itertools.islice(reversed(largest), batch_size)):
+            evicted = list(itertools.islice(idle, batch_size))
+            for connection in evicted or list(itertools.islice(reversed(largest), batch_size)):
                 connection.abort()
         self.connection_count += 1
 
