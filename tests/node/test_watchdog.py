@@ -8,6 +8,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 import pytest
 
 from hearthline.node.engine_record import EngineRecord, Phase
+from hearthline.node.time_budget import KILL_TIMER_S
 from hearthline.node.watchdog.enforcer import Enforcer
 from tests.support.node import (
     FULL_WATTS,
@@ -62,6 +63,7 @@ class WatchedHome:
         self.engine = self.engines[0]
         self.is_agent_alive = True
         self.relayed_answers = []
+        self.stop_deadlines_at_relay = []
         self.engine_config = build_engine_config()
 
     def start_watchdog(self):
@@ -69,7 +71,11 @@ class WatchedHome:
         enforcer = Enforcer(
             config, self.runtime, self.panel, self.engines, lambda: self.is_agent_alive
         )
-        self.runtime.spawn_task(enforcer.run(lambda *answer: self.relayed_answers.append(answer)))
+        self.runtime.spawn_task(enforcer.run(self.record_answer))
+
+    def record_answer(self, *answer):
+        self.relayed_answers.append(answer)
+        self.stop_deadlines_at_relay.append(self.engine.record.stop_at)
 
     def cancel_calls(self, engine, uncancelled_count=0):
         engine.record.uncancelled_count = uncancelled_count
@@ -263,6 +269,29 @@ async def test_stop_deadline_is_always_ahead_and_within_3_s_of_any_cut(home):
             home.engine.set_counts(3, 3)
         await sleep(0.07)
     assert home.engine.signals.count(SIGSTOP) > 3
+
+
+@with_busy_home
+async def test_stop_deadline_is_extended_before_the_agent_gets_a_renewal(home):
+    await sleep(5)
+    expected_deadlines = [answer[1] + KILL_TIMER_S for answer in home.relayed_answers]
+    assert len(expected_deadlines) > 10
+    assert home.stop_deadlines_at_relay[1:] == expected_deadlines[1:]
+
+
+@pytest.mark.parametrize("budget_watts", [0, 2 * IDLE_WATTS + SLOT_WATTS])
+@with_busy_home
+async def test_cut_does_not_extend_the_stop_deadline_of_work_since_the_last_check(
+    home, budget_watts
+):
+    home.engine.set_counts(0, 0)
+    await sleep(1.1)
+    expected_deadline = home.engine.record.stop_at
+    home.engine.set_counts(3, 3)
+    home.panel.budget_watts = budget_watts
+    while not home.engine.signals:
+        assert home.runtime.get_time() < home.engine.record.stop_at <= expected_deadline + 1e-9
+        await sleep(0.01)
 
 
 @with_busy_home

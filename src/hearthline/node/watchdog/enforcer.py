@@ -122,6 +122,7 @@ class Enforcer:
             budget_watts: float, asked_at: float, announcement: Announcement | None = None
         ) -> None:
             self._confirm_budget(budget_watts, asked_at)
+            self._extend_stop_deadlines(self._get_time())
             relay_confirmation(budget_watts, asked_at, announcement)
 
         async with asyncio.TaskGroup() as tasks:
@@ -251,6 +252,15 @@ class Enforcer:
         timeout_s = LOAD_TIMEOUT_S if state.is_loading() else HANG_TIMEOUT_S
         since = min(state.record.unhealthy_since or now, state.record.cancelled_at or now)
         return now - max(since, state.resumed_at) > timeout_s and self._is_agent_alive()
+
+    def _extend_stop_deadlines(self, now: float) -> None:
+        """Apply a renewal before the agent gets it, or the stop timer could precede its cancels.
+
+        A cut is left to the next check, because the agent may start work until it reads the cut.
+        """
+        budget_watts = self._lease.get_newest_watts(now)
+        if budget_watts == self._lease.get_running_watts(now) and self._fits_budget(budget_watts):
+            self._set_stop_deadlines(now)
 
     def _set_stop_deadlines(self, now: float) -> None:
         """Each is the time by which the engine must stop if this was the watchdog's last check."""
