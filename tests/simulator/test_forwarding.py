@@ -218,3 +218,21 @@ def test_keyed_request_whose_acknowledgement_is_lost_is_billed_only_for_a_repeat
     (trace,) = run_requests(cluster, [], lose_acknowledgement).audit.traces.values()
     assert trace.outcome.failure is None
     assert (trace.billed_at < float("inf")) == is_repeated
+
+
+def test_requests_skip_metros_that_know_the_model_but_have_no_gpu_for_it():
+    metros = [Metro(name, nodes=6, routers=1) for name in ("east", "north", "west")]
+    cluster = create_cluster(metros=(Metro("entry", nodes=0, routers=1), *metros), forwarding=True)
+    results = []
+
+    async def submit_requests():
+        for router_id in ("east-router-0", "north-router-0"):
+            fleet = cluster.routers[router_id].router.fleet
+            for node_id in cluster.homes:
+                fleet.set_withheld(node_id, "drained", True)
+        for index, request in enumerate(create_requests(16, output_tokens=2)):
+            await asyncio.sleep(0 if index else 3)
+            results.append((await submit_once(cluster, request)).calls[0].result)
+
+    run_requests(cluster, [], submit_requests)
+    assert results == ["completed"] * 16

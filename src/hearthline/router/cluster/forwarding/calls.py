@@ -44,6 +44,7 @@ class Invocation(_Fields, frozen=True):
 class RouterStatus(_Fields, frozen=True):
     is_ready: bool
     models: list[str]
+    """Those with a linked GPU that is not withheld. Every metro has the whole catalogue."""
     link_addresses: list[str]
     """Of every router of the metro that has a session."""
     settled_id: str = ""

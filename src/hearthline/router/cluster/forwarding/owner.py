@@ -183,10 +183,10 @@ class Owner:
         return failures.describe_unavailable_metro(metro)
 
     def _get_status(self) -> RouterStatus:
-        members = self._dependencies.membership.members.values()
+        members, fleet = self._dependencies.membership.members.values(), self._dependencies.fleet
         return RouterStatus(
             self._service.is_locally_ready,
-            self._dependencies.fleet.list_models(),
+            [name for name in fleet.list_models() if fleet.get_pool(name)],
             sorted({member.link_address for member in members}),
             self._replica.settled_ids.get(self._metro, ""),
         )
