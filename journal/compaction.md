@@ -91,5 +91,23 @@ One client and three replicas on a busy machine, with packs of 42 KB:
 | Fetches and deletes per second, 64 at a time | not measured | 138 |
 
 Under load, usage is exportable after 30 s instead of 2 s. Idempotency keys still take a key each;
-docs/journal.md has the effect of a million. Packing them would make every keyed create read and
+[idempotency-buckets.md](idempotency-buckets.md) has the effect of a million. Packing them would make every keyed create read and
 rewrite a shared value.
+
+## 900 requests/s on a full store
+
+```sh
+.venv/bin/python scripts/soak scenarios/soak.toml    # 23 minutes, 20 cores, 20 GB each of memory and disk
+```
+
+The script stores an hour of outcomes in three replicas, sends the reference lengths through five routers, and exports usage every minute.
+Its homes are faster than real ones and have no faults, no request has an idempotency key, and the promise checker does not run.
+
+| One run of 20 minutes, at commit 4c068fe, on 24 idle cores | |
+|---|---|
+| Completed, all with a first token within 800 ms; distinct usage records; busy or failed | 1,079,901; 1,079,901; 0 |
+| Commit p50; p99; slowest | 4-6 ms; 19-32 ms; 121 ms |
+| Space in use | 2.6-2.9 GB |
+| Largest router's RSS, in minutes 1, 9 and 20 | 107, 124 and 125 MB |
+| Largest replica's RSS; without its mapped file | 3.1-3.3 GB; 0.45-0.60 GB |
+| Cores of all routers; of all replicas | 2.8-2.9; 4.6-5.2 |

@@ -1,6 +1,6 @@
 # Faults under load: what broke, and what was changed
 
-The fault table of [docs/promises.md](../docs/promises.md) was run against code that had passed its own
+The fault table that `docs/promises.md` had up to release 0.6.0 was run against code that had passed its own
 tests and thousands of simulator seeds. The problems below showed up in the figures, or with a hostile
 mock, and not as violations. All runs shared the machine with other programs, and the one run that broke
 P4 had saturated it.

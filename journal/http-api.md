@@ -23,7 +23,7 @@ requests each). In the profile the writes come first, and no function of ours st
 
 ## Calls that blocked the event loop
 
-The SDK timings in [docs/api.md](../docs/api.md#timing) showed no slow call: the engine or the SDK
+The [SDK timings below](#timing) showed no slow call: the engine or the SDK
 dominates each. They use plain text, though. Timing the API's functions on other shapes found that one
 call could stop every stream of its router:
 
@@ -65,3 +65,26 @@ is refused.
 - **JSON that decodes also encodes.** A sweep of nesting depths from 940 to 999 found one, 975, that
   decoded and then overflowed the stack in the Responses translation, giving a 500. The whole
   validation step now maps `RecursionError` to a 400.
+
+## Timing
+
+Single calls through the Python SDK 3.79, from `.venv/bin/python scripts/api-benchmark`: two routers,
+three etcd replicas and one home on loopback. Reads go through the router that did not run the
+request. Coalescing is off, so each token is one chunk, which is the worst case. The figures are one
+run at commit f33b9cd on an idle 32-core AMD EPYC VM.
+
+| Call | Median ms | Maximum ms | SDK CPU ms | Router CPU ms |
+|---|---|---|---|---|
+| Non-streaming, 1 token | 11.4 | 87 | 2.6 | 3.0 |
+| Non-streaming, 1 MiB prompt (about 200 ms is the engine's prefill) | 240 | 320 | 9.0 | 23 |
+| Non-streaming, 16,000 tokens (8,000 ms is the engine's decoding) | 8,013 | 8,014 | 3.3 | 190 |
+| Fetch, 200 tokens | 5.6 | 8.4 | 1.8 | 1.2 |
+| Fetch, 16,000 tokens | 9.6 | 14 | 2.7 | 6.0 |
+| Resume at the last chunk, 200 tokens | 5.5 | 9.4 | 2.0 | 1.5 |
+| Resume at the last chunk, 16,000 tokens | 6.7 | 8.0 | 1.8 | 4.0 |
+| Replay, 200 tokens | 19.2 | 24 | 13 | 2.3 |
+| Replay, 16,000 tokens | 1,043 | 1,336 | 1,091 | 50 |
+| Replay as a Responses stream, 16,000 tokens | 665 | 719 | 633 | 80 |
+
+Router CPU is that of both routers, background work included. The SDK's parsing of each chunk
+dominates a long replay, so fetch a finished answer instead of replaying it.
