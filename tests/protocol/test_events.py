@@ -75,7 +75,8 @@ def test_usage_is_rebuilt_from_its_counts():
 def test_cached_tokens_are_whole_blocks_and_absent_for_protocol_1(
     cached_tokens, link_version, expected_tokens
 ):
-    usage, counts = sanitize_usage(encode_usage(TokenCounts(1000, 1, cached_tokens)), link_version)
+    counts = sanitize_usage(encode_usage(TokenCounts(1000, 1, cached_tokens)), link_version)
+    usage = encode_usage(counts)
     assert decode_usage(usage) == counts == TokenCounts(1000, 1, expected_tokens)
 
 

@@ -255,8 +255,8 @@ def encode_usage(counts: TokenCounts) -> bytes:
     return _encode_json(usage)
 
 
-def sanitize_usage(usage: bytes, link_version: int = 2) -> tuple[bytes, TokenCounts]:
-    """Rebuild a node's `usage` JSON object for the reply, and return it with its counts.
+def sanitize_usage(usage: bytes, link_version: int) -> TokenCounts:
+    """Return the counts of a node's `usage` JSON object that a tenant may see.
 
     An engine that ignores `cache_salt` reports the exact length of the prefix shared with any
     tenant's prompt. An agent with `link_version` 1 passes that on, so its `cached_tokens` becomes
@@ -264,5 +264,4 @@ def sanitize_usage(usage: bytes, link_version: int = 2) -> tuple[bytes, TokenCou
     """
     counts = decode_usage(usage)
     block_count = counts.cached_tokens // CACHE_BLOCK_TOKENS if link_version > 1 else 0
-    counts = msgspec.structs.replace(counts, cached_tokens=block_count * CACHE_BLOCK_TOKENS)
-    return encode_usage(counts), counts
+    return msgspec.structs.replace(counts, cached_tokens=block_count * CACHE_BLOCK_TOKENS)

@@ -151,7 +151,7 @@ class Attempt:
         last_event = finish.events[-1]
         if not isinstance(last_event, Chunk):
             raise ProtocolError("the last event has no finish_reason")
-        _, counts = sanitize_usage(finish.usage, self.node.link.version)
+        counts = sanitize_usage(finish.usage, self.node.link.version)
         self._append_events(finish.sequence, finish.events[:-1], counts.completion_tokens)
         last_event = self._sanitizer.sanitize_chunk(last_event, is_last=True)
         self._output_bytes += get_event_size(last_event)
