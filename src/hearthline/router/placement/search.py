@@ -59,11 +59,14 @@ class Search:
         self._handle_result: ResultHandler | None = handle_result
         self._queue_s = queue_s
         self._started_at = environment.get_time()
-        # Slow links or GPUs stretch a deadline, but never delay a refusal.
-        refuse_at = min(demand.deadline_at, demand.started_at + TARGET_FIRST_TOKEN_S)
-        self._refuse_at = refuse_at + queue_s
         response_s = costs.pool.reference.typical_rtt_s + lag_s
         self._round_s = parameters.ROUND_RTT_COUNT * response_s + _SCHEDULING_DELAY_S
+        # Slow links or GPUs stretch a deadline, but never delay a refusal. A wait behind a stall of
+        # the router counts toward the refusal's time, and leaves at least one round.
+        search_s = min(
+            TARGET_FIRST_TOKEN_S, max(TARGET_FIRST_TOKEN_S - demand.backlog_wait_s, self._round_s)
+        )
+        self._refuse_at = min(demand.deadline_at, demand.started_at + search_s) + queue_s
         self._round_count = self._sent_count = self._answered_count = 0
         self._is_advance_scheduled = False
         self._contention = 0
