@@ -54,6 +54,7 @@ MAX_GRANT_COUNT = 500_000
 
 _MAX_CONFLICT_COUNT = 50
 _CONFLICT_BACKOFF_S = 0.01
+_MAX_PAGE_BYTES = 1 << 20
 _LOG_ITEMS_PER_READ = 32
 _ENTRIES_PER_READ = 500
 
@@ -96,7 +97,7 @@ class RegistryClient:
                 await self._read_changes(BATCH_DELAY_S)
 
     async def update(self, modify: Callable[[Registry], object]) -> None:
-        """Commit the effect of the idempotent `modify`, atomically up to `PAGE_SIZE` entries."""
+        """Commit the effect of the idempotent `modify`, atomically up to one page of entries."""
         for _ in range(_MAX_CONFLICT_COUNT):
             async with self._lock:
                 await self._read_changes()
@@ -104,7 +105,7 @@ class RegistryClient:
                 self._check_size(entries)
                 # The effect may be in the copy already, but must be stored before it is confirmed.
                 entries = entries or self._list_unwritten()
-                if not entries or (await self._write(entries) and len(entries) <= PAGE_SIZE):
+                if not entries or (await self._write(entries) and _select_page(entries) == entries):
                     return
             await asyncio.sleep(self._runtime.add_jitter(_CONFLICT_BACKOFF_S))
         raise StoreUnavailableError(f"{_MAX_CONFLICT_COUNT} other registry changes came first")
@@ -152,8 +153,8 @@ class RegistryClient:
         return [replace(each, version=max(INITIAL_VERSION, each.version)) for each in entries]
 
     async def _write(self, entries: list[RegistryEntry]) -> bool:
-        """Return whether the first `PAGE_SIZE` entries were stored and have been read back."""
-        entries = entries[:PAGE_SIZE]
+        """Return whether the first page of `entries` was stored and has been read back."""
+        entries = _select_page(entries)
         if previous := self._head:
             entry_count = len(self.cache.revisions) + len(entries)
             head = RegistryHead(previous.sequence + 1, self._create_nonce(), entry_count)
@@ -288,3 +289,9 @@ class RegistryClient:
 
     def _create_nonce(self) -> bytes:
         return self._runtime.generate_secret(8)
+
+
+def _select_page(entries: list[RegistryEntry]) -> list[RegistryEntry]:
+    """Return the leading entries that fit one transaction, and at least one."""
+    byte_counts = itertools.accumulate(len(entry.value) for entry in entries[:PAGE_SIZE])
+    return entries[: max(1, sum(byte_count <= _MAX_PAGE_BYTES for byte_count in byte_counts))]

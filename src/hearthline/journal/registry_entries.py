@@ -173,7 +173,7 @@ class RegistryCache:
         self.digests[index] ^= entry.compute_digest()
         self.shards[index][entry_id] = entry
         self.unwritten.pop(entry_id, None)
-        if entry.kind == "api_keys" and value:
+        if entry.kind == "api_keys" and value and not (previous and previous.value == entry.value):
             for term in (entry.name[:KEY_ID_LENGTH], value.tenant):
                 _select_hashes(self._key_index, term).append(entry.name)
         if entry.kind in VALUE_TYPES:
