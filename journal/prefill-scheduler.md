@@ -49,6 +49,9 @@ Pacing also costs a burst on a cold fleet about 0.8 points within 800 ms (100 re
   with 65,536 cache tokens, 157 requests moved and 99.29% were on time. Allowing for a miss gave 18 and 99.94%.
 - **A cost for the square of the wait,** to shorten the slowest first tokens. Over four seeds on 100 homes, one setting took p99 from 5.6 to 5.0 s
   and long follow-ups from 67 to 65%. Another gave 5.7 s and 68%.
+- **At most 8 s of flex prefill in a GPU's unfinished requests.** Documents decode slowly between each other's prefills, so a cut loses up to
+  a minute of work. In `flex-documents.toml` on 40 simulated homes (two seeds), the limit lowered the whole batch's waste from 3.7 to 5.0% to about 2%,
+  but smaller decode batches raised its GPU time by 6 to 8%.
 
 ## On a real engine
 

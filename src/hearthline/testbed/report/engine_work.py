@@ -87,20 +87,39 @@ def _measure_request(
     reused_tokens = 0  # The prefix that the later useful runs found in the cache.
     for run in sorted(runs, key=lambda run: -run.started_at):
         slot_s = sum(max(0.0, min(b, window[1]) - max(a, window[0])) for a, b in run.intervals)
-        scored_fraction = slot_s and slot_s / sum(until - since for since, until in run.intervals)
+        prefill_fraction, decode_fraction = _compute_scored_fractions(run, slot_s, window[0])
+        gpu_s = prefill_fraction * run.prefill_s + decode_fraction * run.decode_s
         work.slot_s += slot_s
-        work.gpu_s += scored_fraction * (run.prefill_s + run.decode_s)
+        work.gpu_s += gpu_s
         if run is final:
-            work.useful_gpu_s += scored_fraction * (run.prefill_s + run.decode_s)
-            work.output_tokens = scored_fraction * record.output_tokens
+            work.useful_gpu_s += gpu_s
+            work.output_tokens = decode_fraction * record.output_tokens
             reused_tokens = run.cached_tokens
         elif final and _share_gpu(run, final):
             useful_tokens = min(reused_tokens, run.prefilled_tokens) - run.cached_tokens
             if useful_tokens > 0:
                 useful_fraction = useful_tokens / (run.prefilled_tokens - run.cached_tokens)
-                work.useful_gpu_s += scored_fraction * useful_fraction * run.prefill_s
+                work.useful_gpu_s += prefill_fraction * useful_fraction * run.prefill_s
                 reused_tokens = run.cached_tokens
     return work
+
+
+def _compute_scored_fractions(
+    run: EngineRun, scored_s: float, window_start_at: float
+) -> tuple[float, float]:
+    """Return the fractions of the prefill and of the decoding that lie within the scored time.
+
+    The prefill comes first: a flex request may then hold its slot ten times as long.
+    """
+    total_s = sum(until - since for since, until in run.intervals)
+    earlier_s = sum(max(0.0, min(until, window_start_at) - since) for since, until in run.intervals)
+    prefill_s = min(run.prefill_s, total_s)
+    decode_s = total_s - prefill_s
+    scored_prefill_s = min(max(0.0, prefill_s - earlier_s), scored_s)
+    prefill_fraction = prefill_s and scored_prefill_s / prefill_s
+    if not (run.decode_s and decode_s) and prefill_s:
+        return prefill_fraction, prefill_fraction
+    return prefill_fraction, decode_s and (scored_s - scored_prefill_s) / decode_s
 
 
 def _find_completed_run(record: RequestRecord, runs: Iterable[EngineRun]) -> EngineRun | None:
