@@ -26,9 +26,21 @@ of its throughput. The rest need a fast GPU, and only one is reserved.
 
 **Slots understate long prompts.** Twelve prompts of 12,000 tokens hold an eighth of 12 homes' slots and all of their GPUs. On real processes, a light
 tenant lost 12 of 50 requests in the first 3 s. The reserve now follows the tenant's prefill rate too, and it lost none. The first prompt at each
-router can still take the reserved GPU. Counting that prompt itself was rejected: it could bar an idle fleet's only GPU with enough context.
+router could still take the reserved GPU: on 4 of 40 seeds the light tenant had 20 to 92% of the first 4 s. Counting that prompt in the reserve could bar
+an idle fleet's only GPU with enough context. So only the first round of a long prefill skips that GPU, and all 40 seeds have 100%.
 
 Admission and the exchange took 136 µs a request with 20 tenants at 3x, and 125 to 156 µs with 15,000.
+
+## Slow busy replies
+
+A tenant within its share is refused only after three rounds. At 3x on 60 homes with round trips of 35 to 80 ms, those are 2% of the busy
+replies, so they set the p99. A shorter search refuses requests that the third round would place, and was not adopted.
+
+| In the onset | Busy p99 | Tenants within their share, on time |
+|---|---|---|
+| **Three rounds** | 265 ms | 99.5% |
+| Two rounds | 177 ms | 98.0% |
+| A timeout of 149 ms | 149 ms | 97.7% |
 
 ## Retries
 

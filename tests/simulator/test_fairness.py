@@ -61,12 +61,13 @@ def test_light_tenant_starts_in_time_beside_a_heavy_one(heavy):
     assert figures["heavy"]["gpu_time_share"] > 0.25
 
 
-def test_onset_of_long_prompts_usually_leaves_a_gpu_of_a_small_fleet():
-    """The first prompt at each router has no reserve, and may take that GPU by chance."""
+@pytest.mark.parametrize("seed", [0, 1, 16, 20, 36])
+def test_onset_of_long_prompts_leaves_a_gpu_of_a_small_fleet(seed):
+    """With the last three seeds, an unrestricted first prompt would take the reserved GPU."""
     heavy = Tenant("heavy", requests_per_s=20, prompt_tokens=12_000, output_tokens=1, start_s=1)
     changes = {"gpu_classes": (replace(UNIFORM_GPUS[0], slots=8),), "engines": Engines()}
-    runs = [simulate_tenants(LIGHT, heavy, duration_s=5, seed=seed, **changes) for seed in range(5)]
-    assert sum(figures["light"]["clean_800_share"] == 1 for figures in runs) >= 3
+    figures = simulate_tenants(LIGHT, heavy, duration_s=5, seed=seed, **changes)
+    assert figures["light"]["clean_800_share"] == 1
 
 
 def test_router_keeps_the_reserve_on_homes_of_protocol_1(monkeypatch):

@@ -12,7 +12,7 @@ from hearthline.protocol import parameters
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router.fleet.link_health import GRAY_RTT_S
 from hearthline.router.fleet.node_link import Gpu
-from hearthline.router.fleet.pools import Pool, predict_prefill_s
+from hearthline.router.fleet.pools import GpuSet, Pool, predict_prefill_s
 from hearthline.router.placement.demand import Demand
 
 SPILL_RESERVE_FACTOR = 2
@@ -150,14 +150,25 @@ class CostModel:
         context_tokens = demand.get_context_tokens(pool)
         sample: dict[Gpu, None] = {}
         for gpus in gpu_sets:
+            # A tenant's first long prompt has no reserve yet, and must not block a small fleet's.
+            min_rank = _compute_prompt_reserve(gpus, demand)
             for gpu in (*self.cached_tokens, *gpus.sample_gpus(parameters.SAMPLE_SIZE, now, rng)):
                 if (
                     gpu in gpus.slots_by_gpu
                     and gpu.info.context_tokens >= context_tokens
                     and gpu.node.node_id not in demand.excluded_node_ids
+                    and not (is_first_round and gpu.reserve_rank < min_rank and self._is_long(gpu))
                 ):
                     sample[gpu] = None
         return list(sample)
+
+    def _is_long(self, gpu: Gpu) -> bool:
+        """Return whether the prefill on `gpu` takes longer than `TARGET_FIRST_TOKEN_S`."""
+        prompt_tokens, cached_tokens = (
+            self.demand.prompt.token_count,
+            self.cached_tokens.get(gpu, 0),
+        )
+        return predict_prefill_s(gpu.state, prompt_tokens, cached_tokens) > TARGET_FIRST_TOKEN_S
 
     def _estimate_offer(self, gpu: Gpu, now: float) -> tuple[float, float, float] | None:
         """Return the cost, and the probabilities of no free slot and of no offer at that cost.
@@ -201,3 +212,9 @@ class CostModel:
             full_probability,
             min(1.0, max((used_slots / open_slots) ** 2, late_probability)),
         )
+
+
+def _compute_prompt_reserve(gpus: GpuSet, demand: Demand) -> float:
+    """Return the reserve fraction that this prompt alone would give its tenant, if uncached."""
+    prefill_rate = gpus.mean_prefill_rate * len(gpus.slots_by_gpu)
+    return min(parameters.MAX_RESERVE_FRACTION, demand.prompt.token_count / prefill_rate)
