@@ -7,7 +7,6 @@ import pytest
 
 from hearthline.node.attempts import RETENTION_S
 from hearthline.node.power import PowerLease
-from hearthline.node.time_budget import STREAM_LEASE_S
 from hearthline.protocol.messages import (
     Cancel,
     Decline,
@@ -18,6 +17,9 @@ from hearthline.protocol.messages import (
     StopReason,
 )
 from tests.support.node import FULL_WATTS, IDLE_WATTS, SLOT_WATTS, with_home
+
+STREAM_LEASE_S = 2.75
+"""Not imported from `time_budget`, so that a longer lease fails these tests."""
 
 
 def start_streams(home, token_counts):

@@ -36,3 +36,11 @@ def test_overtaken_long_prefill_and_suspended_flex_work_cost_no_rank(node, is_fl
         detector.check_progress(0, now)
     detector.record_first_event(first_event_at)
     assert node.reputation.get_penalty_s(first_event_at) == 0
+
+
+def test_one_power_cut_costs_no_rank_and_a_second_soon_after_does(node):
+    for granted_at, lost_at in [(0, 5), (1, 5), (2, 7)]:
+        node.reputation.record_loss(granted_at, lost_at)
+    assert node.reputation.get_penalty_s(8) == 0
+    node.reputation.record_loss(9, 10)
+    assert node.reputation.get_penalty_s(10) > 0

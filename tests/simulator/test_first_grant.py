@@ -134,12 +134,19 @@ def test_expiry_of_a_refused_request_leaves_the_key_to_its_retry(monkeypatch):
 
 
 @pytest.mark.parametrize("key", [None, "key"])
-def test_grant_on_a_link_that_closed_during_the_stall_is_refused(monkeypatch, key):
+@pytest.mark.parametrize(
+    ("stall_s", "expected_codes"),
+    [(7, {"router_stalled"}), (12, {"not_ready", "journal_unavailable"})],
+    ids=["open link", "closed link"],
+)
+def test_grant_after_a_long_stall_of_the_only_router_is_refused(
+    monkeypatch, key, stall_s, expected_codes
+):
     """No other router ends the session, so the commit would succeed and the request would move."""
     metros = (Metro(METRO, nodes=4, routers=1),)
-    cluster = create_stalling_cluster(monkeypatch, "before_send", 12, metros=metros)
+    cluster = create_stalling_cluster(monkeypatch, "before_send", stall_s, metros=metros)
     run, (record,) = run_submissions(cluster, key, 0)
-    assert record.calls[0].error_code in ("not_ready", "journal_unavailable")
+    assert record.calls[0].error_code in expected_codes
     assert run.history.engine_runs == []
 
 

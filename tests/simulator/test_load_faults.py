@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
-from hearthline.protocol.messages import IDLE_PING_INTERVAL_S, Pull
+from hearthline.protocol.messages import Pull
 from hearthline.testbed.history import FaultRecord
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
 from hearthline.testbed.scenario import Event, GpuClass, Links, Metro
@@ -43,10 +43,10 @@ def test_gray_home_gets_no_work_and_serves_again_after_it_heals(seed):
     run = run_requests(cluster, create_steady_requests(30))
     assert_all_completed(run)
     start_times = [each.started_at for each in run.history.engine_runs if each.node_id == gray_id]
-    for wall_times, delay_s in ((pull_times, IDLE_PING_INTERVAL_S + 1), (start_times, 2)):
+    for wall_times in (pull_times, start_times):
         times_s = [wall_time - run.history.started_at for wall_time in wall_times]
         assert min(times_s) < 4
-        assert not any(4 + delay_s < time_s < 22 for time_s in times_s)
+        assert not any(4 + 2 < time_s < 22 for time_s in times_s)
         assert max(times_s) > 22
 
 

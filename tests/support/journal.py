@@ -253,7 +253,7 @@ class WriteLoad:
                 assert result.is_applied or result.entries[0].value == value
                 self.acknowledged[key] = value
                 self.acknowledged_at.append(time.monotonic())
-            await asyncio.sleep(0.01)
+            await asyncio.sleep(0.005)
 
     async def wait_for_writes(self, write_count: int = 50) -> None:
         target_count = len(self.acknowledged) + write_count

@@ -14,7 +14,7 @@ async def start_group(tmp_path):
             group = ReplicaGroup(tmp_path, replica_count, has_tls, **settings)
             stack.callback(group.close)
             await group.bootstrap()
-            load = await start_router_load(group)
+            load = await start_router_load(group, max_delay_s=0)
             stack.push_async_callback(load.close)
             return group, load
 

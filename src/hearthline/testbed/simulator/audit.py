@@ -87,9 +87,11 @@ class Audit:
     def check_usage(self) -> None:
         """Require exactly one usage record, with the same status, for each outcome.
 
+        A completion may also have one adjustment, and no other outcome may have any.
         A completion may be deferred or never fetched. `check_calls` requires that no client got it.
         """
         billed: Counter[tuple[str, str]] = Counter()
+        adjusted_ids: Counter[str] = Counter()
         for journal in self._cluster.journals.values():
             for key, entry in journal.database.entries.items():
                 usage: list[UsageRecord] = []
@@ -97,6 +99,7 @@ class Audit:
                     usage = [decode_value(entry.value, PendingUsage).usage]
                 elif key.startswith(keys.USAGE_BATCH) and (batch := decode_usage_batch(entry)):
                     usage = batch.records
+                adjusted_ids.update(each.request_id for each in usage if each.is_adjustment)
                 for each in (each for each in usage if not each.is_adjustment):
                     is_unbilled = each.status == NEVER_FETCHED_STATUS
                     billed[each.request_id, "completed" if is_unbilled else each.status] += 1
@@ -108,6 +111,9 @@ class Audit:
         if billed != expected:
             evidence = f"missing {list(expected - billed)}, surplus {list(billed - expected)}"
             self.add_violation("P1", "wrong_usage", evidence)
+        adjusted_ids -= Counter(name for name, status in expected if status == "completed")
+        if adjusted_ids:
+            self.add_violation("P1", "wrong_usage", f"surplus adjustments {list(adjusted_ids)}")
 
     def add_violation(self, promise: Promise, kind: str, evidence: str) -> None:
         now = self._cluster.runtime.get_wall_time()
