@@ -48,3 +48,5 @@ long follow-ups. `scripts/check-parameters CASE --set NAME=VALUE` repeats a row.
 - **Every link gray.** About 35% were refused in the steady state, since all requests missed the target and competed for the fastest GPUs.
   Shifting the target by the excess round trip left about 12%. Release 0.6.0 refused under 1%, with three modes for it.
 - **Limiting reservations by free slots per search** gained nothing in a flood on 12 real homes.
+- **Granting a late offer while cheaper reservations were queued behind holds.** In a simulated burst of 40 on 60 homes, a long prompt was
+  late in 6 of 60 seeds. Waiting one more round for them left 1.

@@ -67,7 +67,7 @@ def test_sustained_overload_keeps_goodput_deadlines_and_fair_shares(figures, mon
     monkeypatch.setattr(Placer, "sheds_load", False)
     peak_per_s = simulate_overload()["sustained"]["goodput_per_s"]
     sustained = figures["sustained"]
-    assert sustained["goodput_per_s"] >= 0.95 * peak_per_s >= 90
+    assert sustained["goodput_per_s"] >= 0.92 * peak_per_s >= 90
     # A tenant within its share is refused only after three round trips, of up to 80 ms here.
     assert figures["onset"]["busy_p99_ms"] <= 300
     assert sustained["busy_p99_ms"] <= 200

@@ -68,7 +68,7 @@ class Search:
         )
         self._refuse_at = min(demand.deadline_at, demand.started_at + search_s) + queue_s
         self._round_count = self._sent_count = self._answered_count = 0
-        self._is_advance_scheduled = False
+        self._is_advance_scheduled = self._has_waited_for_queued = False
         self._contention = 0
         """This round's declines that are due to holds, which soon end, minus its other declines."""
         self._pending: dict[Gpu, Reservation] = {}
@@ -147,7 +147,18 @@ class Search:
         if offer.cost < parameters.MIN_ROUND_SAVING:
             return False
         delay_cost = self._price_offer(offer, now + self._round_s) - offer.cost
-        return self._start_round(offer.cost - delay_cost - parameters.MIN_ROUND_SAVING, now)
+        max_cost = offer.cost - delay_cost - parameters.MIN_ROUND_SAVING
+        return self._start_round(max_cost, now) or self._wait_for_queued(max_cost, now)
+
+    def _wait_for_queued(self, max_cost: float, now: float) -> bool:
+        """Wait once for queued reservations below `max_cost`, whose GPUs no round can ask again."""
+        if self._has_waited_for_queued or now + self._round_s > self._refuse_at:
+            return False
+        if not any(each.is_answered and each.cost < max_cost for each in self._pending.values()):
+            return False
+        self._has_waited_for_queued = True
+        self._start_timer(now + self._round_s, now)
+        return True
 
     def _wait_for_any_offer(self, now: float) -> bool:
         is_final = self._sent_count and self._demand.is_tenant_overloaded and self._contention <= 0
