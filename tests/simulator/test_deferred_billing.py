@@ -15,9 +15,9 @@ RETENTION_S = 20
 SEALING_S = 20
 
 
-def run_with_owner_fault(fail_owner, later_call=None, **options):
+def run_with_owner_fault(fail_owner, later_call=None, seed=1, **options):
     """Fail the owner as its first write commits. Return the records, and the usage after expiry."""
-    cluster = create_cluster(journal=Journal(retention_s=RETENTION_S))
+    cluster = create_cluster(seed=seed, journal=Journal(retention_s=RETENTION_S))
     journal, (owner_id, other_id, _) = cluster.journals[METRO], cluster.routers
     owner, records = cluster.routers[owner_id], []
 
@@ -83,15 +83,34 @@ async def fetch_twice(cluster, router_id, record):
     return record
 
 
-@pytest.mark.parametrize("key", [None, "key"])
 @pytest.mark.parametrize("is_background", [False, True])
-@pytest.mark.parametrize("fail_owner", [pause_owner, partition_and_restart_owner])
+@pytest.mark.parametrize(
+    ("fail_owner", "key"),
+    [
+        (pause_owner, None),
+        (partition_and_restart_owner, None),
+        (partition_and_restart_owner, "key"),
+    ],
+)
 def test_request_that_was_never_acknowledged_is_not_billed(fail_owner, is_background, key):
     (record,), usage = run_with_owner_fault(
         fail_owner, idempotency_key=key, is_background=is_background
     )
     assert (record.calls[0].error_code, record.request_id) == ("journal_unavailable", None)
     assert usage == [("never_fetched", 0)]
+
+
+@pytest.mark.parametrize("is_background", [False, True])
+def test_keyed_request_of_a_paused_owner_is_billed_only_if_it_is_acknowledged(is_background):
+    """If the write's last try finds the key, the owner answers as it would answer a repeat."""
+    results = set()
+    for seed in range(4):
+        (record,), usage = run_with_owner_fault(
+            pause_owner, seed=seed, idempotency_key="key", is_background=is_background
+        )
+        results.add((record.calls[0].error_code, bool(record.request_id), *usage))
+    results.discard((None, True, ("completed", 90)))
+    assert results == {("journal_unavailable", False, ("never_fetched", 0))}
 
 
 def test_repeat_of_a_refused_key_gets_the_completion_and_is_billed():
