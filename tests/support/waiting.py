@@ -10,6 +10,8 @@ from typing import TypeVar
 from hearthline.journal.store import StoreUnavailableError
 
 WAIT_TIMEOUT_S = 60.0
+_BACKOFF_FRACTION = 0.03
+"""The least polling interval, as a fraction of the time waited. Many polls run a whole command."""
 
 _T = TypeVar("_T")
 
@@ -21,7 +23,8 @@ def wait_until(
     deadline = time.monotonic() + timeout_s
     while not (result := get_result()):
         assert time.monotonic() < deadline, f"{get_result} is still {result!r} after {timeout_s} s"
-        time.sleep(interval_s)
+        waited_s = time.monotonic() - deadline + timeout_s
+        time.sleep(max(interval_s, _BACKOFF_FRACTION * waited_s))
     return result
 
 
