@@ -192,7 +192,7 @@ class CostModel:
         # Routers that trusted an old report would all ask the same GPUs, so it fades to the mean.
         weight = math.exp((gpu.state_at - now) / parameters.REPORT_TIME_CONSTANT_S)
         used_slots: float = state.used_slots
-        is_flex_victim = state.flex_slots and not 0 < used_slots < open_slots - state.flex_slots
+        preempts_flex = state.flex_slots and not 0 < used_slots < open_slots - state.flex_slots
         full_probability = weight if used_slots >= open_slots else 0.0
         if gpu.node.link.version > 1:
             used_slots = weight * used_slots + (1 - weight) * state.mean_used_slots
@@ -201,7 +201,7 @@ class CostModel:
         )
         new_tokens = prompt_tokens - cached_tokens
         cost = self.compute_cost(gpu, granted_at, engine_s, new_tokens, used_slots)
-        if is_flex_victim:
+        if preempts_flex:
             cost += parameters.PREEMPTION_WEIGHT
         # The longer its own prefill, the less of another's a request can wait for.
         utilization = state.inflow_tokens_per_s / state.prefill_tokens_per_s

@@ -111,6 +111,8 @@ class Forwarder:
                 failure = error.failure
             if router and failure.code in _ROUTER_FAILURE_CODES:
                 unavailability = failures.describe_unavailable_metro(metro)
+            elif failure.status == HTTPStatus.SERVICE_UNAVAILABLE:
+                unavailability = failure
             if not self._may_try_again(submission, failure):
                 break
             if router:
@@ -121,7 +123,7 @@ class Forwarder:
                 refusing_metros.append(metro)
                 self._busy.add((metro, tenant, submission.model))
         assert failure
-        # A busy reply promises that nothing ran, and a silent router may have started the request.
+        # A busy reply promises that nothing ran, and a try that ended with 503 may have.
         if unavailability and failure.status in _REFUSAL_STATUSES:
             failure = unavailability
         self._metrics.record_reply(failure)
