@@ -1,4 +1,4 @@
-"""The latency and load goals of docs/promises.md, on a quarter of the reference metro.
+"""The latency and load goals under faults, on a quarter of the reference metro.
 
 They are asserted in virtual time, because real processes on a shared machine would be flaky.
 """
