@@ -9,8 +9,8 @@ from hearthline.router import failures
 from hearthline.router.requests import events
 from hearthline.router.requests.retries import MAX_STARTED_ATTEMPTS
 from hearthline.router.requests.state import (
-    CONFIRMATION_TIMEOUT_S,
     LINK_CLOSED,
+    READER_TIMEOUT_S,
     REQUEST_TIMEOUT_S,
     SECOND_OPINION_TIMEOUT_S,
     Phase,
@@ -126,7 +126,7 @@ def test_forwarded_request_has_no_outcome_before_its_confirmation():
 
 def test_unconfirmed_request_is_stopped():
     state = start_request(needs_confirmation=True, is_background=True)
-    feed_events(state, events.Tick(0, False), now=CONFIRMATION_TIMEOUT_S + 1)
+    feed_events(state, events.Tick(0, False), now=READER_TIMEOUT_S + 1)
     assert state.failure == failures.NEVER_ACKNOWLEDGED
     assert "StopAttempt" in feed_events(state, events.Committed(2))
 

@@ -34,7 +34,6 @@ REQUEST_TIMEOUT_S = 3600.0
 """In journal time. For flex work it counts from the deadline."""
 READER_TIMEOUT_S = 30.0
 """How long a request outlives its client, and how long a client waits for a stalled commit."""
-CONFIRMATION_TIMEOUT_S = 5.0
 SECOND_OPINION_TIMEOUT_S = 30.0
 """A refusal stands if no other node takes the request within this time."""
 LINK_CLOSED = "link_closed"
@@ -216,7 +215,7 @@ def _acknowledge_request(state: RequestState, now: float) -> Effects:
     answer = [] if state.is_answered else [events.AnswerSubmitter(None)]
     state.is_answered, state.reader_seen_at = True, now
     if state.needs_confirmation:
-        state.phase, state.timeout_at = Phase.CONFIRMING, now + CONFIRMATION_TIMEOUT_S
+        state.phase, state.reader_seen_at = Phase.CONFIRMING, now
         return answer
     return [*answer, *_run_attempt(state, now)]
 
@@ -377,6 +376,8 @@ def _check_timeouts(state: RequestState, tick: events.Tick, now: float) -> Effec
     if now > state.timeout_at:
         refusal = state.retries.refusal if state.retries else None
         return _finalize_request(state, refusal or failures.NEVER_ACKNOWLEDGED)
+    if state.phase is Phase.CONFIRMING and now - state.reader_seen_at > READER_TIMEOUT_S:
+        return _finalize_request(state, failures.NEVER_ACKNOWLEDGED)
     if record.attempt > 1:
         return ()
     if state.is_flex and not record.node_id and time_left_s < REQUEST_TIMEOUT_S:
