@@ -6,6 +6,7 @@ rates comes from earlier polls, so no other figure is older than the call.
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable
 from typing import TypeAlias, TypeVar
 
@@ -40,6 +41,9 @@ _HEDGE_DELAY_S = 0.3
 """After this time without an answer, the next router of a metro is asked too."""
 _STOP_TIMEOUT_S = 0.3
 _MEMBER_CHECK_INTERVAL_S = 0.5
+_POLLING_ROUTER_COUNT = 5
+"""Only these keep a history unasked, or links would grow with the square of the router count."""
+_VIEWER_TIMEOUT_S = 60.0
 
 _T = TypeVar("_T")
 
@@ -80,6 +84,7 @@ class Views:
         self._metro, self._router_id = config.metro, config.router_id
         self._get_time = router.runtime.get_time
         self._started_at = self._get_time()
+        self._viewed_at = -math.inf
         self._instance_id = router.runtime.generate_secret(8).hex()
         self._witness = get_witness(router.store)
         address = config.advertised_link_address or config.link_address
@@ -91,8 +96,13 @@ class Views:
         """Poll this metro's routers once in each interval, and when its sessions change."""
         polled_state: object = None
         while True:
-            state = self._get_time() // INTERVAL_S, list(self._router.membership.members)
-            if state != polled_state:
+            membership, now = self._router.membership, self._get_time()
+            session_ids = list(membership.members)
+            state = now // INTERVAL_S, session_ids
+            is_idle = membership.session_id in session_ids[_POLLING_ROUTER_COUNT:] or (
+                not membership.session_id and len(session_ids) >= _POLLING_ROUTER_COUNT
+            )
+            if state != polled_state and (not is_idle or now - self._viewed_at < _VIEWER_TIMEOUT_S):
                 polled_state = state
                 # In its own task, an error is logged and does not end the router.
                 poll = self._router.runtime.spawn_task(self._poll_routers(has_homes=False))
@@ -125,6 +135,7 @@ class Views:
         return summaries.summarize_fleet(metros, selected_name)
 
     async def describe_metro(self, *, has_history: bool) -> MetroView:
+        self._viewed_at = self._get_time()
         (reports, silent_routers), journal = await asyncio.gather(
             self._poll_routers(has_homes=True),
             _try_call(self.monitor.sample_journal(), _ROUTER_TIMEOUT_S),
