@@ -31,6 +31,20 @@ Of the first 80 random-fault seeds with forwarding, 4 failed. After two fixes, 3
 
 Removing the condition on the table's revision makes `test_forwarding.py` find a key that ran twice, so that test does reach the race.
 
+## The hop's cost
+
+`one-url.toml` against the same metros with their own traffic, seed 9101, one run each:
+
+| Clean share | One URL | Own URLs |
+|---|---|---|
+| Real processes, 1x | 99.40% | 99.79% |
+| Simulated, 1x | 99.70% | 99.82% |
+| Simulated, 1.7x, worst phase | 99.03% | 99.45% |
+| Simulated conversations at 60/s | 64.3% | 65.5% |
+
+The hypervisor withheld 146 core-seconds during the first real run and 9 during the second, so their difference overstates the hop by
+an unknown amount. Router CPU per request rose from 11.0 to 14.1 ms. The simulations predate the last changes of placement.
+
 ## Not built
 
 A client could name the next metro in a new key when its owner is down. Until then such a request gets 503.

@@ -94,3 +94,12 @@ with the earlier due time, and 1 and 0 when every request also counted as part o
 - One VM did not open 60,000 links in 107 s. The start timeout now grows with the links. A VM's first run took up to 199 s, and later ones 50 to 80 s.
 - With 4.8 cores stolen, a run of 13 bursts on variants of commit 630bb03 was invalid: 6 to 365 late in a burst, 814 failures and 114 violations of P4.
 - So before the final runs, a VM had to touch 32 GB of memory and then show under 0.5 stolen cores for 10 s. The first had 2.7, and the second passed.
+
+## Release 0.7.0
+
+The first run with 150 routers was still not ready after four minutes. For the dashboard's history, each router polled every other
+one, which is 22,350 links, and the routers alone used 22 cores. Now only five routers of a metro poll unasked.
+
+The next run, with seed 7201, was valid: 97.55% of 1,304 requests within 800 ms, against the 99.85% that 0.6.0 published for that seed.
+Every request before the burst was in time. The cause is not traced. In the simulator, the late requests of a burst are long prompts
+that wait behind shorter ones on a fast GPU, which the deleted burst mode used to prevent.
