@@ -26,7 +26,7 @@ Of the first 80 random-fault seeds with forwarding, 4 failed. After two fixes, 3
 |---|---|---|
 | The call carried the request's age and the round trip | A call that a partition delayed started 2.6 s after its arrival, with a deadline of 0.86 s | Replies carry the owner's monotonic clock, and the arrival time is sent on that clock |
 | The last refusal went to the client | A 429, although a silent router had started the request | 503 after any silence |
-| An owner waited 5 s for the confirmation | One seed of 10,000: a partition of 8 s failed a request whose client had its ID | It waits 30 s, as for any reader |
+| An owner waited 5 s for the confirmation | One seed of 10,000: a partition of 8 s failed a request whose client had its ID | It waits 30 s, as for any reader. The first version of that kept the previous phase's timeout, and failed 24 seeds |
 | Only silence ended a call | A dial, a version exchange and a repeat's lookup together took over 3.8 s | The whole hop is due after 1 s. With 1.4 s, one seed of 603 relayed a busy reply after 1.1 s |
 
 Removing the condition on the table's revision makes `test_forwarding.py` find a key that ran twice, so that test does reach the race.

@@ -215,7 +215,7 @@ def _acknowledge_request(state: RequestState, now: float) -> Effects:
     answer = [] if state.is_answered else [events.AnswerSubmitter(None)]
     state.is_answered, state.reader_seen_at = True, now
     if state.needs_confirmation:
-        state.phase, state.reader_seen_at = Phase.CONFIRMING, now
+        state.phase, state.reader_seen_at, state.timeout_at = Phase.CONFIRMING, now, math.inf
         return answer
     return [*answer, *_run_attempt(state, now)]
 
