@@ -1,4 +1,13 @@
-"""A cluster on a real llama-server and a real Ollama. docs/engines.md says how to enable them."""
+"""A cluster on a real llama-server and a real Ollama.
+
+The tests run on a CPU. They need a 271 MB model, and `llama-server` or `ollama` on PATH
+(conda-forge has both):
+
+    python3 -m venv .tools/gguf
+    .tools/gguf/bin/pip install gguf 'huggingface_hub<2' ml_dtypes safetensors
+    .tools/gguf/bin/python scripts/convert-smollm .tools/smollm.gguf
+    HEARTHLINE_GGUF=.tools/smollm.gguf .venv/bin/pytest tests/node/test_real_engines.py
+"""
 
 import contextlib
 import os
