@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 
 import click
+import msgspec
 
 from hearthline.cli._bench_options import homes_per_process_option, links_option
 from hearthline.cli._options import report_option, scenario_options
@@ -11,10 +12,11 @@ from hearthline.config import load_config
 from hearthline.testbed.fleet.archive import read_archive, write_archive
 from hearthline.testbed.fleet.bundle import Bundle, write_bundle
 from hearthline.testbed.fleet.declared_faults import FaultsFile
-from hearthline.testbed.fleet.machines import MachinesFile, find_assignment
+from hearthline.testbed.fleet.machines import find_assignment
 from hearthline.testbed.fleet.records import MachineRecords, collect_records
 from hearthline.testbed.fleet.report import build_fleet_report
 from hearthline.testbed.fleet.runner import MachineRun, run_machine
+from hearthline.testbed.fleet.screening import screen_machine
 from hearthline.testbed.fleet.terminal import print_fleet_details
 from hearthline.testbed.links import Backend
 from hearthline.testbed.report.figures import Window
@@ -34,7 +36,7 @@ _state_option = click.option(
 
 @click.group()
 def command() -> None:
-    """Run a scenario on several machines: prepare, run, collect, report."""
+    """Run a scenario on several machines: prepare, screen, run, collect, report."""
 
 
 @command.command("prepare")
@@ -50,9 +52,15 @@ def prepare_bundle(
 ) -> None:
     """Write the credentials and the requests of one run, for copying to every machine."""
     scenario = load_scenario(scenario_path, seed)
-    machines = load_config(machines_path, MachinesFile).machines
-    manifest = write_bundle(bundle_path, scenario, machines, load_factor)
-    click.echo(f"Wrote {manifest.request_count} requests for {len(machines)} machines")
+    manifest = write_bundle(bundle_path, scenario, machines_path, load_factor)
+    click.echo(f"Wrote {manifest.request_count} requests to {bundle_path}")
+
+
+@command.command("screen")
+@click.option("--duration-s", type=click.FloatRange(0.1, 600), default=10, show_default=True)
+def print_screening(duration_s: float) -> None:
+    """Print this machine's speed and timer lateness, to compare with the other machines'."""
+    click.echo(msgspec.json.encode(screen_machine(duration_s)))
 
 
 @command.command("run")

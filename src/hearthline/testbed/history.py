@@ -90,6 +90,8 @@ class RequestRecord(Record):
     has_idempotency_key: bool = False
     is_flex: bool = False
     requested_deadline_ms: int | None = None
+    owner: str | None = None
+    """The metro that the forwarding table ranks first. Only a run on several machines sets it."""
 
     @property
     def is_interactive_stream(self) -> bool:

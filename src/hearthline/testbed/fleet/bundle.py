@@ -6,11 +6,11 @@ from pathlib import Path
 
 import msgspec
 
-from hearthline.config import ConfigError
+from hearthline.config import ConfigError, load_config
 from hearthline.journal.supervisor.credentials import ensure_journal_authority
 from hearthline.testbed.cluster.state import open_state_directory
 from hearthline.testbed.fleet.archive import read_archive, write_archive
-from hearthline.testbed.fleet.machines import Assignment, Machine, assign_machines
+from hearthline.testbed.fleet.machines import Assignment, MachinesFile, assign_machines
 from hearthline.testbed.grouping import group_by
 from hearthline.testbed.plan import build_plan
 from hearthline.testbed.scenario import Scenario
@@ -18,6 +18,8 @@ from hearthline.testbed.workload.bodies import Request
 from hearthline.testbed.workload.schedule import build_requests, list_tenants
 
 _MANIFEST_FILE = "manifest.zst"
+_MACHINES_FILE = "machines.toml"
+"""A plain copy, so that a machine can be replaced without generating the load again."""
 _CREDENTIALS_DIRECTORY = "credentials"
 
 
@@ -25,7 +27,6 @@ class Manifest(msgspec.Struct, frozen=True):
     bundle_id: str
     scenario: Scenario
     """Without its load, which is in the request files."""
-    machines: tuple[Machine, ...]
     load_factor: float
     tenants: list[str]
     request_count: int
@@ -35,14 +36,16 @@ class Bundle:
     def __init__(self, path: Path) -> None:
         self.manifest = read_archive(path / _MANIFEST_FILE, Manifest)
         self.plan = build_plan(self.manifest.scenario)
-        self.assignments = assign_machines(self.plan, self.manifest.machines)
+        self.machines = load_config(path / _MACHINES_FILE, MachinesFile).machines
+        self.assignments = assign_machines(self.plan, self.machines)
         self._path = path
 
     def read_requests(self, assignment: Assignment) -> list[Request]:
         if "load" not in assignment.machine.roles:
             return []
         path = _get_requests_path(self._path, assignment.machine.metro)
-        return read_archive(path, list[Request])[assignment.request_slice]
+        encoded_requests = read_archive(path, list[msgspec.Raw])[assignment.request_slice]
+        return list(map(msgspec.msgpack.Decoder(Request).decode, encoded_requests))
 
     def copy_credentials(self, state_directory: Path) -> None:
         """Make `state_directory` one with the run's authorities and API keys."""
@@ -51,12 +54,12 @@ class Bundle:
 
 
 def write_bundle(
-    path: Path, scenario: Scenario, machines: tuple[Machine, ...], load_factor: float
+    path: Path, scenario: Scenario, machines_path: Path, load_factor: float
 ) -> Manifest:
     if any(path.glob("*")):
         raise ConfigError(f"--output {path} is not empty")
     plan = build_plan(scenario)
-    assign_machines(plan, machines)
+    assign_machines(plan, load_config(machines_path, MachinesFile).machines)
     requests = build_requests(scenario, load_factor)
     tenants = list_tenants(requests)
     with open_state_directory(path / _CREDENTIALS_DIRECTORY) as state:
@@ -69,8 +72,9 @@ def write_bundle(
         write_archive(_get_requests_path(path, metro), requests_by_metro[metro])
     scenario = msgspec.structs.replace(scenario, trace=None, workload=None)
     bundle_id = secrets.token_hex(8)
-    manifest = Manifest(bundle_id, scenario, machines, load_factor, tenants, len(requests))
+    manifest = Manifest(bundle_id, scenario, load_factor, tenants, len(requests))
     write_archive(path / _MANIFEST_FILE, manifest)
+    shutil.copyfile(machines_path, path / _MACHINES_FILE)
     return manifest
 
 

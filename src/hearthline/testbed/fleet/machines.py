@@ -35,6 +35,10 @@ class Assignment:
     homes: Sequence[Home]
     request_slice: slice
     """Selects this machine's requests from those of its metro."""
+    has_first_replica: bool
+    """This machine creates the metro's journal, and records when the metro is ready."""
+    target_router_ids: Sequence[str]
+    """Its own routers if all of the metro's machines with either role have routers and load."""
 
     @property
     def member_ids(self) -> list[str]:
@@ -51,16 +55,23 @@ def assign_machines(plan: Plan, machines: Sequence[Machine]) -> dict[str, Assign
         peers = _select_machines(machines, machine.metro, role)
         return slice(peers.index(machine), None, len(peers)) if machine in peers else slice(0)
 
-    return {
-        machine.address: Assignment(
+    def assign_machine(machine: Machine) -> Assignment:
+        metro = plan.metros[machine.metro]
+        router_ids = metro.router_ids[get_slice(machine, "router")]
+        replica_ids = metro.replica_ids[get_slice(machine, "journal")]
+        router_machines = _select_machines(machines, metro.name, "router")
+        is_load_local = router_machines == _select_machines(machines, metro.name, "load")
+        return Assignment(
             machine,
-            plan.metros[machine.metro].router_ids[get_slice(machine, "router")],
-            plan.metros[machine.metro].replica_ids[get_slice(machine, "journal")],
-            plan.metros[machine.metro].homes[get_slice(machine, "homes")],
+            router_ids,
+            replica_ids,
+            metro.homes[get_slice(machine, "homes")],
             get_slice(machine, "load"),
+            has_first_replica=metro.replica_ids[0] in replica_ids,
+            target_router_ids=router_ids if is_load_local and router_ids else metro.router_ids,
         )
-        for machine in machines
-    }
+
+    return {machine.address: assign_machine(machine) for machine in machines}
 
 
 def find_assignment(assignments: dict[str, Assignment], address: str) -> Assignment:

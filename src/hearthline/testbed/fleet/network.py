@@ -45,8 +45,10 @@ def open_machine_network(
             server_endpoint = Endpoint(own_host, stack.enter_context(open_current_namespace()))
             homes = MetroTopology({home.node_id: convert_link(home.link) for home in own.homes}, ())
             metro = own.machine.metro
-            metro_hosts = [hosts[m.address] for m in bundle.manifest.machines if m.metro == metro]
-            rtt_ms = bundle.plan.scenario.links.inter_metro_rtt_ms
+            metro_hosts = [hosts[m.address] for m in bundle.machines if m.metro == metro]
+            rtts_ms = bundle.plan.scenario.get_backbone_rtts_ms()
+            neighbours = bundle.plan.metros[metro].neighbours
+            rtt_ms = rtts_ms[metro] + max((rtts_ms[name] for name in neighbours), default=0)
             links = stack.enter_context(
                 open_machine_links(backend, homes, own_host, metro_hosts, rtt_ms)
             )

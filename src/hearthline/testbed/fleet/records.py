@@ -6,17 +6,20 @@ from typing import TypeAlias
 import msgspec
 
 from hearthline.config import ConfigError
+from hearthline.journal.routing import Route, Routing, hash_conversation
 from hearthline.testbed.bench.resources import ResourceUsage
 from hearthline.testbed.cluster.records import (
     read_budget_changes,
     read_engine_runs,
 )
 from hearthline.testbed.cluster.state import open_state_directory
+from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.fleet.bundle import Bundle
-from hearthline.testbed.fleet.machines import find_assignment
+from hearthline.testbed.fleet.machines import Assignment, find_assignment
 from hearthline.testbed.history import FaultRecord, History, RequestRecord
 from hearthline.testbed.links import Backend, LinkStatistics
 from hearthline.testbed.record_file import read_records
+from hearthline.testbed.workload.bodies import build_messages
 
 MACHINE_LOG_FILE = "machine.jsonl"
 REQUEST_LOG_FILE = "requests.jsonl"
@@ -55,6 +58,10 @@ class Usage(_Entry, frozen=True):
     resources: ResourceUsage
     links: LinkStatistics
 
+    @property
+    def invalid_reason(self) -> str | None:
+        return self.resources.invalid_reason or self.links.invalid_reason
+
 
 class AppliedFault(_Entry, frozen=True):
     record: FaultRecord
@@ -86,18 +93,33 @@ def collect_records(bundle: Bundle, state_directory: Path) -> MachineRecords:
         launch = entries[0] if entries else None
         if not isinstance(launch, Launch) or launch.bundle_id != bundle.manifest.bundle_id:
             raise ConfigError(f"{state_directory} holds no run of this bundle")
-        homes = find_assignment(bundle.assignments, launch.address).homes
+        assignment = find_assignment(bundle.assignments, launch.address)
         with open_state_directory(state_directory) as state:
             history = History(
                 started_at=launch.started_at,
                 requests=_read_requests(state.path / REQUEST_LOG_FILE),
-                engine_runs=read_engine_runs(state, homes),
+                engine_runs=read_engine_runs(state, assignment.homes),
                 budget_changes=read_budget_changes(state),
                 faults=[entry.record for entry in entries if isinstance(entry, AppliedFault)],
             )
     except (OSError, msgspec.DecodeError) as error:
         raise ConfigError(f"cannot read the records in {state_directory}: {error}") from error
+    if bundle.plan.forwarding_weights:
+        owners = _compute_owners(bundle, assignment)
+        for record in history.requests:
+            record.owner = owners[record.label]
     return MachineRecords(launch, entries, history)
+
+
+def _compute_owners(bundle: Bundle, assignment: Assignment) -> dict[str, str]:
+    """Return each request's owning metro by label. A refused request has no ID that names it."""
+    routing, owners = Routing(1, bundle.plan.forwarding_weights), {}
+    tenants = {name: f"tenant-{n}" for n, name in enumerate(bundle.manifest.tenants, start=1)}
+    for request in bundle.read_requests(assignment):
+        tenant = tenants[request.row.tenant]
+        route = Route(hash_conversation(tenant, MODEL, None, build_messages(request)))
+        owners[request.label] = routing.rank_metros(tenant, route)[0]
+    return owners
 
 
 def _read_requests(path: Path) -> list[RequestRecord]:

@@ -1,7 +1,8 @@
 """Merges the machines' records into one checked report."""
 
+import dataclasses
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -11,12 +12,11 @@ from hearthline.testbed.fleet.bundle import Bundle
 from hearthline.testbed.fleet.declared_faults import DeclaredFault, convert_faults
 from hearthline.testbed.fleet.machines import Machine
 from hearthline.testbed.fleet.records import (
-    LoadFinished,
     MachineRecords,
-    MetroReady,
     UnexpectedExit,
     Usage,
 )
+from hearthline.testbed.fleet.validity import find_invalid_metros, select_usages
 from hearthline.testbed.history import merge_histories
 from hearthline.testbed.report.figures import Report, Window, build_report
 from hearthline.testbed.report.samples import divide
@@ -32,7 +32,9 @@ def build_fleet_report(
     parts_by_machine = _match_machines(bundle, parts)
     history = merge_histories(part.history for part in parts)
     history.faults += convert_faults(faults, bundle.assignments, history.started_at)
-    machines = _describe_machines(parts_by_machine, Window(scenario.warmup_s, scenario.duration_s))
+    whole_run = Window(scenario.warmup_s, scenario.duration_s)
+    machines = _describe_machines(parts_by_machine, whole_run)
+    invalid_metros = find_invalid_metros(bundle, parts_by_machine, whole_run)
     history.router_cpu_s = _sum_router_cpu_s(machines)
     details = {
         "load_factor": manifest.load_factor,
@@ -47,10 +49,26 @@ def build_fleet_report(
             if isinstance(entry, UnexpectedExit)
         ],
         "machines": machines,
+        "invalid_metros": invalid_metros,
     }
-    invalid_reasons = list(_list_invalid_reasons(bundle, parts_by_machine, machines))
-    report = build_report(bundle.plan, history, details, invalid_reasons, windows)
-    for window, figures in zip(windows, report["per_window"], strict=True):
+    invalid_reasons = [reason for reasons in invalid_metros.values() for reason in reasons]
+    if len(history.requests) != manifest.request_count:
+        invalid_reasons.append(
+            f"{len(history.requests)} of {manifest.request_count} requests have a record"
+        )
+    windows = windows or [whole_run]
+    invalid_by_window = [find_invalid_metros(bundle, parts_by_machine, each) for each in windows]
+    valid_windows = [
+        dataclasses.replace(window, excluded_metros={*window.excluded_metros, *invalid})
+        for window, invalid in zip(windows, invalid_by_window, strict=True)
+    ]
+    report = build_report(
+        bundle.plan, history, details, invalid_reasons, [*windows, *valid_windows]
+    )
+    for index, window in enumerate(windows):
+        figures = report["per_window"][index]
+        figures["invalid_metros"] = invalid_by_window[index]
+        figures["without_invalid_metros"] = report["per_window"].pop(len(windows))
         figures["machines"] = _describe_machines(parts_by_machine, window)
         cpu_ms = 1000 * _sum_router_cpu_s(figures["machines"])
         figures["router_cpu_ms_per_request"] = divide(cpu_ms, figures["offered"])
@@ -69,43 +87,12 @@ def _match_machines(
     return {bundle.assignments[part.launch.address].machine: part for part in parts}
 
 
-def _list_invalid_reasons(
-    bundle: Bundle, parts: dict[Machine, MachineRecords], machines: dict[str, Any]
-) -> Iterator[str]:
-    """Yield each reason once, with the machines that it applies to."""
-    addresses: defaultdict[str, list[str]] = defaultdict(list)
-    for machine in bundle.manifest.machines:
-        if not (part := parts.get(machine)):
-            addresses["no records"].append(machine.address)
-            continue
-        if machines[machine.address]["is_overloaded"]:
-            addresses["saturated CPUs or a late link emulator"].append(machine.address)
-        if "load" not in machine.roles:
-            continue
-        ready_times = [entry.ready_at for entry in part.entries if isinstance(entry, MetroReady)]
-        if not ready_times or ready_times[0] > part.launch.started_at:
-            addresses["the metro was not ready at the start time"].append(machine.address)
-        if part.history.requests and LoadFinished() not in part.entries:
-            addresses["the requests were not fetched again"].append(machine.address)
-    yield from (f"{reason}: {', '.join(affected)}" for reason, affected in addresses.items())
-    record_count = sum(len(part.history.requests) for part in parts.values())
-    if record_count != bundle.manifest.request_count:
-        yield f"{record_count} of {bundle.manifest.request_count} requests have a record"
-
-
 def _describe_machines(parts: dict[Machine, MachineRecords], window: Window) -> dict[str, Any]:
     return {
         machine.address: {
             "metro": machine.metro,
             "roles": sorted(machine.roles),
-            **_summarize_usages(
-                [
-                    entry
-                    for entry in part.entries
-                    if isinstance(entry, Usage)
-                    and window.contains(machine.metro, (entry.start_s + entry.end_s) / 2)
-                ]
-            ),
+            **_summarize_usages(select_usages(part, window)),
         }
         for machine, part in parts.items()
         if machine.metro not in window.excluded_metros
@@ -134,7 +121,7 @@ def _summarize_usages(usages: Sequence[Usage]) -> dict[str, Any]:
         "link_lateness_p99_ms": max(
             filter(None, (usage.links.lateness_p99_ms for usage in usages)), default=None
         ),
-        "is_overloaded": any(u.resources.invalid_reason or u.links.invalid_reason for u in usages),
+        "is_overloaded": any(usage.invalid_reason for usage in usages),
     }
 
 

@@ -135,11 +135,8 @@ class _Machine:
 
     async def _bootstrap(self, cluster: Cluster) -> None:
         """The first replica's machine creates the journal, but never once load may have come."""
-        if self._get_elapsed_s() >= 0:
-            return
-        if self._metro.plan.replica_ids[0] in self._own.replica_ids:
+        if self._own.has_first_replica and self._get_elapsed_s() < 0:
             await readiness.wait_for_journal(cluster.build_journal_config(self._metro.plan.name))
-        if "load" in self._own.machine.roles:
             await readiness.wait_for_routers(self._metro)
             self._write_entry(records.MetroReady(time.time()))
             click.echo(f"The metro is ready at second {self._get_elapsed_s():.1f}", err=True)
@@ -166,6 +163,10 @@ class _Machine:
         if not requests:
             return
         target = build_target(cluster, bundle.manifest.tenants)
+        urls = target.routers[self._metro.plan.name]
+        target.routers[self._metro.plan.name] = {
+            id_: urls[id_] for id_ in self._own.target_router_ids
+        }
         path = cluster.state.path / records.REQUEST_LOG_FILE
         worker_count = None if cluster.specs else len(os.sched_getaffinity(0))
         async with LoadGenerator(requests, target, worker_count, path) as load:

@@ -17,8 +17,12 @@ def print_fleet_details(report: Report) -> None:
     for window in report["per_window"]:
         excluded = "".join(f", without {metro}" for metro in window["excluded_metros"])
         click.secho(f"Seconds {window['start_s']:g} to {window['end_s']:g}{excluded}", bold=True)
+        valid_values = {}
+        if names := ", ".join(window["invalid_metros"]):
+            click.secho(f"  The second column leaves out the invalid metros: {names}", fg="yellow")
+            valid_values = dict(list_figures(window["without_invalid_metros"]))
         for label, value in list_figures(window):
-            click.echo(f"  {label:<36}{value:>12}")
+            click.echo(f"  {label:<38}{value:>12}{valid_values.get(label, ''):>14}".rstrip())
         _print_machines(window["machines"])
 
 

@@ -44,8 +44,12 @@ class Window:
     end_s: float
     excluded_metros: Collection[str] = ()
 
-    def contains(self, metro: str, time_s: float) -> bool:
-        return self.start_s <= time_s < self.end_s and metro not in self.excluded_metros
+    def contains(self, sample: Sample) -> bool:
+        return (
+            self.start_s <= sample.arrival_s < self.end_s
+            and sample.metro not in self.excluded_metros
+            and sample.entry_metro not in self.excluded_metros
+        )
 
 
 def build_report(
@@ -151,7 +155,7 @@ def _summarize_subsets(samples: Sequence[Sample], usage: FleetUsage, scored_s: f
 
 
 def _summarize_window(samples: Iterable[Sample], window: Window) -> dict[str, Any]:
-    selected = [sample for sample in samples if window.contains(sample.metro, sample.arrival_s)]
+    selected = [sample for sample in samples if window.contains(sample)]
     duration_s = window.end_s - window.start_s
     return {
         "start_s": window.start_s,

@@ -34,6 +34,8 @@ _LONG_FOLLOW_UP_MAX_NEW_TOKENS = 2000
 class Sample(msgspec.Struct, gc=False):
     tenant: str
     metro: str
+    """The owner if it is recorded, and otherwise `entry_metro`."""
+    entry_metro: str
     arrival_s: float
     status: RequestStatus
     failure_code: str | None
@@ -98,7 +100,8 @@ def create_sample(
         is_verified |= call.kind == "check" and reports_outcome(call)
     return Sample(
         tenant=record.tenant,
-        metro=record.metro,
+        metro=record.owner or record.metro,
+        entry_metro=record.metro,
         # Rounded, because subtracting wall times can put an arrival just before its second.
         arrival_s=round(record.scheduled_at - started_at, 5),
         status=status,

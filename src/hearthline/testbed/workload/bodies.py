@@ -77,7 +77,7 @@ def build_body(request: Request, model: str, label: str) -> bytes:
     return msgspec.json.encode(
         {
             "model": model,
-            "messages": _build_messages(request),
+            "messages": build_messages(request),
             "stream": request.row.is_streaming,
             "max_tokens": MAX_OUTPUT_TOKENS,
             **_build_common_fields(request, label),
@@ -92,7 +92,7 @@ def build_background_body(request: Request, model: str, label: str) -> bytes:
     return msgspec.json.encode(
         {
             "model": model,
-            "input": _build_messages(request),
+            "input": build_messages(request),
             "background": True,
             "max_output_tokens": MAX_OUTPUT_TOKENS,
             **_build_common_fields(request, label),
@@ -105,7 +105,7 @@ def _build_common_fields(request: Request, label: str) -> dict[str, object]:
     return {**fields, "service_tier": "flex"} if request.is_flex else fields
 
 
-def _build_messages(request: Request) -> list[dict[str, str]]:
+def build_messages(request: Request) -> list[dict[str, str]]:
     row = request.row
     text = build_text(request.text_key, row.prompt_tokens * BYTES_PER_TOKEN)
     # A later turn repeats the earlier messages, then adds an answer and a question.
