@@ -46,7 +46,7 @@ defaults
   default-server check inter 1s fall 2 rise 1
 
 frontend api
-  bind {host}:{port} ssl crt certificate.pem
+  bind {address} ssl crt certificate.pem
   # An unready router still answers for stored requests, and names the cause of a refusal.
   use_backend running if {{ nbsrv(ready) eq 0 }}
   default_backend ready
@@ -130,13 +130,15 @@ def format_node_config(
     return _format_config(NodeConfig, table, hardware, f"hardware.{hardware_name}")
 
 
-def format_haproxy_config(machine: Machine) -> bytes:
-    servers = "".join(
-        f"  server router-{index} 127.0.0.1:{machine.ports.router_api + index}\n"
-        for index in range(machine.router_count)
-    )
-    host, port = machine.listen_host, machine.ports.api
-    return _HAPROXY_CONFIG.format(host=host, port=port, servers=servers).encode()
+def format_machine_haproxy_config(machine: Machine) -> bytes:
+    ports = machine.ports
+    addresses = [f"127.0.0.1:{ports.router_api + index}" for index in range(machine.router_count)]
+    return format_haproxy_config(f"{machine.listen_host}:{ports.api}", addresses)
+
+
+def format_haproxy_config(address: str, router_addresses: Sequence[str]) -> bytes:
+    servers = "".join(f"  server router-{i} {each}\n" for i, each in enumerate(router_addresses))
+    return _HAPROXY_CONFIG.format(address=address, servers=servers).encode()
 
 
 def format_prometheus_config(fleet: FleetFile) -> bytes:

@@ -232,7 +232,7 @@ def _build_bundle(
         files[f"router-{index}.toml"] = content
         units.append(f"{bundle.ROUTER_UNIT_PREFIX}{index}.service")
     if machine.router_count:
-        files["haproxy/haproxy.cfg"] = configs.format_haproxy_config(machine)
+        files["haproxy/haproxy.cfg"] = configs.format_machine_haproxy_config(machine)
         files["haproxy/certificate.pem"] = api_pem
         units.append(bundle.HAPROXY_UNIT)
     if machine.exports_usage:

@@ -226,6 +226,8 @@ class Scenario(Config, frozen=True, kw_only=True):
     clients: Clients = msgspec.field(default_factory=Clients)
     forwarding: bool = False
     """Routers get a table that weighs each metro by its capacity."""
+    load_balancer: bool = False
+    """In a benchmark, clients reach each metro over TLS through the generated HAProxy."""
 
     def __post_init__(self) -> None:
         if self.warmup_s >= self.duration_s:

@@ -85,12 +85,16 @@ async def replay_scenario(
 
 
 def build_target(cluster: Cluster, tenants: Sequence[str]) -> Target:
+    routers = {
+        name: {router.router_id: router.url for router in metro.routers}
+        for name, metro in cluster.layout.metros.items()
+    }
+    for name, spec in cluster.load_balancers.items():
+        routers[name] = {spec.member_id: f"https://{spec.listen_addresses[0]}"}
     return Target(
         model=MODEL,
         api_keys=dict(zip(tenants, cluster.configs.api_keys, strict=True)),
-        routers={
-            name: {router.router_id: router.url for router in metro.routers}
-            for name, metro in cluster.layout.metros.items()
-        },
+        routers=routers,
         has_request_ids=not cluster.settings.uses_proxies,
+        authority_pem=cluster.state.authority.certificate_pem.decode(),
     )

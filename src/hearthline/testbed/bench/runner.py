@@ -99,6 +99,8 @@ async def _observe_cluster(
         )
         started_at = time.monotonic()
         async with run_cluster(layout, state, settings) as cluster:
+            if plan.scenario.load_balancer:
+                await cluster.start_load_balancers(reservations)
             click.echo(
                 f"{len(cluster.specs)} processes ready in {time.monotonic() - started_at:.1f} s; "
                 f"replaying {len(requests)} requests",

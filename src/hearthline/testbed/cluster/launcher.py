@@ -14,7 +14,9 @@ from hearthline.testbed.cluster.deployment import Deployment
 from hearthline.testbed.cluster.entry_points import PRELOADED_MODULES
 from hearthline.testbed.cluster.fork_server import ForkServer
 from hearthline.testbed.cluster.layout import Layout
+from hearthline.testbed.cluster.load_balancers import prepare_load_balancer
 from hearthline.testbed.cluster.managed_engines import wait_for_managed_engines
+from hearthline.testbed.cluster.ports import PortReservations
 from hearthline.testbed.cluster.processes import ProcessRole, ProcessSpec, ProcessTable
 from hearthline.testbed.cluster.settings import ClusterSettings
 from hearthline.testbed.cluster.state import StateDirectory
@@ -28,7 +30,7 @@ _REAP_INTERVAL_S = 0.1
 # Routers hand their requests over while the journal is still up.
 _STOP_ORDER: tuple[tuple[ProcessRole, ...], ...] = (
     ("router", "agent", "watchdog"),
-    ("engine", "panel", "journal"),
+    ("engine", "panel", "journal", "load_balancer"),
 )
 
 
@@ -44,6 +46,8 @@ class Cluster:
         self.settings = configs.settings
         self.specs = specs
         self.table = table
+        self.load_balancers: dict[str, ProcessSpec] = {}
+        """By metro."""
 
     def build_journal_config(self, metro_name: str) -> SupervisorConfig:
         """Return a configuration with which to reach all replicas of a metro."""
@@ -56,9 +60,7 @@ class Cluster:
         # handshakes of many can starve the journal's first election.
         clients = [spec for spec in self.specs if spec.role in ("agent", "watchdog")]
         servers = [spec for spec in self.specs if spec.role not in ("agent", "watchdog")]
-        await self._start_processes(servers)
-        addresses = [address for spec in servers for address in spec.listen_addresses]
-        await self._supervise_wait("listeners", readiness.wait_for_listeners(addresses))
+        await self._start_servers(servers)
         if waits_for_journals:
             await self._supervise_wait("journal replicas", self._wait_for_journals())
         await self._start_processes(clients)
@@ -68,6 +70,15 @@ class Cluster:
         await self._supervise_wait("journal replicas", self._wait_for_journals())
         await self._supervise_wait("engines", self._wait_for_managed_engines(), LOAD_TIMEOUT_S)
         await self._supervise_wait("routers", self._wait_for_routers())
+
+    async def start_load_balancers(self, reservations: PortReservations) -> None:
+        """Start one for each metro at which requests enter."""
+        self.load_balancers = {
+            name: prepare_load_balancer(self.state, metro, reservations.reserve_free_port())
+            for name, metro in self.layout.metros.items()
+            if self.layout.plan.scenario.has_traffic(name)
+        }
+        await self._start_servers(list(self.load_balancers.values()))
 
     async def stop(self) -> None:
         """Ask each process to stop, and wait for a bounded time."""
@@ -85,6 +96,11 @@ class Cluster:
             self.table.reap_processes()
             while self.table.unexpected_exits:
                 yield self.table.unexpected_exits.pop(0).describe_exit()
+
+    async def _start_servers(self, specs: Sequence[ProcessSpec]) -> None:
+        await self._start_processes(specs)
+        addresses = [address for spec in specs for address in spec.listen_addresses]
+        await self._supervise_wait("listeners", readiness.wait_for_listeners(addresses))
 
     async def _start_processes(self, specs: Iterable[ProcessSpec]) -> None:
         for spec in specs:

@@ -15,7 +15,9 @@ from hearthline.testbed.cluster.entry_points import run_in_endpoint
 from hearthline.testbed.cluster.fork_server import ForkServer
 from hearthline.testbed.links import Endpoint
 
-ProcessRole: TypeAlias = Literal["router", "journal", "agent", "watchdog", "engine", "panel"]
+ProcessRole: TypeAlias = Literal[
+    "router", "journal", "agent", "watchdog", "engine", "panel", "load_balancer"
+]
 
 _POLL_INTERVAL_S = 0.01
 _LOG_TAIL_BYTES = 1500

@@ -4,6 +4,8 @@ Responses are parsed in the socket's callback, with no task switch for each chun
 """
 
 import asyncio
+import functools
+import ssl
 from collections import defaultdict
 from http import HTTPStatus
 from typing import cast
@@ -12,6 +14,7 @@ from urllib.parse import quote, urlsplit
 import httptools
 import msgspec
 
+from hearthline.protocol.credentials import ROUTER_HOSTNAME
 from hearthline.testbed.load.transport import CallRecorder, UnreachableError
 from hearthline.testbed.workload.bodies import Request, build_background_body, build_body
 
@@ -28,8 +31,10 @@ class Target(msgspec.Struct, frozen=True):
     api_keys: dict[str, str]
     """By the trace's tenant name."""
     routers: dict[str, dict[str, str]]
-    """The `http` URL of each router, by metro and router ID."""
+    """The URL of each router or load balancer, by metro and ID."""
     has_request_ids: bool = True
+    authority_pem: str = ""
+    """Signs the certificate of each `https` URL, which is issued to `ROUTER_HOSTNAME`."""
 
 
 class _Content(msgspec.Struct, gc=False):
@@ -280,6 +285,10 @@ class HttpTransport:
             else:
                 connection.transport.abort()
 
+    @functools.cached_property
+    def _ssl_context(self) -> ssl.SSLContext:
+        return ssl.create_default_context(cadata=self._target.authority_pem)
+
     async def _acquire_connection(self, router_id: str) -> _Connection:
         loop = asyncio.get_running_loop()
         idle = self._idle[router_id]
@@ -290,10 +299,15 @@ class HttpTransport:
                 return connection
             connection.transport.close()
         url = self._urls[router_id]
+        context = self._ssl_context if url.scheme == "https" else None
         try:
             async with asyncio.timeout(_CONNECT_TIMEOUT_S):
                 _, connection = await loop.create_connection(
-                    _Connection, url.hostname or "", url.port or 80
+                    _Connection,
+                    url.hostname or "",
+                    url.port or 80,
+                    ssl=context,
+                    server_hostname=ROUTER_HOSTNAME if context else None,
                 )
         except OSError as error:
             raise UnreachableError(str(error)) from error

@@ -1,0 +1,30 @@
+"""HAProxy in front of a metro's routers, with the configuration that a fleet file generates."""
+
+from functools import partial
+
+from hearthline.deployment.configs import format_haproxy_config
+from hearthline.protocol.authority import encode_key, generate_key
+from hearthline.protocol.files import write_private_file
+from hearthline.protocol.link import Identity, Role
+from hearthline.testbed.cluster.entry_points import execute_program
+from hearthline.testbed.cluster.layout import MetroLayout
+from hearthline.testbed.cluster.ports import LOOPBACK_HOST
+from hearthline.testbed.cluster.processes import ProcessSpec
+from hearthline.testbed.cluster.state import StateDirectory
+from hearthline.testbed.links import Endpoint
+from hearthline.testbed.peers.haproxy import find_program
+
+
+def prepare_load_balancer(state: StateDirectory, metro: MetroLayout, port: int) -> ProcessSpec:
+    """It runs beside the clients. Its certificate has `ROUTER_HOSTNAME`, as a router's does."""
+    member_id, address = f"{metro.plan.name}-haproxy", f"{LOOPBACK_HOST}:{port}"
+    directory, key = state.path / member_id, generate_key()
+    directory.mkdir(mode=0o700, exist_ok=True)
+    identity = Identity(Role.ROUTER, member_id, metro.plan.name)
+    certificate = state.authority.sign_key(key.public_key(), identity)
+    write_private_file(directory / "certificate.pem", certificate + encode_key(key))
+    path = directory / "haproxy.cfg"
+    path.write_bytes(format_haproxy_config(address, [each.api_address for each in metro.routers]))
+    main = partial(execute_program, [*find_program(), "-db", "-f", str(path)])
+    endpoint, log_path = Endpoint(LOOPBACK_HOST), path.with_suffix(".log")
+    return ProcessSpec(member_id, "load_balancer", endpoint, main, log_path, (address,))
