@@ -18,6 +18,7 @@ ProcessAction: TypeAlias = Literal["kill", "restart", "pause", "resume", "drain"
 PanelAction: TypeAlias = Literal["set_budget", "silence_panel", "restore_panel"]
 LinkAction: TypeAlias = Literal["partition", "degrade_link", "heal_link"]
 CallKind: TypeAlias = Literal["submit", "resume", "fetch", "check"]
+StallSource: TypeAlias = Literal["timer", "steal", "saturation", "disk", "load_generator"]
 CallResult: TypeAlias = Literal["completed", "error", "broken", "unreachable"]
 
 
@@ -145,6 +146,15 @@ class FaultRecord(Record):
     disk: RestartDisk = "intact"
 
 
+class Stall(Record):
+    """A delay of the harness's own processes, which the machine caused."""
+
+    source: StallSource
+    started_at: float
+    duration_s: float
+    machine: str = ""
+
+
 class History(msgspec.Struct):
     started_at: float
     """The scenario's second 0."""
@@ -154,6 +164,7 @@ class History(msgspec.Struct):
     faults: list[FaultRecord] = []
     router_cpu_s: float | None = None
     """CPU time of all router processes from the end of the warm-up to the end of the load."""
+    stalls: list[Stall] = []
 
 
 def format_submission_label(record: RequestRecord, call_index: int) -> str:
@@ -191,4 +202,5 @@ def merge_histories(histories: Iterable[History]) -> History:
         budget_changes=[change for part in parts for change in part.budget_changes],
         faults=[fault for part in parts for fault in part.faults],
         router_cpu_s=sum(cpu_times_s) if cpu_times_s else None,
+        stalls=[stall for part in parts for stall in part.stalls],
     )

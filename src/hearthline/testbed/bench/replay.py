@@ -9,6 +9,7 @@ import click
 
 from hearthline.testbed.bench.cores import isolate_cores
 from hearthline.testbed.bench.resources import ResourceUsage, measure_resources
+from hearthline.testbed.bench.stalls import read_stalls, record_stalls
 from hearthline.testbed.cluster.injector import ClusterInjector
 from hearthline.testbed.cluster.launcher import Cluster
 from hearthline.testbed.cluster.records import (
@@ -60,12 +61,13 @@ async def replay_scenario(
             group.create_task(report_exits()),
         ]
         replay = group.create_task(load.replay(started_at, print_progress))
-        resources = await measure_resources(
-            cluster.table,
-            started_at + plan.scenario.warmup_s,
-            started_at + plan.scenario.duration_s,
-        )
-        await replay
+        with record_stalls(cluster.state):  # `isolate_cores` would move the ticker's threads.
+            resources = await measure_resources(
+                cluster.table,
+                started_at + plan.scenario.warmup_s,
+                started_at + plan.scenario.duration_s,
+            )
+            await replay
         link_statistics = links.get_statistics()
         await faults.wait_for_due_faults()
         records = await load.fetch_again()
@@ -80,6 +82,7 @@ async def replay_scenario(
         budget_changes=read_budget_changes(cluster.state),
         faults=faults.records,
         router_cpu_s=routers.cpu_s if routers else None,
+        stalls=read_stalls(cluster.state),
     )
     return Observations(history, resources, home_core_count, link_statistics, unexpected_exits)
 

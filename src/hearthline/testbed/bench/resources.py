@@ -12,6 +12,7 @@ from pathlib import Path
 
 import psutil
 
+from hearthline.testbed.bench.ticker import SATURATED_LOAD
 from hearthline.testbed.cluster.processes import ProcessTable
 from hearthline.testbed.grouping import group_by
 from hearthline.testbed.load import worker
@@ -20,7 +21,6 @@ _ROUTER_SAMPLE_INTERVAL_S = 0.25
 """Bounds the CPU time that goes uncounted when a router is killed."""
 _FULL_SAMPLE_INTERVAL_S = 5.0
 _MACHINE_SAMPLE_INTERVAL_S = 1.0
-_SATURATED_LOAD = 0.95
 _MAX_SATURATED_SHARE = 0.02
 
 
@@ -44,7 +44,7 @@ class ResourceUsage:
     machine_busy_cores: float
     """Everything on the machine, other programs included."""
     machine_saturated_share: float
-    """The share of seconds in which the machine was at least `_SATURATED_LOAD` busy."""
+    """The share of seconds in which the machine was at least `SATURATED_LOAD` busy."""
     machine_stolen_cores: float = 0.0
     """The part of `machine_busy_cores` in which a hypervisor withheld a runnable core."""
 
@@ -84,7 +84,7 @@ async def measure_resources(table: ProcessTable, start_at: float, end_at: float)
         roles=sampler.summarize_roles(end_at - start_at),
         machine_core_count=core_count,
         machine_busy_cores=round(statistics.fmean(loads) * core_count, 2),
-        machine_saturated_share=statistics.fmean(load >= _SATURATED_LOAD for load in loads),
+        machine_saturated_share=statistics.fmean(load >= SATURATED_LOAD for load in loads),
         machine_stolen_cores=round((_read_steal_time() - initial_steal_s) / (end_at - start_at), 2),
     )
 

@@ -12,7 +12,7 @@ from hearthline.testbed.plan import Plan
 
 _MAX_REFUSAL_S = 0.8
 """Whatever the request's deadline is."""
-_SLACK_S = 0.25
+SLACK_S = 0.25
 """For the time that the client's and the engine's own processes add."""
 _UPLOAD_ROUND_TRIPS = 4
 _RECOVERY_S = 1.0
@@ -36,20 +36,20 @@ def check_admission(
             if _was_accepted(record, index, runs):
                 finding = "was refused, but got an ID or reached an engine"
                 yield create_violation("P4", "busy_but_accepted", record, call, finding)
-            if duration_s > _MAX_REFUSAL_S + _SLACK_S and not is_excused:
+            if duration_s > _MAX_REFUSAL_S + SLACK_S and not is_excused:
                 finding = f"was refused after {duration_s:.3f} s, the limit is {_MAX_REFUSAL_S:g} s"
                 yield create_violation("P4", "late_busy", record, call, finding)
         elif is_excused:
             continue
         elif call.http_status == 0 and call.result == "broken" and record.is_streaming:
-            if duration_s > deadline_s + _MIN_UNANSWERED_S - _SLACK_S:
+            if duration_s > deadline_s + _MIN_UNANSWERED_S - SLACK_S:
                 finding = f"was neither acknowledged nor refused within {duration_s:.1f} s"
                 yield create_violation("P4", "no_reply", record, call, finding)
         elif run := _find_first_attempt(record, call, runs):
             link = plan.homes[run.node_id].link
             slot_at = run.intervals[0][0] if run.intervals else run.started_at
             delay_s = slot_at - call.started_at
-            limit_s = deadline_s + _SLACK_S + _UPLOAD_ROUND_TRIPS * link.rtt_ms / 1000
+            limit_s = deadline_s + SLACK_S + _UPLOAD_ROUND_TRIPS * link.rtt_ms / 1000
             # A lossy link may delay a grant for any time, which is not queueing.
             if delay_s > limit_s and not (
                 link.loss or outages.is_disturbed(run.node_id, start, slot_at)

@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
@@ -25,6 +25,7 @@ from hearthline.testbed.report.samples import (
     summarize_samples,
 )
 from hearthline.testbed.report.stages import summarize_slowest
+from hearthline.testbed.report.stalls import Stalls
 from hearthline.testbed.report.usage import FleetUsage
 
 Report: TypeAlias = dict[str, Any]
@@ -66,13 +67,8 @@ def build_report(
     samples = _create_samples(plan, history, work_by_label)
     usage = FleetUsage(plan, history, work_by_label)
     figures = summarize_samples(samples, scored_s)
-    invalid_reasons = list(invalid_reasons)
-    if not samples:
-        invalid_reasons.append("no request arrived after the warm-up")
-    elif (lag_ms := figures["load_generator_lag_p99_ms"]) > MAX_LAG_P99_MS:
-        invalid_reasons.append(
-            f"the load generator's p99 lag is {lag_ms:g} ms, the limit is {MAX_LAG_P99_MS:g} ms"
-        )
+    stalls = Stalls(history, scenario.duration_s)
+    invalid_reasons = [*invalid_reasons, *_check_load(figures), *stalls.list_invalid_reasons()]
     cpu_s = history.router_cpu_s
     by_second = group_by(samples, lambda sample: int(sample.arrival_s))
     return {
@@ -88,7 +84,8 @@ def build_report(
         **_summarize_reclaim(plan, samples, figures["clean_800_share"]),
         "router_cpu_ms_per_request": None if cpu_s is None else divide(cpu_s * 1000, len(samples)),
         "failure_codes": dict(Counter(s.failure_code for s in samples if s.failure_code)),
-        **_list_violations(check_history(plan, history), history.started_at),
+        **_list_violations(check_history(plan, history), history.started_at, stalls),
+        "stalls": stalls.summarize_sources(),
         "events": [
             {
                 key: value
@@ -109,6 +106,13 @@ def build_report(
         ],
         "ttft_distribution": _compute_distribution(samples),
     }
+
+
+def _check_load(figures: Report) -> Iterator[str]:
+    if not figures["offered"]:
+        yield "no request arrived after the warm-up"
+    elif (lag_ms := figures["load_generator_lag_p99_ms"]) > MAX_LAG_P99_MS:
+        yield f"the load generator's p99 lag is {lag_ms:g} ms, the limit is {MAX_LAG_P99_MS:g} ms"
 
 
 def _create_samples(
@@ -173,7 +177,7 @@ def _summarize_groups(
     return {name: summarize_samples(group, duration_s) for name, group in groups}
 
 
-def _list_violations(violations: Sequence[Violation], started_at: float) -> dict[str, Any]:
+def _list_violations(violations: Sequence[Violation], started_at: float, stalls: Stalls) -> Report:
     counts: Counter[str] = Counter()
     listed = []
     for violation in violations:
@@ -188,9 +192,14 @@ def _list_violations(violations: Sequence[Violation], started_at: float) -> dict
                     "evidence": violation.evidence,
                     "node_id": violation.node_id,
                     "request": msgspec.to_builtins(violation.request),
+                    "stalls": stalls.find_concurrent(violation),
                 }
             )
-    return {"violation_counts": dict(counts), "violations": listed}
+    return {
+        "violation_counts": dict(counts),
+        "violations_outside_stalls": stalls.count_unrelated(violations),
+        "violations": listed,
+    }
 
 
 def _compute_distribution(samples: Sequence[Sample]) -> list[tuple[int, float | None]]:
