@@ -16,6 +16,22 @@ OVERFLOW_LABEL = "(other)"
 FIRST_TOKEN_BUCKETS_S = (0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 1.0, 1.5, 2.5, 5.0, 10.0)
 
 
+class PlainCounter(Collector):
+    """A counter without the locks and label checks that would be a fifth of a refusal's cost."""
+
+    def __init__(self, name: str, text: str, label: str = "", *, registry: CollectorRegistry):
+        self.counts = collections.defaultdict[str, int](int, {} if label else {"": 0})
+        """By the value of `label`, or under the empty string if there is none."""
+        self._name, self._text, self._labels = name, text, [label] if label else []
+        registry.register(self)
+
+    def collect(self) -> Iterator[Metric]:
+        family = CounterMetricFamily(self._name, self._text, labels=self._labels)
+        for value, count in self.counts.items():
+            family.add_metric([value], count)
+        yield family
+
+
 class TenantCounts(Collector):
     """Totals by tenant and model. Plain integers cost a request less than labelled counters."""
 
@@ -64,8 +80,8 @@ class Metrics:
             ["metro"],
             registry=registry,
         )
-        self.refusals = Counter(
-            "hearthline_refusals", "Requests refused, by error code.", ["code"], registry=registry
+        self.refusals = PlainCounter(
+            "hearthline_refusals", "Requests refused, by error code.", "code", registry=registry
         )
         self.outcomes = Counter(
             "hearthline_outcomes", "Final outcomes, by status.", ["status"], registry=registry
@@ -87,18 +103,18 @@ class Metrics:
             "First tokens of streams that came after their request's deadline.",
             registry=registry,
         )
-        self.capacity_refusals = Counter(
+        self.capacity_refusals = PlainCounter(
             "hearthline_capacity_refusals",
             "Busy replies and 503s that this router decided. Another metro may then accept.",
             registry=registry,
         )
-        self.client_refusals = Counter(
+        self.client_refusals = PlainCounter(
             "hearthline_client_refusals",
             "Busy replies and 503s that this router's clients got, from any metro.",
             registry=registry,
         )
-        self.unauthorized = Counter(
-            "hearthline_unauthorized", "Replies with the status 401.", ["port"], registry=registry
+        self.unauthorized = PlainCounter(
+            "hearthline_unauthorized", "Replies with the status 401.", "port", registry=registry
         )
         self.tenants = TenantCounts()
         registry.register(self.tenants)
@@ -106,23 +122,22 @@ class Metrics:
         # Prometheus sees no increase in a series that first appears with the value 1.
         for status in ("no_capacity", "attempts_exhausted"):
             self.outcomes.labels(status)
-        for port in ("api", "admin"):
-            self.unauthorized.labels(port)
+        self.unauthorized.counts.update(api=0, admin=0)
 
     def record_refusal(self, failure: Failure, tenant: str = "") -> None:
         """Count a refusal that this router decided. Its model is unchecked, so it is no label."""
-        self.refusals.labels(failure.code).inc()
+        self.refusals.counts[failure.code] += 1
         if _is_capacity_refusal(failure):
-            self.capacity_refusals.inc()
+            self.capacity_refusals.counts[""] += 1
         if tenant:
             self.tenants.record_request(tenant, "", "refused")
 
     def record_reply(self, failure: Failure) -> None:
         """Count a refusal that this router sends to a client."""
         if _is_capacity_refusal(failure):
-            self.client_refusals.inc()
+            self.client_refusals.counts[""] += 1
         elif failure.status == 401:
-            self.unauthorized.labels("api").inc()
+            self.unauthorized.counts["api"] += 1
 
 
 def _is_capacity_refusal(failure: Failure) -> bool:

@@ -49,7 +49,7 @@ def create_admin_application(router: Router, views: Views, trust: TrustStore) ->
     async def prepare_response(request: web.Request, response: web.StreamResponse) -> None:
         response.headers.update(_RESPONSE_HEADERS)
         if response.status == web.HTTPUnauthorized.status_code:
-            router.metrics.unauthorized.labels("admin").inc()
+            router.metrics.unauthorized.counts["admin"] += 1
 
     application.on_response_prepare.append(prepare_response)
     application.add_routes(_Endpoints(router, views, trust).list_routes())

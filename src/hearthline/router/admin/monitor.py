@@ -4,7 +4,7 @@ import asyncio
 import math
 from collections.abc import Iterator, Mapping
 
-from prometheus_client import Counter, Histogram, Metric
+from prometheus_client import Metric
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
@@ -255,7 +255,7 @@ def _build_gauge(name: str, description: str, label: str, values: Mapping[str, f
     return gauge
 
 
-def _read_counts(metric: Counter | Histogram, suffix: str) -> dict[str, int]:
+def _read_counts(metric: Collector, suffix: str) -> dict[str, int]:
     """Return the samples whose name ends with `suffix`, by the value of their one label."""
     return {
         "".join(sample.labels.values()): int(sample.value)

@@ -18,6 +18,7 @@ from hearthline.router.api.errors import BODY_TIMED_OUT
 from hearthline.router.api.gate import (
     ANONYMOUS,
     BODIES_OVER_BUDGET,
+    BUSY_REPLY_COST_S,
     BYTE_COST_S,
     CALL_COST_S,
     QUERY_TIMED_OUT,
@@ -27,7 +28,8 @@ from hearthline.router.api.gate import (
     Gate,
 )
 from hearthline.router.api.inputs import BODY_TOO_LARGE, MAX_BODY_BYTES
-from hearthline.router.api.messages import ChunkedDecoder, RequestHead
+from hearthline.router.api.messages import ChunkedDecoder, RequestHead, validate_head
+from hearthline.router.failures import FLEET_BUSY
 
 MAX_HEAD_BYTES = 16 << 10
 """Also the limit on pipelined input. Beyond it, the connection closes after the current call."""
@@ -127,10 +129,12 @@ class ClientConnection(asyncio.Protocol):
                 self._buffer = data[offset:] if self._is_keep_alive else b""
                 return
             elif (end := data.find(b"\r\n\r\n", offset, offset + MAX_HEAD_BYTES) + 4) >= 4:
-                if not data[offset:end].strip():
+                try:
+                    head = RequestHead(data[offset:end])
+                except (httptools.HttpParserError, ValueError):
                     self._reject_input()
-                elif head := self._parse_head(data[offset:end]):
-                    self._begin_call(head)
+                    return
+                self._begin_call(head)
                 offset = end
             else:
                 self._buffer_partial_head(data[offset:], is_new=is_new_input or offset > 0)
@@ -213,20 +217,17 @@ class ClientConnection(asyncio.Protocol):
         self._is_keep_alive &= is_keep_alive
         self._await_next_call()
 
-    def _parse_head(self, data: bytes) -> RequestHead | None:
-        try:
-            return RequestHead(data)
-        except (httptools.HttpParserError, ValueError):
-            self._reject_input()
-            return None
-
     def _buffer_partial_head(self, data: bytes, *, is_new: bool) -> None:
         if len(data) >= MAX_HEAD_BYTES:
             self._reject_input()
             return
         self._buffer = data
-        if is_new and self._parse_head(data):
+        if is_new:
             self.timeout_at = min(self.timeout_at, self._gate.get_time() + INPUT_TIMEOUT_S)
+            try:
+                validate_head(data)
+            except httptools.HttpParserError:
+                self._reject_input()
 
     def _reject_input(self) -> None:
         self._is_keep_alive = False
@@ -351,7 +352,9 @@ class ClientConnection(asyncio.Protocol):
         call, self.call, self._queued_action = self.call, None, None
         assert call
         read_count = 1 + min(call.head.body_bytes or 0, _MAX_DISCARDED_BYTES) // SMALL_BYTES
-        call.account.refusals.charge_time(read_count * REFUSAL_COST_S, self._gate.get_time())
+        is_busy = isinstance(call.reply, Failure) and call.reply.code == FLEET_BUSY.code
+        cost_s = BUSY_REPLY_COST_S if is_busy and read_count == 1 else read_count * REFUSAL_COST_S
+        call.account.refusals.charge_time(cost_s, self._gate.get_time())
         self._is_keep_alive &= not self._gate.service.is_draining
         self._transport.write(self._gate.render_reply(call, is_keep_alive=self._is_keep_alive))
         self._await_next_call()

@@ -34,6 +34,8 @@ SMALL_BYTES = 64 << 10
 REFUSAL_COST_S = 50e-6
 CALL_COST_S = 200e-6
 BYTE_COST_S = 15e-9
+BUSY_REPLY_COST_S = REFUSAL_COST_S / 3
+"""Busy replies may take most of the core: in an overload, each late one adds a connection."""
 
 _RETRY_DELAY_MS = 800
 _COPY_COUNT = 3

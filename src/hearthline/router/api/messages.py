@@ -1,6 +1,7 @@
 """HTTP/1 requests as bytes, before they are worth a task and aiohttp's objects."""
 
 import contextlib
+import re
 from types import SimpleNamespace
 
 import httptools
@@ -8,32 +9,43 @@ import httptools
 _CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
 _FRAMING_HEADERS = frozenset({b"content-length", b"transfer-encoding", b"expect", b"upgrade"})
 _MAX_HEADER_COUNT = 100
+_find_used_headers = re.compile(
+    rb"\r\n(?i:(authorization|content-length|content-encoding|transfer-encoding|expect|host|origin"
+    rb"|idempotency-key|hearthline-deadline-ms|x-stainless-retry-count"
+    rb"|access-control-request-headers)):[ \t]*+([^\r]*+)"
+).findall
+"""For a head that httptools has accepted. Its callback for every header costs twice as much."""
+
+
+def validate_head(data: bytes) -> httptools.HttpRequestParser:
+    """Parse a head or its beginning. Invalid HTTP raises `httptools.HttpParserError`."""
+    parser = httptools.HttpRequestParser(None)
+    try:  # noqa: SIM105 - `suppress` would add three calls to each refusal.
+        parser.feed_data(data)
+    except httptools.HttpParserUpgrade:
+        pass  # An offer of HTTP/2, which the client must be prepared to see ignored.
+    if data.count(b"\n") > _MAX_HEADER_COUNT + 2:
+        raise httptools.HttpParserError(f"more than {_MAX_HEADER_COUNT} headers")
+    return parser
 
 
 class RequestHead:
-    """The request line and the headers. Invalid HTTP raises `httptools.HttpParserError`."""
+    """The request line and the headers that the API uses. Raises as `validate_head` does."""
 
     __slots__ = ("body_bytes", "headers", "is_keep_alive", "method", "target", "version")
 
     def __init__(self, data: bytes) -> None:
-        headers: dict[bytes, bytes] = {}
-        target = bytearray()
-        callbacks = SimpleNamespace(on_url=target.extend, on_header=headers.__setitem__)
-        parser = httptools.HttpRequestParser(callbacks)
-        try:  # noqa: SIM105 - `suppress` would add three calls to each refusal.
-            parser.feed_data(data)
-        except httptools.HttpParserUpgrade:
-            pass  # An offer of HTTP/2, which the client must be prepared to see ignored.
-        if len(headers) > _MAX_HEADER_COUNT:
-            raise httptools.HttpParserError(f"more than {_MAX_HEADER_COUNT} headers")
-        self.method = parser.get_method()
-        self.target = bytes(target)
+        parser = validate_head(data)
+        self.method, self.target, _ = data.split(None, 2)
         self.version = parser.get_http_version()
         self.is_keep_alive = parser.should_keep_alive()
-        self.headers = dict(zip(map(bytes.lower, headers), headers.values(), strict=True))
+        headers: dict[bytes, bytes] = {}
+        for name, value in _find_used_headers(data):
+            headers[name.lower()] = value
+        self.headers = headers
         """By lower-case name."""
-        is_chunked = b"transfer-encoding" in self.headers
-        self.body_bytes = None if is_chunked else int(self.headers.get(b"content-length", 0))
+        is_chunked = b"transfer-encoding" in headers
+        self.body_bytes = None if is_chunked else int(headers.get(b"content-length", 0))
         """None for a chunked body."""
 
     def encode_without_body(self) -> bytes:
