@@ -34,7 +34,9 @@ async def test_rates_are_learned_from_a_slow_and_variable_engine(home):
     (state,) = home.router.get_states()
     pull = home.router.reserve(1000, time_left_ms=10_000)
     assert pull.first_token_ms == pytest.approx(1000 * 1000 / 700, rel=0.06)
-    assert pull.error_ms == pytest.approx(0.16 * pull.first_token_ms, rel=0.4)
+    model = home.agent.ledger.gpus[0].scheduler.prefill_model
+    error_ms = 1000 * model.predict_error_s(pull.first_token_ms / 1000)
+    assert error_ms == pytest.approx(0.16 * pull.first_token_ms, rel=0.4)
     assert state.decode_tokens_per_s == pytest.approx(70, rel=0.06)
 
 

@@ -208,13 +208,11 @@ class SlotLedger:
         state = states[gpu.index]
         is_full = state.used_slots + state.flex_slots >= state.allowed_slots
         displaces_flex = state.flex_slots > 0 and (is_full or not state.used_slots)
-        error_s = gpu.scheduler.prefill_model.predict_error_s(first_token_s)
         return Pull(
             message.handle,
             convert_to_ms(first_token_s),
             job.done_tokens,
             states,
-            error_ms=max(1, convert_to_ms(error_s)),
             preempts_flex=displaces_flex and not job.is_flex,
         )
 

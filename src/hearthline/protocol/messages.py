@@ -234,7 +234,7 @@ class Reserve(Fields, frozen=True, tag=7):
     hold_ms: int
     """How long a pull should hold its slot. The node applies its own upper bound."""
     queue_ms: int = 0
-    """How long the node may queue the reservation if it has no free slot."""
+    """How long the node may queue the reservation. One that only holds delay is always queued."""
     priority: Priority = Priority.NEW
     is_suspect: bool = False
     """The request may have crashed an engine. A GPU holds or runs one such request at a time."""
@@ -257,8 +257,6 @@ class Pull(Fields, frozen=True, tag=8):
     """Predicted time from now to the engine's first token, if the grant arrived now."""
     cached_tokens: _Count
     states: _GpuStates
-    error_ms: _Count = 0
-    """The learned standard deviation of `first_token_ms`, or 0 from a protocol 1 node."""
     preempts_flex: bool = False
     """Whether a grant would enter a GPU that has only flex work, or take a flex attempt's slot."""
 
