@@ -4,6 +4,7 @@ The router that dials is the caller. It sends `Ping` first, with `max_version`, 
 supports protocol 2 answers that with `Welcome`. Every `Ping` also gets a `Report`.
 """
 
+import enum
 from typing import TypeAlias
 
 from hearthline.protocol.errors import Failure
@@ -41,31 +42,26 @@ class Abort(Fields, frozen=True, tag=35):
     handle: int
 
 
-class Transfer(Fields, frozen=True, tag=48):
-    """Protocol 2, within a metro: take over this record, if the callee can reach its home.
+class Method(enum.IntEnum):
+    """Selects the handler of an `Invoke`, which defines its payload and its result."""
 
-    The `Reply` holds a boolean. With an empty `request_id`, it says whether any home is linked.
-    """
-
-    handle: int
-    request_id: str
-    revision: int
-
-
-class PullRegistry(Fields, frozen=True, tag=60):
-    """Protocol 2, between metros: return the registry entries that differ from these digests."""
-
-    handle: int
-    digests: bytes
+    FORWARDING = 0
+    """Between metros: a submission, the lookup of an idempotency key, or a poll."""
+    TRANSFER = 1
+    """Within a metro: take over a record, if the callee can reach its home."""
+    REGISTRY = 2
+    """Between metros: return the registry entries that differ from some digests."""
+    ADMIN = 3
+    """A query of the admin port."""
 
 
 class Invoke(Fields, frozen=True, tag=61):
-    """Protocol 2, between metros: a call about forwarding. The `Reply` holds its result."""
+    """Protocol 2, router to router: any call but a client's query. The `Reply` has its result."""
 
     handle: int
+    method: Method
     payload: bytes
-    is_admin: bool = False
-    """The payload is instead a query of the admin port, which may come from the same metro."""
+    is_compressed: bool = False
 
 
-PeerMessage: TypeAlias = Call | Transfer | PullRegistry | Invoke | Relay | Reply | Abort
+PeerMessage: TypeAlias = Call | Invoke | Relay | Reply | Abort

@@ -13,6 +13,7 @@ from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
 from hearthline.journal.store import Store
 from hearthline.protocol.link import Link, LinkHandler, Network, Role
 from hearthline.protocol.messages import LINK_TIMEOUT_S, Ping
+from hearthline.protocol.peer_messages import Method
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.admission.counters import MetroCounters
 from hearthline.router.admission.rate_limits import HedgeBudget, RateLimits
@@ -138,6 +139,9 @@ class Router:
             self._metros,
         )
         self._replication = RegistryReplication(self.registry, membership, self.peers, runtime)
+        self.peers.handlers[Method.FORWARDING] = self.service.forwarder.owner.answer_invocation
+        self.peers.handlers[Method.TRANSFER] = recovery.answer_transfer
+        self.peers.handlers[Method.REGISTRY] = self._replication.answer_pull
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
 
@@ -196,11 +200,7 @@ class Router:
     def accept_link(self, link: Link) -> LinkHandler:
         if link.peer.role is Role.ROUTER:
             return self.peers.accept_link(
-                link,
-                self._resolver.answer_peer,
-                self._recovery.accept_transfer,
-                self._counters.record_remote_counters,
-                self.service.forwarder.owner.answer_invocation,
+                link, self._resolver.answer_peer, self._counters.record_remote_counters
             )
         node = self.fleet.accept_link(link)
         if link.peer.role is Role.NODE:

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.stores import get_witness
 from hearthline.journal.witness.messages import Phase
+from hearthline.protocol.peer_messages import Method
 from hearthline.router.admin import summaries
 from hearthline.router.admin.history import read_history
 from hearthline.router.admin.monitor import Monitor
@@ -90,7 +91,7 @@ class Views:
         address = config.advertised_link_address or config.link_address
         self._roster = Roster(config.router_id, address)
         self._history = TrafficHistory(self._started_at)
-        router.peers.answer_admin = self._answer_peer
+        router.peers.handlers[Method.ADMIN] = self._answer_peer
 
     async def run(self) -> None:
         """Poll this metro's routers once in each interval, and when its sessions change."""
@@ -268,7 +269,7 @@ class Views:
 
     async def _ask_router(self, address: str, query: _Query, answer_type: type[_T]) -> _T:
         payload = msgspec.msgpack.encode(query)
-        answer = await self._router.peers.invoke(address, payload, is_admin=True)
+        answer = await self._router.peers.invoke(address, Method.ADMIN, payload)
         try:
             return msgspec.msgpack.decode(answer, type=answer_type)
         except msgspec.DecodeError as error:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
@@ -11,17 +11,10 @@ import msgspec
 from hearthline.journal.requests import OwnershipLostError
 from hearthline.protocol.errors import Failure, ProtocolError, RequestError
 from hearthline.protocol.events import Event
+from hearthline.protocol.grants import compress_payload, decompress_payload
 from hearthline.protocol.link import Link, Message, Network
 from hearthline.protocol.messages import PROTOCOL_VERSION, Counters, Ping, Report, Welcome
-from hearthline.protocol.peer_messages import (
-    Abort,
-    Call,
-    Invoke,
-    PullRegistry,
-    Relay,
-    Reply,
-    Transfer,
-)
+from hearthline.protocol.peer_messages import Abort, Call, Invoke, Method, Relay, Reply
 from hearthline.router.cluster.queries import Answer, Query
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
 from hearthline.router.requests.interfaces import Cursor, Sink
@@ -33,22 +26,25 @@ _CALLER_TIMEOUT_TICK_COUNT = round(1.4 / TICK_INTERVAL_S)
 _PING_TICK_COUNT = 2
 """A caller pings once a whole tick has passed without a message."""
 _SUSPECT_TICK_COUNT = _PING_TICK_COUNT + 2
-"""An `Invoke` then fails, because a new request cannot wait for the link's timeout."""
+"""A forwarding call then fails, because a new request cannot wait for the link's timeout."""
 _KEEP_ALIVE_TICK_COUNT = round(2.0 / TICK_INTERVAL_S)
 _CALLEE_TIMEOUT_TICK_COUNT = round(5.0 / TICK_INTERVAL_S)
 _IDLE_TICK_COUNT = round(10.0 / TICK_INTERVAL_S)
 
 QueryHandler: TypeAlias = Callable[[Query, Sink, str], Awaitable[Answer]]
 """Answers a query from a router of the given metro."""
-TransferHandler: TypeAlias = Callable[[str, int], Awaitable[bool]]
 InvokeHandler: TypeAlias = Callable[[bytes], Awaitable[bytes]]
-PullHandler: TypeAlias = Callable[[bytes], bytes | None]
+"""An empty result raises `PeerUnavailableError` at the caller."""
 CountsHandler: TypeAlias = Callable[[str, Counters, float], None]
 """Takes a router's ID, its counters and the time."""
 
 
 class PeerUnavailableError(Exception):
     """The peer did not answer, or does not own the request. The query may be asked again."""
+
+
+class PeerVersionError(PeerUnavailableError):
+    """The peer runs release 0.6.0, whose protocol has no `Invoke`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,21 +64,23 @@ class _CallerLink:
         self._last_handle = 0
         self._silent_tick_count = 0
         self._idle_tick_count = 0
-        self._tick_count = 0
+        self._unsent_tick_count = 0
+        """Since the last call or ping."""
         self.has_negotiated = asyncio.Event()
         """Set once `link.version` is final, or the link is closed."""
         link.send(Ping(0, max_version=PROTOCOL_VERSION))
 
     async def call(
         self,
-        message: Call | Transfer | PullRegistry | Invoke,
+        message: Call | Invoke,
         cursor: Cursor | None = None,
         sink: Sink | None = None,
     ) -> Reply:
         self._last_handle = handle = self._last_handle + 1
         reply = asyncio.get_running_loop().create_future()
-        is_urgent = type(message) is Invoke and not message.is_admin
+        is_urgent = type(message) is Invoke and message.method is Method.FORWARDING
         call = self._calls[handle] = _PendingCall(cursor, sink, reply, is_urgent)
+        self._unsent_tick_count = 0
         self.link.send(msgspec.structs.replace(message, handle=handle))
         try:
             return await call.reply
@@ -95,7 +93,7 @@ class _CallerLink:
         return self._silent_tick_count >= _SUSPECT_TICK_COUNT
 
     def handle_tick(self) -> None:
-        self._tick_count += 1
+        self._unsent_tick_count += 1
         counters, self.unsent_counters = self.unsent_counters, None
         self._idle_tick_count = 0 if self._calls or counters else self._idle_tick_count + 1
         if not self._idle_tick_count or self._silent_tick_count >= _PING_TICK_COUNT:
@@ -110,8 +108,9 @@ class _CallerLink:
         elif (
             counters
             or self._silent_tick_count >= _PING_TICK_COUNT
-            or not self._tick_count % _KEEP_ALIVE_TICK_COUNT
+            or self._unsent_tick_count >= _KEEP_ALIVE_TICK_COUNT
         ):
+            self._unsent_tick_count = 0
             self.link.send(Ping(0, counters=counters))
 
     def handle_message(self, message: Message) -> None:
@@ -155,21 +154,15 @@ class _CalleeLink:
         link: Link,
         runtime: Runtime,
         answer_query: QueryHandler,
-        accept_transfer: TransferHandler,
         record_counts: CountsHandler,
-        answer_pull: PullHandler,
-        answer_invoke: InvokeHandler,
-        answer_admin: InvokeHandler | None,
+        handlers: Mapping[Method, InvokeHandler],
     ) -> None:
-        self._answer_admin = answer_admin
-        self._answer_invoke = answer_invoke
-        self._answer_pull = answer_pull
         self.link = link
         self.is_open = True
         self._runtime = runtime
         self._answer_query = answer_query
-        self._accept_transfer = accept_transfer
         self._record_counts = record_counts
+        self._handlers = handlers
         self._tasks: dict[int, asyncio.Task[None]] = {}
         self._silent_tick_count = 0
 
@@ -184,10 +177,6 @@ class _CalleeLink:
             self._tasks[message.handle] = self._runtime.spawn_task(self._serve_call(message))
         elif isinstance(message, Invoke):
             self._tasks[message.handle] = self._runtime.spawn_task(self._serve_invoke(message))
-        elif isinstance(message, Transfer):
-            self._runtime.spawn_task(self._serve_transfer(message))
-        elif isinstance(message, PullRegistry):
-            self.link.send(Reply(message.handle, self._answer_pull(message.digests), None))
         elif isinstance(message, Abort):
             if task := self._tasks.pop(message.handle, None):
                 task.cancel()
@@ -207,15 +196,14 @@ class _CalleeLink:
         while self._tasks:
             self._tasks.popitem()[1].cancel()
 
-    async def _serve_transfer(self, transfer: Transfer) -> None:
-        is_accepted = await self._accept_transfer(transfer.request_id, transfer.revision)
-        self.link.send(Reply(transfer.handle, msgspec.msgpack.encode(is_accepted), None))
-
     async def _serve_invoke(self, invoke: Invoke) -> None:
         answer: bytes | None = None
         try:
-            if handler := self._answer_admin if invoke.is_admin else self._answer_invoke:
-                answer = await handler(invoke.payload)
+            if handler := self._handlers.get(invoke.method):
+                payload = invoke.payload
+                answer = await handler(
+                    decompress_payload(payload) if invoke.is_compressed else payload
+                )
         finally:
             if self._tasks.pop(invoke.handle, None):
                 self.link.send(Reply(invoke.handle, answer, None))
@@ -242,8 +230,7 @@ class Peers:
     """Links to other routers, opened on demand and closed when idle."""
 
     def __init__(self, network: Network, runtime: Runtime) -> None:
-        self.answer_pull: PullHandler = lambda digests: None
-        self.answer_admin: InvokeHandler | None = None
+        self.handlers: dict[Method, InvokeHandler] = {}
         self._network = network
         self._runtime = runtime
         self._callers: dict[str, _CallerLink] = {}
@@ -253,23 +240,9 @@ class Peers:
         self._links: list[_CallerLink | _CalleeLink] = []
 
     def accept_link(
-        self,
-        link: Link,
-        answer_query: QueryHandler,
-        accept_transfer: TransferHandler,
-        record_counts: CountsHandler,
-        answer_invoke: InvokeHandler,
+        self, link: Link, answer_query: QueryHandler, record_counts: CountsHandler
     ) -> _CalleeLink:
-        callee = _CalleeLink(
-            link,
-            self._runtime,
-            answer_query,
-            accept_transfer,
-            record_counts,
-            self.answer_pull,
-            answer_invoke,
-            self.answer_admin,
-        )
+        callee = _CalleeLink(link, self._runtime, answer_query, record_counts, self.handlers)
         self._links.append(callee)
         return callee
 
@@ -283,36 +256,23 @@ class Peers:
                 return msgspec.msgpack.decode(reply.answer, type=Answer)
         raise PeerUnavailableError
 
-    async def invoke(self, address: str, payload: bytes, *, is_admin: bool = False) -> bytes:
-        """Return the answer to an `Invoke`. Raises `PeerUnavailableError` after a short silence."""
-        caller = await self._open_negotiated_caller(address)
-        if (
-            caller
-            and caller.link.version >= 2
-            and (answer := (await caller.call(Invoke(0, payload, is_admin))).answer)
-        ):
-            return answer
-        raise PeerUnavailableError
+    async def invoke(self, address: str, method: Method, payload: bytes) -> bytes:
+        """Return the result of the callee's handler, or raise `PeerUnavailableError`."""
+        if caller := await self._open_caller(address):
+            await caller.has_negotiated.wait()
+        if not caller or not caller.is_open:
+            raise PeerUnavailableError
+        if caller.link.version < 2:
+            raise PeerVersionError
+        compressed = compress_payload(payload)
+        reply = await caller.call(Invoke(0, method, compressed or payload, bool(compressed)))
+        if not reply.answer:
+            raise PeerUnavailableError
+        return reply.answer
 
     def is_silent(self, address: str) -> bool:
         caller = self._callers.get(address)
         return caller is not None and caller.is_open and caller.is_silent
-
-    async def pull_registry(self, address: str, digests: bytes) -> bytes | None:
-        """Return the answer to a `PullRegistry`, or None if there is none."""
-        caller = await self._open_negotiated_caller(address)
-        if not caller or caller.link.version < 2:
-            return None
-        return (await caller.call(PullRegistry(0, digests))).answer
-
-    async def offer_transfer(self, address: str, request_id: str, revision: int) -> bool | None:
-        """Return the answer to a `Transfer`, or None if there is none."""
-        if not (caller := await self._open_negotiated_caller(address)):
-            return None
-        if caller.link.version < 2:
-            return False
-        answer = (await caller.call(Transfer(0, request_id, revision))).answer
-        return msgspec.msgpack.decode(answer, type=bool) if answer else None
 
     def send_counters(self, address: str, counters: Counters) -> None:
         """Add `counters` to this tick's ping, or to the first one on a new link."""
@@ -331,11 +291,6 @@ class Peers:
     def close_links(self, reason: str) -> None:
         for peer in self._links:
             peer.link.close(reason)
-
-    async def _open_negotiated_caller(self, address: str) -> _CallerLink | None:
-        if caller := await self._open_caller(address):
-            await caller.has_negotiated.wait()
-        return caller if caller and caller.is_open else None
 
     async def _open_caller(self, address: str) -> _CallerLink | None:
         if not self._get_open_caller(address):

@@ -10,10 +10,13 @@ import logging
 import math
 import zlib
 
+import msgspec
+
 from hearthline.journal.requests import OwnershipLostError, VersionedRecord
 from hearthline.journal.sessions import Membership
 from hearthline.journal.store import StoreUnavailableError
-from hearthline.router.cluster.peers import Peers
+from hearthline.protocol.peer_messages import Method
+from hearthline.router.cluster.peers import Peers, PeerUnavailableError, PeerVersionError
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.state import Phase
@@ -45,10 +48,19 @@ async def transfer_request(
         if own and member.link_address != own.link_address
     ]
     sample = runtime.rng.sample(addresses, min(_TRANSFER_PEER_COUNT, len(addresses)))
-    answers = await asyncio.gather(
-        *(peers.offer_transfer(each, request_id, revision) for each in sample)
-    )
+    payload = msgspec.msgpack.encode((request_id, revision))
+    answers = await asyncio.gather(*(_offer_transfer(peers, each, payload) for each in sample))
     return any(answers) if answers.count(None) < len(answers) or not answers else None
+
+
+async def _offer_transfer(peers: Peers, address: str, payload: bytes) -> bool | None:
+    try:
+        answer = await peers.invoke(address, Method.TRANSFER, payload)
+    except PeerVersionError:
+        return False
+    except PeerUnavailableError:
+        return None
+    return msgspec.msgpack.decode(answer, type=bool)
 
 
 class Recovery:
@@ -91,8 +103,14 @@ class Recovery:
                 has_orphans = True
             pass_index = pass_index + 1 if has_orphans else 0
 
-    async def accept_transfer(self, request_id: str, revision: int) -> bool:
-        """Answer a `Transfer`."""
+    async def answer_transfer(self, payload: bytes) -> bytes:
+        request_id, revision = msgspec.msgpack.decode(payload, type=tuple[str, int])
+        # A committed claim must be adopted even if the caller's link closes.
+        task = self._runtime.spawn_task(self._accept_transfer(request_id, revision))
+        return msgspec.msgpack.encode(await asyncio.shield(task))
+
+    async def _accept_transfer(self, request_id: str, revision: int) -> bool:
+        """With an empty `request_id`, return whether any home is linked."""
         if not self._fleet.nodes or self._readiness.is_withdrawn:
             return False
         if not request_id:

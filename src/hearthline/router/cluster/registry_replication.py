@@ -17,13 +17,15 @@ from hearthline.journal.registry_client import RegistryClient
 from hearthline.journal.registry_entries import SHARD_COUNT, RegistryEntry
 from hearthline.journal.sessions import Membership
 from hearthline.journal.store import StoreUnavailableError
-from hearthline.protocol.errors import ProtocolError
-from hearthline.router.cluster.peers import Peers
+from hearthline.protocol.peer_messages import Method
+from hearthline.router.cluster.peers import Peers, PeerUnavailableError
 from hearthline.runtime import Runtime
 
 _INTERVAL_S = 2.0
 _ENTRIES_PER_REPLY = 500
 """A reply ends with the shard that reaches this count."""
+_BYTES_PER_REPLY = 1 << 20
+"""A reply ends with the entry that reaches this size. An oversized frame would close the link."""
 
 _logger = logging.getLogger(__name__)
 
@@ -31,11 +33,14 @@ _logger = logging.getLogger(__name__)
 class _Digests(msgspec.Struct):
     start_index: Annotated[int, msgspec.Meta(ge=0)]
     digests: Annotated[list[int], msgspec.Meta(min_length=SHARD_COUNT)]
+    start_offset: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """The entries of the shard `start_index` that earlier replies had."""
 
 
 class _Differences(msgspec.Struct):
     entries: list[RegistryEntry]
     next_index: int
+    next_offset: int = 0
 
 
 class RegistryReplication:
@@ -47,7 +52,6 @@ class RegistryReplication:
         self._membership = membership
         self._peers = peers
         self._runtime = runtime
-        peers.answer_pull = self.answer_pull
 
     async def run(self) -> None:
         rng, membership = self._runtime.rng, self._membership
@@ -56,29 +60,37 @@ class RegistryReplication:
             metros = list(self.metro_addresses)
             if metros and membership.is_first_member and membership.journal_state.has_format_2:
                 metro = metros[index % len(metros)]
-                with contextlib.suppress(StoreUnavailableError):
+                with contextlib.suppress(StoreUnavailableError, PeerUnavailableError):
                     await self._pull_entries(metro, rng.choice(self.metro_addresses[metro]))
 
-    def answer_pull(self, body: bytes) -> bytes | None:
+    async def answer_pull(self, payload: bytes) -> bytes:
         if not self._membership.journal_state.has_format_2:
-            return None
-        try:
-            request = msgspec.msgpack.decode(body, type=_Digests)
-        except msgspec.DecodeError as error:
-            raise ProtocolError(f"invalid registry digests: {error}") from error
-        cache, reply = self._registry.cache, _Differences([], request.start_index)
-        while (index := reply.next_index) < SHARD_COUNT and len(reply.entries) < _ENTRIES_PER_REPLY:
-            if cache.digests[index] != request.digests[index]:
-                reply.entries += (e for e in cache.shards[index].values() if e.is_replicated)
-            reply.next_index += 1
-        return msgspec.msgpack.encode(reply)
+            return b""
+        request = msgspec.msgpack.decode(payload, type=_Digests)
+        return msgspec.msgpack.encode(self._list_differences(request))
+
+    def _list_differences(self, request: _Digests) -> _Differences:
+        cache, byte_count = self._registry.cache, 0
+        entries: list[RegistryEntry] = []
+        for index in range(request.start_index, SHARD_COUNT):
+            if len(entries) >= _ENTRIES_PER_REPLY:
+                return _Differences(entries, index)
+            if cache.digests[index] == request.digests[index]:
+                continue
+            start = request.start_offset if index == request.start_index else 0
+            shard = [entry for entry in cache.shards[index].values() if entry.is_replicated]
+            for offset, entry in enumerate(shard[start:], start):
+                if byte_count >= _BYTES_PER_REPLY:
+                    return _Differences(entries, index, offset)
+                entries.append(entry)
+                byte_count += len(entry.value)
+        return _Differences(entries, SHARD_COUNT)
 
     async def _pull_entries(self, metro: str, address: str) -> None:
-        cache, index = self._registry.cache, 0
+        cache, index, offset = self._registry.cache, 0, 0
         while index < SHARD_COUNT:
-            body = msgspec.msgpack.encode(_Digests(index, cache.digests))
-            if not (answer := await self._peers.pull_registry(address, body)):
-                return
+            body = msgspec.msgpack.encode(_Digests(index, cache.digests, offset))
+            answer = await self._peers.invoke(address, Method.REGISTRY, body)
             try:
                 reply = msgspec.msgpack.decode(answer, type=_Differences)
             except msgspec.DecodeError as error:
@@ -89,4 +101,4 @@ class RegistryReplication:
             if entry_count := sum(map(cache.merge_remote, reply.entries)):
                 await self._registry.write_missing_entries()
                 _logger.info("registry replicated", extra={"metro": metro, "entries": entry_count})
-            index = max(index + 1, reply.next_index)
+            index, offset = max((index, offset + 1), (reply.next_index, reply.next_offset))
