@@ -63,3 +63,5 @@ class Response(_Fields, frozen=True):
     status: RouterStatus | None = None
     claim: IdempotencyClaim | None = None
     info: RequestInfo | None = None
+    busy_models: list[str] = []
+    """Those of which the router is refusing forwarded work. It then takes no second tries."""

@@ -30,8 +30,6 @@ from hearthline.runtime import Runtime
 
 _MAX_METRO_COUNT = 2
 """A request is refused once this many metros have refused it."""
-_BUSY_MEMORY_S = 1.0
-"""After a busy reply, a metro is no second choice for that tenant and model for up to this long."""
 _ROUTER_FAILURE_CODES = frozenset(
     each.code
     for each in (
@@ -68,15 +66,13 @@ class Forwarder:
         self._metro = metro
         self._runtime = dependencies.runtime
         self._admission = dependencies.admission
+        self._fleet = dependencies.fleet
         self._readiness = dependencies.readiness
         self._metrics = dependencies.metrics
         self._replica = replica
         self._metros = metros
         self._resolver = resolver
         self._service = service
-        self._busy: set[tuple[str, str, str]] = set()
-        """The metro, tenant and model of each busy reply since `_busy_since`."""
-        self._busy_since = 0.0
 
     @property
     def is_active(self) -> bool:
@@ -88,10 +84,7 @@ class Forwarder:
 
     async def submit(self, submission: Submission) -> RequestHandle:
         """Try the ranked metros in order. A request with an idempotency key has only its owner."""
-        tenant, now = submission.tenant, self._runtime.get_time()
-        self._metros.used_at = now
-        if now - self._busy_since > _BUSY_MEMORY_S:
-            self._busy, self._busy_since = set(), now
+        self._metros.used_at = self._runtime.get_time()
         failure: Failure | None = None
         unavailability: Failure | None = None
         refusing_metros: list[str] = []
@@ -104,9 +97,7 @@ class Forwarder:
             try:
                 if router:
                     return await self._submit_remotely(router, submission)
-                if submission.idempotency_key is None:
-                    return await self._service.submit_locally(submission)
-                return await self.owner.submit_keyed(submission)
+                return await self.owner.submit_request(submission)
             except RequestError as error:
                 failure = error.failure
             if router and failure.code in _ROUTER_FAILURE_CODES:
@@ -121,7 +112,6 @@ class Forwarder:
                 tried.append(router)
             elif failure.code != failures.TABLE_CHANGED.code:
                 refusing_metros.append(metro)
-                self._busy.add((metro, tenant, submission.model))
         assert failure
         # A busy reply promises that nothing ran, and a try that ended with 503 may have.
         if unavailability and failure.status in _REFUSAL_STATUSES:
@@ -143,19 +133,27 @@ class Forwarder:
                 ranked[0], None, tried
             )
         for metro in ranked if len(refusing_metros) < _MAX_METRO_COUNT else ():
-            if refusing_metros and (
-                metro in refusing_metros or (metro, tenant, model) in self._busy
-            ):
+            if metro in refusing_metros:
                 continue
             if metro == self._metro:
-                if self._service.is_locally_ready:
-                    return metro, None
-            elif router := self._metros.select_router(metro, model, tried):
-                return metro, router
+                if not (self._service.is_locally_ready and self._fleet.get_pool(model)):
+                    continue
+                router = None
+            elif not (router := self._metros.select_router(metro, model, tried)):
+                continue
+            # A second hop would only delay the refusal of an overloaded fleet, and double its work.
+            return (
+                ("", None) if refusing_metros and self._is_busy(metro, model) else (metro, router)
+            )
         if refusing_metros or tried:
             return "", None
         # No metro is known to serve the model, so the owner's refusal names the cause.
         return ranked[0], self._metros.select_router(ranked[0], None, tried)
+
+    def _is_busy(self, metro: str, model: str) -> bool:
+        if metro == self._metro:
+            return model in self.owner.list_busy_models()
+        return self._metros.is_busy(metro, model)
 
     def _may_try_again(self, submission: Submission, failure: Failure) -> bool:
         """A refusal is due by the first-token target, whatever the deadline."""

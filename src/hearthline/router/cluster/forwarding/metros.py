@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
+from hearthline.protocol.peer_messages import Method
 from hearthline.router.cluster.forwarding.calls import (
     GetStatus,
     Invocation,
@@ -46,6 +47,7 @@ class RemoteRouter:
     table_digest: bytes = b""
     sent_settled_ids: dict[str, str] | None = None
     is_polled: bool = False
+    busy_models: Sequence[str] = ()
 
     def record_clock(self, response: Response, now: float) -> None:
         offset_s = response.sent_at - now
@@ -101,18 +103,23 @@ class RemoteMetros:
             candidates = [router for router in routers if router.status]
         return self._runtime.rng.choice(candidates) if candidates else None
 
+    def is_busy(self, metro: str, model: str) -> bool:
+        return any(model in router.busy_models for router in self._routers[metro].values())
+
     async def invoke(self, router: RemoteRouter, operation: Operation) -> Response:
         """Call `router`, and merge the two tables. Raises `PeerUnavailableError` on silence."""
         replica = self._replica
         table = None if router.table_digest == replica.digest else replica.table
         payload = _encode_invocation(Invocation(operation, replica.digest, table))
         try:
-            response = _decode_response(await self._peers.invoke(router.address, payload))
+            response = _decode_response(
+                await self._peers.invoke(router.address, Method.FORWARDING, payload)
+            )
         except PeerUnavailableError:
-            router.is_ready, router.status = False, None
+            router.is_ready, router.status, router.busy_models = False, None, ()
             raise
         router.record_clock(response, self._runtime.get_time())
-        router.table_digest = response.table_digest
+        router.table_digest, router.busy_models = response.table_digest, response.busy_models
         replica.merge_table(response.table)
         return response
 
