@@ -69,12 +69,14 @@ def test_metro_spills_onto_neighbours_without_delaying_their_customers(changes):
         assert report["per_metro"][neighbour]["on_time_share"] >= 0.99
 
 
-def test_hot_metro_uses_neighbours_that_are_above_their_own_peak_load():
+def test_forwarding_takes_a_hot_metros_load_beyond_its_neighbours():
+    """At twice the peak load, its two neighbours alone do not have enough room."""
     metros = tuple(Metro(f"metro-{index}", 25, 0.25, routers=1) for index in range(5))
-    load_factors = {metro.name: 1.3 for metro in metros} | {"metro-2": 3}
-    report, start_counts = simulate(create_scenario(metros, load_factors, duration_s=10))
+    load_factors = {metro.name: 2 for metro in metros} | {"metro-2": 3}
+    scenario = create_scenario(metros, load_factors, duration_s=10)
+    report, start_counts = simulate(msgspec.structs.replace(scenario, forwarding=True))
     assert min(metro["on_time_share"] for metro in report["per_metro"].values()) >= 0.99
-    assert min(start_counts["metro-2", name] for name in ("metro-1", "metro-3")) > 20
+    assert min(start_counts["metro-2", name] for name in ("metro-0", "metro-4")) > 20
 
 
 def test_homes_of_a_metro_without_routers_keep_serving_its_neighbours():

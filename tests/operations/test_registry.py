@@ -9,9 +9,11 @@ import pytest
 
 from hearthline.journal import keys, registry_client, registry_log
 from hearthline.journal import registry as changes
+from hearthline.journal.models import Canary, Model
 from hearthline.journal.records import decode_value, encode_value
-from hearthline.journal.registry import Registry, RegistryError
+from hearthline.journal.registry import ApiKey, Registry, RegistryError
 from hearthline.journal.registry_client import RegistryClient
+from hearthline.journal.registry_entries import RegistryCache, RegistryEntry
 from hearthline.journal.sessions import Member
 from hearthline.journal.sqlite_store import SqliteStore
 from hearthline.journal.state import JournalState
@@ -110,6 +112,19 @@ async def test_full_registry_still_accepts_revocations(store, monkeypatch, forma
         await commit_change(client, changes.CreateTenant("second"))
     await commit_change(client, changes.RevokeHome("home"))
     assert (await read_registry(store)).revoked_homes == {"home"}
+
+
+async def test_oversized_entry_is_refused(store):
+    model = Model(canaries=(Canary("a" * 20_000, ("a",)),) * 200)
+    with pytest.raises(RegistryError, match="models/large would have"):
+        await create_client(store).update(lambda registry: registry.models.update(large=model))
+
+
+def test_key_index_does_not_grow_with_changes_of_one_key():
+    cache, key_hash = RegistryCache(), hash_secret("key")
+    for version, key in enumerate([ApiKey("a"), None, ApiKey("a"), ApiKey("b"), ApiKey("b", True)]):
+        cache.set_entry(RegistryEntry.create("api_keys", key_hash, version, key))
+        assert sum(map(len, cache._key_index)) == (2 if key else 0)
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal.routing import ForwardingTable, Routing
+from hearthline.protocol.framing import encode_frame
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
@@ -168,6 +169,28 @@ def test_overloaded_fleet_refuses_at_once():
     refusals = [r.calls[0] for r in run.history.requests if r.calls[0].http_status == 429]
     assert len(refusals) > 100
     assert max(call.ended_at - call.started_at for call in refusals) < 0.8
+
+
+def test_overloaded_fleet_of_many_metros_refuses_after_one_hop():
+    metros = [Metro(f"metro-{index}", nodes=1, journal_replicas=1) for index in range(12)]
+    links = Links(inter_metro_rtt_ms=70)
+    cluster = create_cluster(metros=(Metro("entry", 0), *metros), forwarding=True, links=links)
+    requests = [
+        replace(request, row=replace(request.row, tenant=f"tenant-{index % 40}"))
+        for index, request in enumerate(create_requests(600, interval_ms=4, output_tokens=300))
+    ]
+    records = run_requests(cluster, requests).history.requests[400:]
+    refusals = [record.calls[0] for record in records if record.calls[0].http_status == 429]
+    assert len(refusals) > 100
+    assert max(call.ended_at - call.started_at for call in refusals) < 0.14
+
+
+def test_long_prompt_fits_the_initial_congestion_window():
+    cluster, (request,), frame_sizes = create_fleet(), create_requests(1), []
+    cluster.fabric.observers.append(lambda _, each: frame_sizes.append(len(encode_frame(each))))
+    run = run_requests(cluster, [replace(request, row=replace(request.row, prompt_tokens=6000))])
+    assert run.history.requests[0].calls[0].result == "completed"
+    assert 5000 < max(frame_sizes) < 14_000
 
 
 def test_disconnect_of_a_blocking_client_reaches_the_owner():

@@ -7,6 +7,7 @@ import pytest
 
 from hearthline.journal import keys
 from hearthline.journal.corruption import count_corrupt_values
+from hearthline.journal.models import Canary, Model
 from hearthline.journal.packs import get_outcome_keys
 from hearthline.journal.records import encode_value
 from hearthline.journal.registry import (
@@ -17,6 +18,7 @@ from hearthline.journal.registry import (
     RevokeKey,
     UpdateTenant,
 )
+from hearthline.journal.registry_entries import get_shard_index
 from hearthline.journal.store import Transaction
 from hearthline.protocol.credentials import hash_secret
 from hearthline.testbed.scenario import Journal, Metro
@@ -127,3 +129,26 @@ def test_metros_converge_on_the_latest_changes_and_on_every_revocation(seed):
         assert all(cache.digests == caches[0].digests and not cache.unwritten for cache in caches)
 
     run_script(cluster, check_convergence)
+
+
+def test_entries_that_exceed_a_transaction_and_a_frame_are_replicated():
+    cluster = create_cluster(metros=tuple(Metro(name, nodes=1, routers=1) for name in "ab"))
+    target = cluster.routers["b-router-0"].router.registry
+    rng = random.Random(1)
+    names = [name for index in range(9000) if not get_shard_index(name := f"m{index}")][:20]
+    models = {
+        name: Model(canaries=tuple(Canary(rng.randbytes(10_000).hex(), ("a",)) for _ in range(25)))
+        for name in names
+    }
+
+    async def add_models():
+        await call_router(
+            cluster,
+            "a-router-0",
+            lambda router: router.registry.update(lambda registry: registry.models.update(models)),
+        )
+        await asyncio.sleep(8)
+        assert [name for name in names if target.current.models.get(name) != models[name]] == []
+        assert not target.cache.unwritten
+
+    run_script(cluster, add_models)

@@ -139,6 +139,11 @@ class RegistryClient:
             listener(kinds)
 
     def _check_size(self, entries: Sequence[RegistryEntry]) -> None:
+        for entry in entries:
+            if (byte_count := len(entry.value)) > _MAX_PAGE_BYTES:
+                raise RegistryError(
+                    f"{entry.entry_id} would have {byte_count} bytes, limit {_MAX_PAGE_BYTES}"
+                )
         if self.current.count_grants() >= MAX_GRANT_COUNT and any(
             each.kind in GRANT_KINDS and not self.cache.get_entry(each.kind, each.name)
             for each in entries

@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 
 from hearthline.journal import keys
-from hearthline.journal.registry import KEY_ID_LENGTH, LOCAL_KINDS, Registry
+from hearthline.journal.registry import KEY_ID_LENGTH, LOCAL_KINDS, ApiKey, Registry
 from hearthline.journal.store import ABSENT
 
 SHARD_COUNT = 256
@@ -173,9 +173,8 @@ class RegistryCache:
         self.digests[index] ^= entry.compute_digest()
         self.shards[index][entry_id] = entry
         self.unwritten.pop(entry_id, None)
-        if entry.kind == "api_keys" and value and not (previous and previous.value == entry.value):
-            for term in (entry.name[:KEY_ID_LENGTH], value.tenant):
-                _select_hashes(self._key_index, term).append(entry.name)
+        if entry.kind == "api_keys":
+            self._index_key(entry.name, value)
         if entry.kind in VALUE_TYPES:
             set_value(self.registry, entry.kind, entry.name, value)
             self.changed_kinds.add(entry.kind)
@@ -204,6 +203,16 @@ class RegistryCache:
             version = max(known.version + 1 if known else 1, int(1000 * wall_time))
             entries.append(RegistryEntry.create(kind, name, version, value))
         return entries
+
+    def _index_key(self, key_hash: str, key: ApiKey | None) -> None:
+        """Call this before `registry` has the new `key`."""
+        previous = self.registry.api_keys.get(key_hash)
+        if previous and key and previous.tenant == key.tenant:
+            return
+        for term in (key_hash[:KEY_ID_LENGTH], previous.tenant) if previous else ():
+            _select_hashes(self._key_index, term).remove(key_hash)
+        for term in (key_hash[:KEY_ID_LENGTH], key.tenant) if key else ():
+            _select_hashes(self._key_index, term).append(key_hash)
 
 
 class _Draft(Registry):
