@@ -194,7 +194,9 @@ class RandomDriver:
 
     def _draw_client_event(self):
         if "write" in self.possible_events and self.rng.random() < 0.3:
-            return events.WriteStalled(1)
+            may_be_overdue = self.state.is_keyed and self.rng.random() < 0.5
+            overdue = events.GrantOverdue(self.rng.random() < 0.5)
+            return overdue if may_be_overdue else events.WriteStalled(1)
         rare = (events.ClientLeft(), events.Failed(failures.CANCELLED), events.OwnershipLost())
         common = (events.ClientSeen(), events.Tick(self.now, False))
         return self.rng.choice(rare if self.rng.random() < 0.1 else common)
@@ -209,7 +211,7 @@ class RandomDriver:
                 assert "write" not in possible and not self.outcome
                 assert isinstance(effect, events.CreateRecord) == (self.committed is None)
                 self.written = record
-                possible["write"] = [events.Committed(7, self.rng.random() < 0.5)]
+                possible["write"] = [events.Committed(7)]
                 if isinstance(effect, events.CommitOutcome):
                     self.outcome = self.written = effect
             case events.SendGrant():

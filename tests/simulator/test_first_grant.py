@@ -168,8 +168,22 @@ def test_slow_commit_does_not_hide_an_earlier_stall(monkeypatch):
     assert (record.calls[0].error_code, run.history.engine_runs) == ("router_stalled", [])
 
 
-def test_keyed_request_is_not_refused_for_a_slow_commit(monkeypatch):
-    delay_creations(monkeypatch, 0.95)
+@pytest.mark.parametrize("stall_s", [0, 0.12])
+@pytest.mark.parametrize("commit_s", [0.95, 1.5])
+def test_keyed_request_does_not_wait_for_a_commit_past_its_deadline(monkeypatch, commit_s, stall_s):
+    """It was accepted and started late or, after the least stall, refused only at the commit."""
+    delay_creations(monkeypatch, commit_s)
+    cluster = create_stalling_cluster(monkeypatch, "acceptance", stall_s)
+    run, (first, repeat) = run_submissions(cluster, "key", 0, 2)
+    (call,) = first.calls
+    assert (call.error_code, call.is_retry_forbidden) == ("journal_unavailable", False)
+    assert call.ended_at - call.started_at < 0.9
+    assert repeat.calls[0].result == "completed"
+    assert len(run.history.engine_runs) == 1
+
+
+def test_keyed_request_is_not_refused_for_a_commit_within_its_deadline(monkeypatch):
+    delay_creations(monkeypatch, 0.7)
     run, (record,) = run_submissions(create_cluster(), "key", 0)
     assert record.calls[0].result == "completed"
     assert run.audit.traces[record.request_id].outcome.attempt == 1

@@ -20,6 +20,11 @@ KEY_REUSED = Failure(
 JOURNAL_UNAVAILABLE = Failure(
     503, "journal_unavailable", "This router cannot reach a majority of the journal's replicas."
 )
+JOURNAL_SLOW = Failure(
+    503,
+    "journal_unavailable",
+    "The journal is slow. Send the request again, with the same Idempotency-Key.",
+)
 JOURNAL_FULL = Failure(
     503, "journal_unavailable", "The journal is near its quota and takes no new requests."
 )

@@ -11,6 +11,7 @@ SAMPLE_INTERVAL_S = 0.05
 _NEGLIGIBLE_LAG_S = 0.01
 _STALL_SAMPLE_COUNT = 6
 """A connection that waited in the backlog is read several loop iterations after a stall."""
+_MAX_STALL_COUNT = 32
 
 
 class LoopLag:
@@ -19,14 +20,17 @@ class LoopLag:
         """The median of the last three samples, which a single stall does not raise."""
         self._recent_lags_s = deque([0.0] * _STALL_SAMPLE_COUNT, _STALL_SAMPLE_COUNT)
         self._due_at = self._caught_up_at = math.inf
-        self._stall_ended_at = -math.inf
+        self._stalls = deque[tuple[float, float]](maxlen=_MAX_STALL_COUNT)
+        """The end and the length of each recent stall."""
 
     def get_stall_s(self, now: float) -> float:
         """Return the length of a stall that has just ended, whether or not the timer has run."""
         return max(*self._recent_lags_s, now - self._due_at)
 
     def has_stalled_since(self, start_at: float, now: float) -> bool:
-        return self._stall_ended_at > start_at or now - self._due_at >= SAMPLE_INTERVAL_S
+        """Return whether stalls took most of the time from `start_at` to `now`."""
+        stalled_s = sum(lag_s for ended_at, lag_s in self._stalls if ended_at > start_at)
+        return 2 * (stalled_s + max(0.0, now - self._due_at)) > now - start_at
 
     def get_backlog_age_s(self, now: float) -> float:
         """Return the time since the loop had last caught up with all of its stalls."""
@@ -46,7 +50,7 @@ class LoopLag:
         lags_s.append(lag_s)
         self.standing_lag_s = sorted((lags_s[-3], lags_s[-2], lag_s))[1]
         if lag_s >= SAMPLE_INTERVAL_S:
-            self._stall_ended_at = self._due_at + lag_s
+            self._stalls.append((self._due_at + lag_s, lag_s))
         if max(lags_s) < SAMPLE_INTERVAL_S:
             self._caught_up_at = self._due_at
 

@@ -25,7 +25,11 @@ from hearthline.router.placement.search import Cancellable
 from hearthline.router.requests import events
 from hearthline.router.requests.attempt import Attempt, Cancellation
 from hearthline.router.requests.dependencies import Dependencies
-from hearthline.router.requests.first_grant import explain_missing_offer, plan_first_grant
+from hearthline.router.requests.first_grant import (
+    explain_missing_offer,
+    get_refusal_time,
+    plan_first_grant,
+)
 from hearthline.router.requests.interfaces import Cursor
 from hearthline.router.requests.outcomes import Progress, settle_request, was_refused
 from hearthline.router.requests.readers import Readers, Stream, find_cursor_conflict
@@ -76,6 +80,7 @@ class OwnedRequest:
         self._search_restart_at = math.inf
         self._offer: Reservation | None = None
         self._max_overrun_ms: int | None = None
+        self._grant_timer: asyncio.TimerHandle | None = None
         self._attempt: Attempt | None = None
         self._adoption_timeout_at = math.inf
         self._write: Write[Any] | None = None
@@ -217,6 +222,8 @@ class OwnedRequest:
             failure = readiness.find_refusal(now) if offer else explain_missing_offer(demand, now)
             if offer and dependencies.placer.sheds_load:
                 send_by, self._max_overrun_ms = plan_first_grant(offer, demand, now)
+                if self.state.is_keyed:
+                    send_by = max(send_by, get_refusal_time(demand))
         if failure:
             self.handle_event(events.Failed(failure))
         elif offer:
@@ -294,6 +301,9 @@ class OwnedRequest:
         delay_s = 0.0
         if self._attempt:
             delay_s = min(BATCH_DELAY_S, (self._attempt.predicted_at - now) / 4)
+        elif (timeout_s := self.state.timeout_at - now) < math.inf:
+            loop = asyncio.get_running_loop()
+            self._grant_timer = loop.call_later(timeout_s, self._report_overdue_grant)
         create = self._dependencies.journal.create_request
         send = functools.partial(
             create, self._work, self.state.record, self._body_hash, delay_s, self._conditions
@@ -307,14 +317,20 @@ class OwnedRequest:
         self._start_write(send, self._handle_record)
 
     def _handle_record(self, current: VersionedRecord) -> None:
-        dependencies = self._dependencies
-        has_stalled = self.state.is_keyed and dependencies.fleet.loop_lag.has_stalled_since(
-            self._ticket.demand.started_at, dependencies.runtime.get_time()
-        )
+        if self._grant_timer:
+            self._grant_timer.cancel()
+            self._grant_timer = None
+            if self._dependencies.runtime.get_time() > self.state.timeout_at:
+                self._report_overdue_grant()
         if not self.state.revision:
             self._ticket.record_commit()
             self._work_bytes = current.work_bytes
-        self.handle_event(events.Committed(current.revision, has_stalled))
+        self.handle_event(events.Committed(current.revision))
+
+    def _report_overdue_grant(self) -> None:
+        loop_lag, now = self._dependencies.fleet.loop_lag, self._dependencies.runtime.get_time()
+        sent_at = self._ticket.demand.started_at - self._ticket.demand.backlog_wait_s
+        self.handle_event(events.GrantOverdue(loop_lag.has_stalled_since(sent_at, now)))
 
     def _commit_outcome(self, effect: events.CommitOutcome, now: float) -> None:
         dependencies, state = self._dependencies, self.state

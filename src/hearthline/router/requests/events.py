@@ -75,8 +75,13 @@ class TransferDeclined(_Value, frozen=True):
 
 class Committed(_Value, frozen=True):
     revision: int
-    has_stalled: bool = False
-    """Whether the router has stalled since the submission."""
+
+
+class GrantOverdue(_Value, frozen=True):
+    """A keyed request has reached `Offered.send_by` before its `Committed`."""
+
+    has_stalled: bool
+    """Whether the cause is a stall of the router, rather than a slow journal."""
 
 
 class WriteStalled(_Value, frozen=True):
@@ -125,6 +130,7 @@ RequestEvent: TypeAlias = (
     | AttemptStopped
     | TransferDeclined
     | Committed
+    | GrantOverdue
     | WriteStalled
     | CreationDropped
     | OwnershipLost

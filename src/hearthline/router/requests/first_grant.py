@@ -28,6 +28,12 @@ def plan_first_grant(offer: Reservation, demand: Demand, now: float) -> tuple[fl
     return send_by, round(1000 * (reject_at - offer.due_at + 2 * health.rtt_s))
 
 
+def get_refusal_time(demand: Demand) -> float:
+    """Return when a refusal is due. Until then a grant may wait for a commit."""
+    due_at = min(demand.deadline_at, demand.started_at + TARGET_FIRST_TOKEN_S)
+    return due_at - demand.backlog_wait_s
+
+
 def explain_missing_offer(demand: Demand, now: float) -> Failure:
     due_at = max(demand.deadline_at, demand.started_at + TARGET_FIRST_TOKEN_S)
     has_stalled = now > due_at + _TOLERATED_LATENESS_S - demand.backlog_wait_s

@@ -69,7 +69,7 @@ class KeyLookup:
 
     async def resolve_refusal(self, failure: Failure) -> IdempotencyClaim | Failure:
         """Return the key's claim, or the failure to report."""
-        if failure in (failures.JOURNAL_UNAVAILABLE, failures.KEY_RELEASED):
+        if failure in (failures.JOURNAL_UNAVAILABLE, failures.JOURNAL_SLOW, failures.KEY_RELEASED):
             return failure
         if failure is failures.KEY_EXPIRED:
             self.cancel()  # The creation has found a claim that an earlier read may have missed.

@@ -11,7 +11,7 @@ Invariants:
 - Readers learn the outcome, and so the finish reason, only after its commit.
 - An acknowledged attempt is stopped at its node only after a commit that replaces it.
 - The next attempt is placed only once the node has stopped the last, or no router can reach it.
-- A request is acknowledged only if no stall of the router has made its first grant late.
+- A request is acknowledged only if neither the router nor the journal made its first grant late.
 - A router that loses a write tells the node nothing about an acknowledged attempt.
 """
 
@@ -190,12 +190,9 @@ def _finish_creation(state: RequestState, commit: events.Committed, now: float) 
     state.revision = commit.revision
     if not state.is_keyed or state.is_flex or state.failure:
         return _acknowledge_request(state, now)
-    is_late = now > state.timeout_at
-    if state.is_answered or (is_late and not commit.has_stalled):
-        # A retry would wait for the same slow journal.
+    if state.is_answered:
+        # It runs for its repeat, whose own creation would wait for the same slow journal.
         return [events.SendGrant(has_deadline=False), *_acknowledge_request(state, now)]
-    if is_late:
-        return _withdraw_request(state, failures.KEY_RELEASED)
     state.phase = Phase.GRANTING
     return [events.SendGrant(has_deadline=True)]
 
@@ -207,6 +204,13 @@ def _refuse_stalled_creation(state: RequestState, event: RequestEvent, now: floa
     if not state.is_keyed:
         state.failure = failures.NEVER_ACKNOWLEDGED
     return _refuse_request(state, failures.JOURNAL_UNAVAILABLE)
+
+
+def _refuse_overdue_grant(state: RequestState, event: events.GrantOverdue, now: float) -> Effects:
+    if state.is_answered or not event.has_stalled:
+        return _refuse_request(state, failures.JOURNAL_SLOW)
+    state.failure = state.failure or failures.NEVER_ACKNOWLEDGED
+    return _refuse_request(state, failures.KEY_RELEASED)
 
 
 def _acknowledge_request(state: RequestState, now: float) -> Effects:
@@ -449,6 +453,7 @@ TRANSITIONS: dict[Phase, _Row] = {
         **_DURING_WRITE,
         events.Committed: _finish_creation,
         events.WriteStalled: _refuse_stalled_creation,
+        events.GrantOverdue: _refuse_overdue_grant,
         events.CreationDropped: _drop_request,
         events.Completed: _keep_result,
         events.AttemptLost: _keep_result,
