@@ -8,6 +8,7 @@ import msgspec
 from hearthline.config import ConfigError
 from hearthline.journal.routing import Route, Routing, hash_conversation
 from hearthline.testbed.bench.resources import ResourceUsage
+from hearthline.testbed.bench.stalls import read_stalls
 from hearthline.testbed.cluster.records import (
     read_budget_changes,
     read_engine_runs,
@@ -101,6 +102,7 @@ def collect_records(bundle: Bundle, state_directory: Path) -> MachineRecords:
                 engine_runs=read_engine_runs(state, assignment.homes),
                 budget_changes=read_budget_changes(state),
                 faults=[entry.record for entry in entries if isinstance(entry, AppliedFault)],
+                stalls=read_stalls(state),
             )
     except (OSError, msgspec.DecodeError) as error:
         raise ConfigError(f"cannot read the records in {state_directory}: {error}") from error

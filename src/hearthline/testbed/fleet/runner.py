@@ -20,6 +20,7 @@ from hearthline.config import ConfigError
 from hearthline.process import run_until_signal
 from hearthline.testbed.bench.replay import build_target
 from hearthline.testbed.bench.resources import measure_resources
+from hearthline.testbed.bench.stalls import record_stalls
 from hearthline.testbed.cluster import readiness
 from hearthline.testbed.cluster.deployment import Deployment
 from hearthline.testbed.cluster.injector import ClusterInjector
@@ -65,7 +66,8 @@ def run_machine(run: MachineRun) -> None:
         ):
             state.data_path = run.data_directory and run.data_directory.resolve()
             write_entry(launch)
-            run_until_signal(_Machine(run, layout, links, write_entry).serve(state))
+            with record_stalls(state, address):
+                run_until_signal(_Machine(run, layout, links, write_entry).serve(state))
 
 
 def _prepare_directories(run: MachineRun, launch: records.Launch) -> None:

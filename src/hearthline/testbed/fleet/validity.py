@@ -6,8 +6,10 @@ from collections.abc import Iterator, Mapping
 from hearthline.testbed.fleet.bundle import Bundle
 from hearthline.testbed.fleet.machines import Assignment, Machine
 from hearthline.testbed.fleet.records import LoadFinished, MachineRecords, MetroReady, Usage
+from hearthline.testbed.history import History
 from hearthline.testbed.report.figures import MAX_LAG_P99_MS, Window
 from hearthline.testbed.report.samples import get_quantile
+from hearthline.testbed.report.stalls import Stalls
 
 
 def find_invalid_metros(
@@ -38,10 +40,11 @@ def _list_reasons(assignment: Assignment, part: MachineRecords, window: Window) 
         yield "the metro was not ready at the start time"
     if part.history.requests and LoadFinished() not in part.entries:
         yield "the requests were not fetched again"
-    lags_ms = sorted(
-        1000 * (record.sent_at - record.scheduled_at)
-        for record in part.history.requests
-        if window.start_s <= record.scheduled_at - started_at < window.end_s
-    )
+    start_at, end_at = started_at + window.start_s, started_at + window.end_s
+    requests = [each for each in part.history.requests if start_at <= each.scheduled_at < end_at]
+    stalls = [s for s in part.history.stalls if start_at - s.duration_s <= s.started_at < end_at]
+    history = History(started_at, requests, stalls=stalls)
+    yield from Stalls(history, window.end_s).list_invalid_reasons()
+    lags_ms = sorted(1000 * (record.sent_at - record.scheduled_at) for record in requests)
     if (lag_ms := get_quantile(lags_ms, 0.99) or 0) > MAX_LAG_P99_MS:
         yield f"the load generator's p99 lag is {lag_ms:g} ms, the limit is {MAX_LAG_P99_MS:g} ms"
