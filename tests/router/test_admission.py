@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections import Counter
+from collections import Counter, deque
 
 import pytest
 
@@ -57,26 +57,34 @@ def test_greedy_tenants_share_a_budget_equally_and_leave_one_part_free(tenant_co
     assert (budget.amounts, budget.free_amount) == ({}, 1000)
 
 
-def run_limiter(rates_per_s, duration_s, capacity_per_s=500, flood_s=math.inf):
-    """Feed a queue through the limiter. Return the last half's admitted rates and longest lag."""
+def run_limiter(rates_per_s, duration_s, capacity_per_s=500, flood_s=math.inf, delay_s=0.05):
+    """Feed a queue through the limiter. Return the last half's admitted rates and longest lag.
+
+    Work commits `delay_s` after it has left the queue. The tenant "large" has the weight 3.
+    """
     rng, admitted, busy_until, max_lag_s = random.Random(1), Counter(), 0.0, 0.0
-    limiter = WorkLimiter(lambda now: max(0.0, busy_until - now) / 0.03)
+    limiter, commit_times = WorkLimiter(lambda now: max(0.0, busy_until - now) / 0.03), deque()
     for step in range(200 * duration_s):
         now = step / 200
+        while commit_times and commit_times[0] <= now:
+            commit_times.popleft()
         for name, rate_per_s in rates_per_s.items():
             for _ in range(int(rng.random() + (rate_per_s if now < flood_s else 200) / 200)):
                 tenant = f"{name}{rng.randrange(15_000)}" if name == "many" else name
-                if not limiter.is_limited(tenant, 1, now):
-                    limiter.record_work(tenant, 1, 1, now)
+                weight = 3 if name == "large" else 1
+                if not limiter.is_limited(tenant, weight, len(commit_times), now):
+                    limiter.record_work(tenant, 1, weight, now)
                     busy_until = max(busy_until, now) + 1 / capacity_per_s
+                    commit_times.append(busy_until + delay_s)
                     admitted[name] += (2 * now >= duration_s) * 2 / duration_s
         max_lag_s = max(max_lag_s, (2 * now >= duration_s) * (busy_until - now))
     return admitted, max_lag_s
 
 
+@pytest.mark.parametrize("delay_s", [0.01, 0.05, 0.3])
 @pytest.mark.parametrize("flood_per_s", [2000, 5000])
-def test_limiter_fills_the_core_and_refuses_only_the_flood(flood_per_s):
-    admitted, max_lag_s = run_limiter({"flood": flood_per_s, "light": 200}, 10)
+def test_limiter_fills_the_core_and_refuses_only_the_flood(flood_per_s, delay_s):
+    admitted, max_lag_s = run_limiter({"flood": flood_per_s, "light": 200}, 10, delay_s=delay_s)
     assert admitted["light"] == pytest.approx(200)
     assert admitted.total() > 475
     assert max_lag_s < 0.1
@@ -88,6 +96,11 @@ def test_limiter_sheds_a_flood_of_tenants_that_each_send_little():
     assert max_lag_s < 0.2
 
 
+def test_limiter_divides_the_core_by_weight_however_much_is_offered():
+    admitted, _ = run_limiter({"small": 4000, "large": 1000}, 10)
+    assert admitted["large"] / admitted["small"] == pytest.approx(3, rel=0.1)
+
+
 def test_limiter_admits_everything_soon_after_a_flood():
     assert run_limiter({"flood": 5000}, 10, flood_s=2)[0]["flood"] == pytest.approx(200)
 
@@ -96,14 +109,14 @@ def test_small_tenant_passes_while_a_burst_exceeds_the_limit():
     limiter = WorkLimiter(lambda now: 100.0)
     limiter.record_work("burst", 1000, 1, 0.0)
     limiter.record_work("light", 5, 1, 0.0)
-    assert not any(limiter.is_limited("light", 1, step / 10) for step in range(12))
-    assert limiter.is_limited("burst", 1, 1.2)
+    assert not any(limiter.is_limited("light", 1, 225, step / 10) for step in range(12))
+    assert limiter.is_limited("burst", 1, 225, 1.2)
 
 
 def test_lag_limits_no_tenant_of_a_router_with_little_work():
     limiter = WorkLimiter(lambda now: 100.0)
     for step in range(500):
-        assert not limiter.is_limited("tenant", 1, step / 50)
+        assert not limiter.is_limited("tenant", 1, 225, step / 50)
         limiter.record_work("tenant", 1, 1, step / 50)
 
 

@@ -76,16 +76,16 @@ FAILURES_PER_SUCCESS = 0.25
 
 # The router's core and its journal. Work is counted in small requests.
 
-TARGET_LOOP_LAG_S = 0.03
+TARGET_LOOP_LAG_S = 0.015
 TARGET_COMMIT_LAG_S = 0.25
-"""Admission limits the rate of work so that neither lag stays above its target."""
-LAG_GAIN_PER_S = 0.5
+"""Admission limits the work between it and the commit, so that neither lag exceeds its target."""
+LAG_GAIN_PER_S = 1.5
 """Relative change of that limit per second, for each unit of ln(target / lag)."""
 MIN_WORK_RATE = 100
 """Work per second that no lag limits."""
+MIN_STARTING_WORK = 32
 MAX_STARTING_WORK = 450
-LAGGING_STARTING_WORK = 180
-"""Limit on work between admission and commit, without and with lag. One tenant can take half."""
+"""The range of that limit. One tenant can take half of the maximum."""
 BYTES_PER_WORK_UNIT = 32 << 10
 """Parsing and committing this many bytes is as much work as a small request."""
 

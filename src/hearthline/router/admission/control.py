@@ -27,8 +27,6 @@ from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.cost import SPILL_RESERVE_FACTOR
 from hearthline.router.placement.demand import Demand, compute_deadline_s, get_flex_deadline_s
 
-_SMALL_WORK = 8
-"""A tenant may start this much even if others were above the lower limit when the lag began."""
 _CERTAIN_OVERFLOW_RATIO = 2
 """A prompt estimated at this many contexts is refused at once. Below it, an engine decides."""
 
@@ -73,7 +71,7 @@ class AdmissionControl:
     def check_headers(
         self, tenant: str, byte_count: int, now: float, *, is_retry: bool = False
     ) -> Failure | None:
-        """Return a refusal that needs no body. Otherwise, charge the tenant for the request."""
+        """Return a refusal that needs no body."""
         if wait_s := self._counters.rate_limits.get_wait_s(tenant, now):
             return self._describe_rate_limit(wait_s)
         holdings = self._holdings
@@ -83,8 +81,10 @@ class AdmissionControl:
             return self._add_retry_delay(failures.RETRY_REFUSED, tenant, now)
         # A lagging router does not parse what it would probably refuse as it did a moment ago.
         is_paused = self._limiter.is_active and now < self._paused_until.get(tenant, 0.0)
-        failure = failures.ROUTER_BUSY if is_paused else self._charge_work(tenant, byte_count, now)
-        return failure and self._refuse_request(failure, tenant, now)
+        if is_paused or not self._can_start_work(tenant, work := compute_work(byte_count), now):
+            return self._refuse_request(failures.ROUTER_BUSY, tenant, now)
+        self._limiter.unparsed_work += work
+        return None
 
     def admit_request(
         self,
@@ -140,6 +140,10 @@ class AdmissionControl:
             return self._refuse_request(failure, tenant, now)
         if not is_rate_counted:
             rate_limits.record_request(tenant, now)
+        if not is_flex:
+            self._limiter.record_work(
+                tenant, compute_work(byte_count), self._get_weight(tenant), now
+            )
         shares = self._counters.get_shares(model, is_flex)
         return Ticket(self._holdings, shares, pool, demand, byte_count)
 
@@ -149,6 +153,7 @@ class AdmissionControl:
     ) -> Iterator[None]:
         """Admit a request while it waits for another metro's answer, or raise `RequestError`."""
         holdings, rate_limits = self._holdings, self._counters.rate_limits
+        work = 0 if is_flex else compute_work(byte_count)
         now, byte_count = holdings.get_time(), max(byte_count, MIN_REQUEST_MEMORY_BYTES)
         memory = holdings.flex_memory if is_flex else holdings.memory
         if not memory.has_room(tenant, byte_count):
@@ -157,11 +162,15 @@ class AdmissionControl:
             if wait_s := rate_limits.get_wait_s(tenant, now):
                 raise RequestError(self._describe_rate_limit(wait_s))
             rate_limits.record_request(tenant, now)
+        if work:
+            self._limiter.record_work(tenant, work, self._get_weight(tenant), now)
         memory.add_amount(tenant, byte_count)
+        holdings.starting_work.add_amount(tenant, work)
         try:
             yield
         finally:
             memory.add_amount(tenant, -byte_count)
+            holdings.starting_work.add_amount(tenant, -work)
 
     def adopt_request(
         self,
@@ -191,20 +200,11 @@ class AdmissionControl:
             return failures.FLEET_BUSY
         return check_context(token_count, pool.max_context_tokens) or pool
 
-    def _can_start_work(self, tenant: str, work: int) -> bool:
-        """A rate limit follows the lag within a second. This one bounds the lag at once."""
-        is_small = self._holdings.starting_work.amounts.get(tenant, 0) + work <= _SMALL_WORK
-        if self._limiter.is_active and not is_small:
-            work += parameters.MAX_STARTING_WORK - parameters.LAGGING_STARTING_WORK
-        return self._holdings.starting_work.has_room(tenant, work)
-
-    def _charge_work(self, tenant: str, byte_count: int, now: float) -> Failure | None:
-        work, weight = compute_work(byte_count), self._get_weight(tenant)
-        has_room = self._can_start_work(tenant, work)
-        if self._limiter.is_limited(tenant, weight, now) or not has_room:
-            return failures.ROUTER_BUSY
-        self._limiter.record_work(tenant, work, weight, now)
-        return None
+    def _can_start_work(self, tenant: str, work: int, now: float) -> bool:
+        budget = self._holdings.starting_work
+        total_work = parameters.MAX_STARTING_WORK - budget.free_amount
+        is_limited = self._limiter.is_limited(tenant, self._get_weight(tenant), total_work, now)
+        return not is_limited and budget.has_room(tenant, work)
 
     def _check_interactive_load(
         self, pool: Pool, demand: Demand, byte_count: int, is_forwarded: bool, now: float
@@ -214,10 +214,11 @@ class AdmissionControl:
             return failures.ROUTER_BUSY
         if not self._sheds_load:
             return None
-        if not self._can_start_work(tenant, compute_work(byte_count)):
+        work = compute_work(byte_count)
+        if not holdings.starting_work.has_room(tenant, work):
             return failures.ROUTER_BUSY
-        is_charged = not is_forwarded and tenant not in holdings.flex_memory.amounts
-        if not is_charged and self._charge_work(tenant, byte_count, now):
+        is_checked = not is_forwarded and tenant not in holdings.flex_memory.amounts
+        if not is_checked and not self._can_start_work(tenant, work, now):
             return failures.ROUTER_BUSY
         if holdings.search_throttle.is_throttled(demand, now):
             return failures.FLEET_BUSY

@@ -47,7 +47,8 @@ class RefusalHistory:
         return now < self._runs.get(tenant, (0.0, -math.inf))[1] + _RUN_GAP_S
 
     def record_refusal(self, tenant: str, now: float) -> None:
-        self._runs[tenant] = self._runs[tenant][0] if self.is_overloaded(tenant, now) else now, now
+        run = self._runs.get(tenant)
+        self._runs[tenant] = run[0] if run and now < run[1] + _RUN_GAP_S else now, now
 
     def get_retry_after_s(self, tenant: str, now: float) -> float:
         """An overload that has lasted long will probably go on, so its retries come later."""

@@ -10,9 +10,8 @@ from hearthline.router.decay import DecayingSum, DecayingSums
 _IGNORED_WRITE_COUNT = 4
 """The oldest pending writes, which may be slow only because they are large."""
 _RATE_TIME_CONSTANT_S = 1.0
-_RATE_RATIO = 4
-_UPDATE_INTERVAL_S = 0.01
-_NEGLIGIBLE_LAG_RATIO = 0.05
+_UPDATE_INTERVAL_S = 0.05
+_NEGLIGIBLE_LAG_RATIO = 0.1
 _MAX_STEP_S = 0.25
 
 
@@ -51,51 +50,55 @@ class CommitLag:
 
 
 class WorkLimiter:
-    """Limits the router's rate of work, which is counted in small requests.
+    """Limits the work between admission and commit, which is counted in small requests.
 
-    The limit falls while the lag is above its target, and rises otherwise until it is out of reach.
-    Each tenant's rate per unit of weight is capped in proportion to the unused part of the limit.
-    That is weighted max-min fairness, in constant time.
+    Like a congestion window, that limit lets in work only as fast as earlier work commits. It falls
+    while the lag is above its target, and rises otherwise until it is out of reach.
+
+    A tenant's limit is inversely proportional to its rate per unit of weight, so the largest are
+    refused first until they are level. That is weighted max-min fairness, in constant time.
     """
 
     def __init__(self, get_lag_ratio: Callable[[float], float]) -> None:
         """`get_lag_ratio` returns the lag at a time, divided by its target."""
+        self.is_active = False
+        self.unparsed_work = 0
+        """Admitted by its headers. Bodies may never arrive, so every update forgets it."""
         self._limit = math.inf
         self._get_lag_ratio = get_lag_ratio
-        self._rates = DecayingSums(_RATE_TIME_CONSTANT_S)
+        self._levels = DecayingSums(_RATE_TIME_CONSTANT_S)
+        """Each tenant's rate of work per unit of weight."""
+        self._mean_level = 0.0
+        """Weighted by recent work."""
         self._total_rate = DecayingSum(_RATE_TIME_CONSTANT_S)
-        self._mean_weight = self._mean_rate = 1.0
-        """Of the tenants, weighted by their recent work."""
         self._updated_at = -math.inf
 
-    @property
-    def is_active(self) -> bool:
-        return self._limit < math.inf
-
-    def is_limited(self, tenant: str, weight: float, now: float) -> bool:
+    def is_limited(self, tenant: str, weight: float, starting_work: int, now: float) -> bool:
+        """`starting_work` is that of all tenants."""
         if now >= self._updated_at + _UPDATE_INTERVAL_S:
-            self._update_limit(now)
-        if self._limit == math.inf:
+            self._update_limit(starting_work, now)
+        if not self.is_active:
             return False
-        unused_rate = self._limit - self._total_rate.get_value(now)
-        # Beyond the limit, a tenant that is far smaller than those who caused it goes on.
-        max_rate = max(_RATE_RATIO * unused_rate, self._mean_rate / _RATE_RATIO - 1)
-        return self._rates.get_value(tenant, now) >= max_rate * weight / self._mean_weight
+        load = (starting_work + self.unparsed_work) / self._limit
+        return load * (self._levels.get_value(tenant, now) + 1 / weight) >= self._mean_level
 
     def record_work(self, tenant: str, work: float, weight: float, now: float) -> None:
+        # The bodies whose headers one iteration of the event loop has read are parsed together.
+        self.unparsed_work = 0
+        level = self._levels.add_amount(tenant, work / weight, now)
         fraction = work / self._total_rate.add_amount(work, now)
-        self._mean_weight += fraction * (weight - self._mean_weight)
-        self._mean_rate += fraction * (self._rates.add_amount(tenant, work, now) - self._mean_rate)
+        self._mean_level += fraction * (level - self._mean_level)
 
-    def _update_limit(self, now: float) -> None:
+    def _update_limit(self, starting_work: int, now: float) -> None:
         step_s, self._updated_at = min(now - self._updated_at, _MAX_STEP_S), now
         error = -math.log(max(self._get_lag_ratio(now), _NEGLIGIBLE_LAG_RATIO))
-        if error >= 0 and self._limit == math.inf:
-            return
-        # From this limit, a short stall refuses nothing and lasting lag soon has an effect.
-        distant_limit = 2 * self._total_rate.get_value(now)
-        limit = min(self._limit, distant_limit) if error < 0 else self._limit
+        # From twice the present work, a short stall refuses nothing and lasting lag soon does.
+        limit = min(self._limit, 2 * starting_work) if error < 0 else self._limit
         limit *= math.exp(parameters.LAG_GAIN_PER_S * error * step_s)
         # Little work does not saturate a core, so refusing some would not reduce the lag.
-        limit = max(limit, parameters.MIN_WORK_RATE)
-        self._limit = math.inf if limit > distant_limit and error > 0 else limit
+        is_busy = self._total_rate.get_value(now) > parameters.MIN_WORK_RATE
+        self._limit = max(limit, parameters.MIN_STARTING_WORK)
+        if error > 0 and limit > parameters.MAX_STARTING_WORK:
+            self._limit = math.inf
+        self.is_active = is_busy and self._limit < math.inf
+        self.unparsed_work = 0
