@@ -100,6 +100,8 @@ class AdmissionControl:
         is_rate_counted: bool = False,
         is_flex: bool,
     ) -> Ticket | Failure:
+        # The bodies whose headers one iteration of the event loop has read are parsed together.
+        self._limiter.unparsed_work = 0
         pool, loop_lag = self._find_pool(model, prompt.token_count), self._fleet.loop_lag
         if isinstance(pool, Failure):
             return pool
@@ -133,9 +135,7 @@ class AdmissionControl:
         if is_flex:
             if failure := self._check_flex_load(pool, demand, byte_count, now):
                 return replace(failure, retry_after_ms=self._draw_delay_ms(MAX_RETRY_AFTER_S))
-        elif failure := self._check_interactive_load(
-            pool, demand, byte_count, is_rate_counted, now
-        ):
+        elif failure := self._check_interactive_load(pool, demand, byte_count, now):
             self._paused_until[tenant] = now + parameters.TARGET_LOOP_LAG_S
             return self._refuse_request(failure, tenant, now)
         if not is_rate_counted:
@@ -153,6 +153,7 @@ class AdmissionControl:
     ) -> Iterator[None]:
         """Admit a request while it waits for another metro's answer, or raise `RequestError`."""
         holdings, rate_limits = self._holdings, self._counters.rate_limits
+        self._limiter.unparsed_work = 0
         work = 0 if is_flex else compute_work(byte_count)
         now, byte_count = holdings.get_time(), max(byte_count, MIN_REQUEST_MEMORY_BYTES)
         memory = holdings.flex_memory if is_flex else holdings.memory
@@ -207,18 +208,14 @@ class AdmissionControl:
         return not is_limited and budget.has_room(tenant, work)
 
     def _check_interactive_load(
-        self, pool: Pool, demand: Demand, byte_count: int, is_forwarded: bool, now: float
+        self, pool: Pool, demand: Demand, byte_count: int, now: float
     ) -> Failure | None:
         tenant, holdings = demand.tenant, self._holdings
         if not holdings.memory.has_room(tenant, max(byte_count, MIN_REQUEST_MEMORY_BYTES)):
             return failures.ROUTER_BUSY
         if not self._sheds_load:
             return None
-        work = compute_work(byte_count)
-        if not holdings.starting_work.has_room(tenant, work):
-            return failures.ROUTER_BUSY
-        is_checked = not is_forwarded and tenant not in holdings.flex_memory.amounts
-        if not is_checked and not self._can_start_work(tenant, work, now):
+        if not self._can_start_work(tenant, compute_work(byte_count), now):
             return failures.ROUTER_BUSY
         if holdings.search_throttle.is_throttled(demand, now):
             return failures.FLEET_BUSY

@@ -83,8 +83,6 @@ class WorkLimiter:
         return load * (self._levels.get_value(tenant, now) + 1 / weight) >= self._mean_level
 
     def record_work(self, tenant: str, work: float, weight: float, now: float) -> None:
-        # The bodies whose headers one iteration of the event loop has read are parsed together.
-        self.unparsed_work = 0
         level = self._levels.add_amount(tenant, work / weight, now)
         fraction = work / self._total_rate.add_amount(work, now)
         self._mean_level += fraction * (level - self._mean_level)
@@ -92,8 +90,10 @@ class WorkLimiter:
     def _update_limit(self, starting_work: int, now: float) -> None:
         step_s, self._updated_at = min(now - self._updated_at, _MAX_STEP_S), now
         error = -math.log(max(self._get_lag_ratio(now), _NEGLIGIBLE_LAG_RATIO))
-        # From twice the present work, a short stall refuses nothing and lasting lag soon does.
-        limit = min(self._limit, 2 * starting_work) if error < 0 else self._limit
+        limit = self._limit
+        if error < 0:
+            # A slight lag refuses nothing at first. At twice the target, the work stops growing.
+            limit = min(limit, starting_work * max(1.0, 2 * math.exp(error)))
         limit *= math.exp(parameters.LAG_GAIN_PER_S * error * step_s)
         # Little work does not saturate a core, so refusing some would not reduce the lag.
         is_busy = self._total_rate.get_value(now) > parameters.MIN_WORK_RATE
