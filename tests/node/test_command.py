@@ -7,6 +7,7 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import threading
 import time
 import tomllib
@@ -21,7 +22,7 @@ from hearthline.node.engine_record import EngineRecord
 from hearthline.node.state_files import WATCHDOG_PID_FILE, find_process
 from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.node.watchdog.processes import ExternalEngine
-from hearthline.runtime import Runtime
+from hearthline.runtime import Runtime, read_lease_clock
 from hearthline.testbed.fake_engine.config import FakeEngineConfig
 from tests.support.cluster import override_config
 from tests.support.commands import HEARTHLINE, run_hearthline
@@ -122,6 +123,19 @@ def test_stale_pid_file_never_names_a_process_that_reused_the_id(tmp_path):
         assert ExternalEngine(config, engine, Runtime()).find_process_id() is None
 
 
+def test_process_without_a_port_is_not_the_engine_that_has_become_ready(tmp_path):
+    """Such as a container runtime's client, whose suspension would not stop the engine."""
+    engine = build_engine_config(pid_path=tmp_path / "engine.pid")
+    config = build_node_config(state_directory=tmp_path, engines=(engine,))
+    watched = ExternalEngine(config, engine, Runtime(read_lease_clock))
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as client:
+        engine.pid_path.write_text(f"{client.pid}\n")
+        assert watched.find_process_id() == client.pid
+        watched.record.ready_at = read_lease_clock()
+        assert watched.find_process_id() is None
+        assert b"listens on no port" in watched.record.process_error
+
+
 def test_engine_is_identified_by_its_port_and_not_by_a_file_time(tmp_path):
     pid_path = tmp_path / "engine.pid"
     pid_path.write_text(f"{os.getpid()}\n")
@@ -135,6 +149,30 @@ def test_engine_is_identified_by_its_port_and_not_by_a_file_time(tmp_path):
         config = build_node_config(state_directory=tmp_path, engines=(own, other))
         assert ExternalEngine(config, own, Runtime()).find_process_id() == os.getpid()
         assert ExternalEngine(config, other, Runtime()).find_process_id() is None
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
+def test_engine_of_another_user_is_found_if_it_started_before_the_watchdog(tmp_path):
+    """The watchdog's unit has `CAP_KILL`, which does not show another user's descriptors."""
+    script = """if True:
+        import os, pathlib, socket, subprocess, sys
+        from hearthline.node.watchdog.processes import ExternalEngine
+        from hearthline.runtime import Runtime
+        from tests.support.node import build_engine_config, build_node_config
+        os.seteuid(65534)
+        listener = socket.create_server(("127.0.0.1", 0))
+        os.seteuid(0)
+        url, directory = f"http://127.0.0.1:{listener.getsockname()[1]}", pathlib.Path(sys.argv[1])
+        engine = build_engine_config(url=url, pid_path=directory / "engine.pid")
+        config = build_node_config(state_directory=directory, engines=(engine,))
+        for user_id in (65534, 65533):
+            with subprocess.Popen(["/bin/cat"], stdin=subprocess.PIPE, user=user_id) as process:
+                engine.pid_path.write_text(str(process.pid))
+                print(ExternalEngine(config, engine, Runtime()).find_process_id() == process.pid)
+    """
+    capabilities = "--bounding-set=-all,+setuid,+setgid,+kill"
+    command = ["setpriv", capabilities, sys.executable, "-c", script, tmp_path]
+    assert subprocess.check_output(command, text=True).split() == ["True", "False"]
 
 
 class SlowPanelHandler(http.server.BaseHTTPRequestHandler):

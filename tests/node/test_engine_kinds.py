@@ -51,8 +51,35 @@ def test_llama_server_uses_its_cache_only_for_a_prefix_that_the_tenant_has_sent(
         ("a", f"{document} Who?", True),
     ]
     for salt, prompt, uses_cache in prompts:
-        body, _ = adapter.adapt_request(build_request(prompt, cache_salt=salt, cache_prompt=True))
-        assert body["cache_prompt"] == uses_cache
+        assert compute_prompt(adapter, prompt, cache_salt=salt, cache_prompt=True) == uses_cache
+
+
+def compute_prompt(adapter, content, **fields):
+    """Return whether the engine may use its cache."""
+    body, decoder = adapter.adapt_request(build_request(content, **fields))
+    list(decoder.decode_chunks(b'data: {"choices": [], "prompt_progress": {}}\n\n'))
+    return body["cache_prompt"]
+
+
+@pytest.mark.parametrize(
+    ("padding", "fields"),
+    [
+        ([""] * 30, {}),
+        ([" " * 600], {}),
+        ([], {"tools": TOOLS * 10, "tool_choice": "none"}),
+    ],
+)
+def test_llama_server_takes_no_unrendered_text_for_a_known_prefix(padding, fields):
+    adapter = create_adapter(build_engine_config(kind="llama-server"))
+    for prompt in ("My number is 7390", "My number is 7391"):
+        content = [{"type": "text", "text": text} for text in (*padding, prompt)]
+        assert not compute_prompt(adapter, content, **fields)
+
+
+def test_llama_server_takes_no_refused_prompt_for_a_known_prefix():
+    adapter = create_adapter(build_engine_config(kind="llama-server"))
+    adapter.adapt_request(build_request("My number is 7391"))
+    assert not compute_prompt(adapter, "My number is 7391")
 
 
 def test_ollama_gets_the_whole_conversation_and_may_not_truncate_it():

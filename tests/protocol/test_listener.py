@@ -119,3 +119,20 @@ async def test_closed_link_frees_its_tls_buffers_without_the_collector(
     finally:
         gc.enable()
         listener.close()
+
+
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="the kernel has no IPv6")
+async def test_ipv6_wildcard_accepts_ipv4_clients(address):
+    connected = asyncio.get_running_loop().create_future()
+
+    class Protocol(asyncio.Protocol):
+        connection_made = connected.set_result
+
+    with (
+        contextlib.closing(Listener(f"[::]:{address[1]}", Protocol, None)),
+        socket.create_connection(address),
+    ):
+        transport = await connected
+        assert transport.get_extra_info("peername")[0] == "::ffff:127.0.0.1"
+        transport.abort()
+        await asyncio.sleep(0)

@@ -4,13 +4,16 @@ import asyncio
 import contextlib
 import gc
 import socket
+import threading
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
 import uvloop
 
 from hearthline.process import create_loop
+from hearthline.protocol import tls_network
 from hearthline.protocol.authority import Authority
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.tls_network import TlsNetwork
@@ -91,7 +94,9 @@ def count_connections(remote_address):
     return sum(each.raddr == remote_address for each in psutil.Process().net_connections())
 
 
-async def test_dial_passes_over_an_address_that_does_not_answer(tmp_path, monkeypatch):
+@pytest.fixture
+async def router_link(tmp_path):
+    """Yield a router's socket address, and a function with which a home dials it by name."""
     authority = Authority.create(tmp_path)
     for role in (Role.NODE, Role.ROUTER):
         authority.issue_credentials(tmp_path / role, Identity(role, role, "denver"))
@@ -102,16 +107,48 @@ async def test_dial_passes_over_an_address_that_does_not_answer(tmp_path, monkey
         handlers.append(Handler(link, asyncio.Event()))
         return handlers[-1]
 
+    async def dial_router():
+        await node.dial(f"router.example:{port}", create_handler)
+        assert Role.ROUTER in [handler.link.peer.role for handler in handlers]
+
     with contextlib.ExitStack() as stack:
         port = stack.enter_context(contextlib.closing(PortReservations())).reserve_free_port()
         stack.callback(router.listen(f"{LOOPBACK_HOST}:{port}", create_handler).close)
-        # A listener with a full backlog drops each SYN.
-        silent = stack.enter_context(socket.create_server((LOOPBACK_HOST, 0), backlog=0))
-        stack.enter_context(socket.create_connection(silent.getsockname()))
-        addresses = [silent.getsockname(), (LOOPBACK_HOST, port)]
-        records = [(socket.AF_INET, socket.SOCK_STREAM, 6, "", each) for each in addresses]
-        monkeypatch.setattr(socket, "getaddrinfo", lambda *arguments, **options: records)
-        await node.dial(f"router.example:{port}", create_handler)
-        assert Role.ROUTER in [handler.link.peer.role for handler in handlers]
+        yield (LOOPBACK_HOST, port), dial_router
         await node.abort_connections()
         await router.abort_connections()
+
+
+def build_records(*addresses):
+    return [(socket.AF_INET, socket.SOCK_STREAM, 6, "", each) for each in addresses]
+
+
+async def test_dial_passes_over_an_address_that_does_not_answer(router_link, monkeypatch):
+    address, dial_router = router_link
+    # A listener with a full backlog drops each SYN.
+    with (
+        socket.create_server((LOOPBACK_HOST, 0), backlog=0) as silent,
+        socket.create_connection(silent.getsockname()),
+    ):
+        records = build_records(silent.getsockname(), address)
+        monkeypatch.setattr(socket, "getaddrinfo", lambda *arguments, **options: records)
+        await dial_router()
+
+
+async def test_dead_nameserver_neither_fails_a_dial_nor_blocks_the_default_executor(
+    router_link, monkeypatch
+):
+    address, dial_router = router_link
+    second_nameserver_answered = threading.Event()
+
+    def resolve_host(*arguments, **options):
+        assert second_nameserver_answered.wait(10)
+        return build_records(address)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_host)
+    monkeypatch.setattr(tls_network, "CONNECT_TIMEOUT_S", 1)
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
+    dial = asyncio.create_task(dial_router())
+    await asyncio.sleep(1.1)
+    await asyncio.to_thread(second_nameserver_answered.set)
+    await dial

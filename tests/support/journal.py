@@ -65,6 +65,7 @@ class ReplicaGroup:
         self._ports = PortReservations()
         self.admin_port = self._ports.reserve_free_port()
         self.config_path = directory / "journal.toml"
+        self.config_paths = dict.fromkeys(self.names, self.config_path)
         table = {
             "name": "a",
             "data_directory": "a",
@@ -97,7 +98,7 @@ class ReplicaGroup:
     def format_command(self, name: str, *arguments: str) -> list[str]:
         return [
             *self.commands.get(name, (sys.executable, "-m", "hearthline")),
-            *("journal", f"--config={self.config_path}"),
+            *("journal", f"--config={self.config_paths[name]}"),
             *(f"--name={name}", f"--data-directory={self.directory / name}", *arguments),
         ]
 
@@ -239,6 +240,8 @@ class WriteLoad:
         self.store = store
         self.acknowledged: dict[bytes, bytes] = {}
         self.acknowledged_at: list[float] = []
+        self.last_keys: dict[object, bytes] = {}
+        """The last acknowledged key of each writer's task."""
         self._key_numbers = itertools.count()
         self._tasks = [asyncio.create_task(self._write_keys()) for _ in range(writer_count)]
 
@@ -252,6 +255,7 @@ class WriteLoad:
                 result = await self.store.transact(transaction)
                 assert result.is_applied or result.entries[0].value == value
                 self.acknowledged[key] = value
+                self.last_keys[asyncio.current_task()] = key
                 self.acknowledged_at.append(time.monotonic())
             await asyncio.sleep(0.005)
 

@@ -21,7 +21,7 @@ async def open_store(config: JournalConfig, router_id: str = "") -> Store:
     ssl_context = create_client_context(config.credentials_directory)
     directory = config.witness_directory or config.credentials_directory
     state_path = directory / f"witness-{router_id}.db" if directory and router_id else None
-    witness = await asyncio.to_thread(Witness, state_path)
+    witness = await asyncio.to_thread(Witness, state_path, config.etcd_endpoints)
     return EtcdStore(config.etcd_endpoints, ssl_context, config.quota_bytes, witness)
 
 

@@ -1,14 +1,21 @@
 """Replicas return beside paused or stale ones. No acknowledged write may be lost."""
 
 import asyncio
+import contextlib
 import signal
 
+from hearthline.journal.supervisor.credentials import (
+    ensure_journal_authority,
+    issue_journal_credentials,
+)
 from hearthline.journal.witness.messages import Phase
+from hearthline.testbed.cluster.ports import LOOPBACK_HOST
 from tests.journal.replicas.test_replica_faults import (
     assert_unavailable,
     lose_majority_with_stale_disks,
 )
-from tests.support.journal import WITNESS_DELAY_S, assert_recovered
+from tests.support.journal import WITNESS_DELAY_S, ReplicaGroup, assert_recovered, start_router_load
+from tests.support.waiting import wait_for_result
 
 
 async def test_replica_rejoins_while_another_is_paused(start_group):
@@ -45,3 +52,32 @@ async def test_last_log_is_not_trusted_without_the_last_write(start_group):
     await assert_unavailable(load.store)
     for name in "ab":
         await group.wait_for_phase(name, Phase.WAITING, "is empty")
+
+
+async def test_revoked_replica_that_keeps_running_gets_no_later_write(tmp_path):
+    with contextlib.closing(ReplicaGroup(tmp_path, 3, has_tls=True)) as group:
+        issue_journal_credentials(tmp_path, tmp_path / "revoked", "c", "denver", [LOOPBACK_HOST])
+        group.config_paths["c"] = tmp_path / "c.toml"
+        config = group.config_path.read_text()
+        group.config_paths["c"].write_text(config.replace('"replica"', '"revoked"'))
+        await group.bootstrap()
+        load = await start_router_load(group)
+        old_epoch_number = (await group.fetch_status("a")).epoch_number
+        authority = ensure_journal_authority(tmp_path, "denver")
+        authority.revoke_certificates(authority.list_issued("denver", "c"))
+        authority.write_trust_files(tmp_path / "replica")
+
+        async def have_left_epoch():
+            return (await group.fetch_status("a")).epoch_number > old_epoch_number
+
+        try:
+            await wait_for_result(have_left_epoch)
+            await asyncio.sleep(3)  # Both supervisors have then read the list and stopped etcd.
+            position = (await group.fetch_status("c")).position
+            await load.wait_for_writes()
+            await asyncio.sleep(WITNESS_DELAY_S)
+            assert (await group.fetch_status("c")).position == position
+            group.kill("c")
+            await assert_recovered(group, load)
+        finally:
+            await load.close()

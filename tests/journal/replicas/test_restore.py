@@ -22,15 +22,15 @@ async def test_operator_forces_recovery_and_the_old_members_are_shut_out(start_g
     group, load = await start_group()
     group.kill("c")
     await load.wait_for_writes()
-    await load.close()
-    store = await group.open_store(router_id="router")
-    for _ in range(3):  # etcd stores that an entry has committed only with a later entry.
-        old_cluster_id = (await wait_for_result(lambda: store.transact(Transaction()))).cluster_id
+    store = load.store
+    old_cluster_id = (await wait_for_result(lambda: store.transact(Transaction()))).cluster_id
     await asyncio.sleep(WITNESS_DELAY_S)
     group.kill("a", "b")
-    load.resume(store)
     group.start("a")
     await group.wait_for_phase("a", Phase.WAITING, "1 of 3 replicas are reachable")
+    # etcd stores that an entry has committed only with a later one, such as the writer's next.
+    for key in load.last_keys.values():
+        del load.acknowledged[key]
     assert "--accept-data-loss" in (await group.run_command("a", "force-recovery")).stderr
     assert (await group.run_command("a", "force-recovery", "--accept-data-loss")).returncode == 0
     await load.wait_for_writes()

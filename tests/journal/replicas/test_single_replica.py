@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 import ssl
 
 import aiohttp
@@ -13,10 +14,11 @@ from hearthline.journal.store import StoreFullError, Transaction
 from hearthline.journal.supervisor import operations
 from hearthline.journal.supervisor.credentials import issue_journal_credentials
 from hearthline.journal.supervisor.server import serve_replica
+from hearthline.journal.witness.messages import Phase
 from hearthline.protocol.authority import Authority
 from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
 from hearthline.protocol.link import Identity, Role
-from tests.support.journal import run_replica_group
+from tests.support.journal import WITNESS_DELAY_S, run_replica_group
 from tests.support.waiting import wait_for_result
 
 
@@ -32,6 +34,21 @@ async def store(group):
     store = await group.open_store()
     yield store
     await store.close()
+
+
+async def test_router_from_a_newer_journal_does_not_make_the_disks_stale(group, start_group):
+    """Its machine has moved to another metro, with the same router name and state directory."""
+    newer_group, load = await start_group(1)
+    await load.close()
+    shutil.copytree(newer_group.directory / "witnesses", group.directory / "witnesses")
+    moved_store = await group.open_store(router_id="router")
+    try:
+        await wait_for_result(lambda: moved_store.witness.statuses)
+        await asyncio.sleep(WITNESS_DELAY_S)
+        assert (await group.fetch_status("a")).phase is Phase.VOTER
+        assert (await moved_store.transact(Transaction())).is_applied
+    finally:
+        await moved_store.close()
 
 
 async def list_reachable_ports(group, credentials_directory):

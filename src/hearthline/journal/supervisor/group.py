@@ -1,8 +1,8 @@
 """A client for the etcd members and the supervisors of a metro's journal."""
 
 import asyncio
-from collections.abc import Iterable
-from typing import BinaryIO, Self
+from collections.abc import Callable, Iterable
+from typing import Any, BinaryIO, Self
 
 import aiohttp
 import msgspec
@@ -15,6 +15,8 @@ from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
 from hearthline.journal.supervisor.state import PeerReport
 from hearthline.journal.witness.messages import SupervisorStatus
+from hearthline.protocol.credentials import parse_identity
+from hearthline.protocol.link import Identity
 
 REQUEST_TIMEOUT_S = 2.0
 SNAPSHOT_CONTENT_TYPE = "application/octet-stream"
@@ -36,6 +38,20 @@ class RevocationStatus(msgspec.Struct, frozen=True):
     is_restarting: bool
 
 
+class _Connector(aiohttp.TCPConnector):
+    """Sends a request over TLS only to a server that `admit_peer` accepts at that moment."""
+
+    admit_peer: Callable[[Identity], bool] | None = None
+
+    async def connect(self, *arguments: Any, **options: Any) -> aiohttp.connector.Connection:
+        connection = await super().connect(*arguments, **options)
+        certificate = connection.transport and connection.transport.get_extra_info("peercert")
+        if certificate and self.admit_peer and not self.admit_peer(parse_identity(certificate)):
+            connection.close()
+            raise aiohttp.ClientConnectionError("the server's journal credential is revoked")
+        return connection
+
+
 class Group:
     """A method that can return None does so for a process that does not respond."""
 
@@ -46,9 +62,9 @@ class Group:
             replica.name: Endpoint(config.format_url(replica.client_address), ssl_context)
             for replica in config.replicas
         }
+        self.connector = _Connector(ssl=ssl_context or True)
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=ssl_context or True),
-            timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S),
+            connector=self.connector, timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S)
         )
 
     async def __aenter__(self) -> Self:

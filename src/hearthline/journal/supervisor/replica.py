@@ -15,6 +15,7 @@ from hearthline.journal.supervisor.rules import View, list_gated_names
 from hearthline.journal.supervisor.state import PeerReport, ReplicaState
 from hearthline.journal.witness.histories import get_generation
 from hearthline.journal.witness.messages import Phase, SupervisorStatus
+from hearthline.protocol.link import Identity
 
 _logger = logging.getLogger(__name__)
 
@@ -33,6 +34,7 @@ class Replica:
         self.revocations = (
             Revocations(config, directory, disk.crl_path, group) if directory else None
         )
+        group.connector.admit_peer = self.admit_peer
         self.phase = Phase.WAITING
         self.etcd_pid: int | None = None
         self.etcd_status: MemberStatus | None = None
@@ -40,6 +42,14 @@ class Replica:
         self.failed_start_count = 0
         self._reason = "the supervisor has just started"
         self._started_at = asyncio.get_running_loop().time()
+
+    def admit_peer(self, peer: Identity) -> bool:
+        """Return whether the replica `peer` may learn the secret of the epoch, and record that."""
+        if self.revocations and self.revocations.trust.is_revoked(peer):
+            return False
+        if peer.name != self.config.name:
+            self.exchange.state = self.exchange.state.add_peer(peer.serial_number)
+        return True
 
     def set_phase(self, phase: Phase, reason: str) -> None:
         if (phase, reason) != (self.phase, self._reason):
@@ -72,6 +82,7 @@ class Replica:
         """Without `should_probe`, the view shows no leader."""
         names = [replica.name for replica in self.config.other_replicas]
         statuses = await self.group.probe_members(names) if should_probe else {}
+        trust = self.revocations.trust if self.revocations else None
         return View(
             replica_count=len(self.config.replicas),
             has_data=bool(self.etcd_pid) or self.disk.has_data(),
@@ -83,6 +94,7 @@ class Replica:
             legacy_names=set(self.exchange.legacy_names),
             router_machines=self.exchange.get_router_machines(),
             serving_names=statuses.keys(),
+            revoked_serial_numbers=trust.revoked_serial_numbers if trust else frozenset(),
         )
 
     def _build_report(self, state: ReplicaState) -> PeerReport:

@@ -52,6 +52,7 @@ class View:
     """The machines from which a router has sent its histories."""
     serving_names: Set[str]
     """The other replicas through which a write has just committed, which proves a leader."""
+    revoked_serial_numbers: Set[int] = frozenset()
 
 
 @dataclass(frozen=True, slots=True)
@@ -109,6 +110,8 @@ def decide_action(state: ReplicaState, view: View) -> Decision:
         return _decide_announcement(state, view, has_leader=bool(source))
     if view.check is Check.ANNOUNCED and not _is_incarnation_stored(state, view):
         return Wait("a majority of the supervisors has yet to store this start")
+    if not view.revoked_serial_numbers.isdisjoint(state.peer_serial_numbers):
+        return AdvanceEpoch()  # With the secret of this one, a revoked replica can reach etcd.
     if state.has_plain_peer_url and state.epoch == CREDENTIAL_EPOCH and _do_others_vote(view):
         return AdvanceEpoch() if all(state.name < name for name in view.reports) else Run()
     return Run()

@@ -85,7 +85,9 @@ class _Endpoints:
             if not certificate or revocations.trust.is_revoked(parse_identity(certificate)):
                 raise web.HTTPForbidden(text="the journal credential is revoked")
             has_host = len(certificate.get("subjectAltName", ())) > 1
-            if not has_host and request.path not in _ROUTER_PATHS:
+            if request.path not in _ROUTER_PATHS and not (
+                has_host and self._replica.admit_peer(parse_identity(certificate))
+            ):
                 raise web.HTTPForbidden(text="expected a replica's credential, got a router's")
         return await handler(request)
 

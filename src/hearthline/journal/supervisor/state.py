@@ -1,6 +1,6 @@
 """A replica's durable state, and each transition of it. No I/O."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from typing import NamedTuple, Self
 
 import msgspec
@@ -26,6 +26,9 @@ class PeerEpoch(NamedTuple):
 
 CREDENTIAL_EPOCH = PeerEpoch(0, 0, b"")
 """As in release 0.6.0, peers use their journal credentials, or plain HTTP if they have none."""
+
+
+MAX_PEER_SERIAL_NUMBERS = 64
 
 
 class Entropy(NamedTuple):
@@ -65,6 +68,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
     epoch: PeerEpoch = CREDENTIAL_EPOCH
     router_machines: frozenset[str] = frozenset()
     """The machines whose routers have recently stored this replica's history on disk."""
+    peer_serial_numbers: tuple[int, ...] = ()
+    """Of the latest credentials to whose holders this replica has sent the secret of an epoch."""
     stale_reason: str = ""
     """Why etcd must never again start from this disk."""
     has_forked: bool = False
@@ -152,6 +157,16 @@ class ReplicaState(msgspec.Struct, frozen=True):
     def advance_epoch(self, entropy: Entropy) -> Self:
         return replace(self, epoch=entropy.create_epoch(self.generation, self.epoch.number))
 
+    def add_peer(self, serial_number: int) -> Self:
+        if serial_number in self.peer_serial_numbers:
+            return self
+        serial_numbers = (*self.peer_serial_numbers, serial_number)[-MAX_PEER_SERIAL_NUMBERS:]
+        return replace(self, peer_serial_numbers=serial_numbers)
+
+    def remove_peers(self, serial_numbers: Set[int]) -> Self:
+        remaining = (each for each in self.peer_serial_numbers if each not in serial_numbers)
+        return replace(self, peer_serial_numbers=tuple(remaining))
+
     def join_group(
         self, join_index: int, source: PeerReport | None, entropy: Entropy
     ) -> "ReplicaState":
@@ -161,15 +176,18 @@ class ReplicaState(msgspec.Struct, frozen=True):
         lower_bounds = (h.member.join_index + 1 for h in witnessed if h.member.name == self.name)
         epoch = source.epoch if source else CREDENTIAL_EPOCH
         history = History(MemberKey(epoch.generation, max([join_index, *lower_bounds]), self.name))
-        return ReplicaState(
-            self.name, history, witnessed, epoch, self.router_machines, is_learner=True
-        ).add_incarnation(entropy)
+        state = self._start_member(history, epoch, entropy)
+        return replace(state, witnessed=witnessed, is_learner=True)
 
     def start_generation(self, epoch: PeerEpoch, entropy: Entropy) -> "ReplicaState":
         """Return the state of an initial member of a new etcd cluster."""
         history = History(MemberKey(epoch.generation, 0, self.name))
-        state = ReplicaState(self.name, history, (), epoch, self.router_machines)
-        return state.add_incarnation(entropy)
+        return self._start_member(history, epoch, entropy)
+
+    def _start_member(self, history: History, epoch: PeerEpoch, entropy: Entropy) -> "ReplicaState":
+        return ReplicaState(
+            self.name, history, (), epoch, self.router_machines, self.peer_serial_numbers
+        ).add_incarnation(entropy)
 
 
 def create_first_epoch(latest_generation: int, entropy: Entropy) -> PeerEpoch:

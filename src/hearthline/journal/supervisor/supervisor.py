@@ -126,7 +126,8 @@ class Supervisor:
                 exchange.state = state.advance_epoch(draw_entropy()) if needs_gate else state
                 exchange.check = rules.Check.ANNOUNCED
             case rules.AdvanceEpoch():
-                exchange.state = exchange.state.advance_epoch(draw_entropy())
+                state = exchange.state.remove_peers(view.revoked_serial_numbers)
+                exchange.state = state.advance_epoch(draw_entropy())
             case rules.Rejoin():
                 await self._rejoin(decision, view)
             case rules.Run():

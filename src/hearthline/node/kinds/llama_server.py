@@ -2,7 +2,8 @@
 
 import hashlib
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -39,12 +40,20 @@ class _Properties(msgspec.Struct):
     chat_template_caps: _TemplateCapabilities = _TemplateCapabilities()
 
 
-class _TopLogprobsFilter(OpenAiStreamDecoder):
-    """Empties `top_logprobs`, of which llama-server must compute one to send any logprobs."""
+class _Decoder(OpenAiStreamDecoder):
+    """Can empty `top_logprobs`, of which llama-server must compute one to send any logprobs."""
+
+    def __init__(self, handle_start: Callable[[], None], omits_top_logprobs: bool) -> None:
+        super().__init__()
+        self._handle_start: Callable[[], None] | None = handle_start
+        self._omits_top_logprobs = omits_top_logprobs
 
     def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
         for chunk in super().decode_chunks(received):
-            match chunk:
+            if self._handle_start and chunk and "choices" in chunk:
+                self._handle_start()
+                self._handle_start = None
+            match self._omits_top_logprobs and chunk:
                 case {"choices": [{"logprobs": {"content": list(entries)}}]}:
                     for entry in entries:
                         if isinstance(entry, dict):
@@ -108,14 +117,15 @@ class LlamaServerAdapter(EngineAdapter):
             raise create_refusal("llama-server does not support `min_tokens`")
         rename_field(request, "max_completion_tokens", "max_tokens")
         rename_field(request, "repetition_penalty", "repeat_penalty")
-        omits_top_logprobs = request.get("logprobs") and not request.get("top_logprobs")
+        omits_top_logprobs = bool(request.get("logprobs") and not request.get("top_logprobs"))
         if omits_top_logprobs:
             request["top_logprobs"] = 1  # Its default is 20.
         # Only a write shows it that the connection has closed, so a prefill needs progress chunks.
         request["return_progress"] = True
-        request["cache_prompt"] = self._record_prompt(request)
-        body, decoder = super().adapt_request(request)
-        return body, _TopLogprobsFilter() if omits_top_logprobs else decoder
+        cache_key = _compute_cache_key(request)
+        request["cache_prompt"] = cache_key in self._cache_keys
+        body, _ = super().adapt_request(request)
+        return body, _Decoder(partial(self._record_prompt, cache_key), omits_top_logprobs)
 
     def _adapt_tools(self, request: JsonObject) -> None:
         """llama-server ignores a named `tool_choice`, and tools that the template cannot render."""
@@ -129,22 +139,27 @@ class LlamaServerAdapter(EngineAdapter):
                 raise create_refusal(f"`tool_choice` names {name!r}, which is not in `tools`")
             request |= {"tools": tools, "tool_choice": "required"}
 
-    def _record_prompt(self, request: JsonObject) -> bool:
-        """Return whether an earlier prompt with this `cache_salt` began with the same text.
+    def _record_prompt(self, cache_key: bytes) -> None:
+        self._cache_keys[cache_key] = None
+        self._cache_keys.move_to_end(cache_key)
+        if len(self._cache_keys) > _MAX_CACHE_KEY_COUNT:
+            self._cache_keys.popitem(last=False)
 
-        llama-server ignores `cache_salt`. Any other prompt could hit only another tenant's cache.
-        """
-        tools, text = request.get("tools"), ""
-        if tools:
-            text = msgspec.json.encode(tools).decode()
-        for message in request["messages"]:
-            if len(text) < _CACHE_KEY_CHARACTERS:
-                text += f"{message['role']}:{message.get('content')}"
-        start = msgspec.json.encode((request.get("cache_salt"), text[:_CACHE_KEY_CHARACTERS]))
-        key, keys = hashlib.blake2s(start, digest_size=16).digest(), self._cache_keys
-        is_known = key in keys
-        keys[key] = None
-        keys.move_to_end(key)
-        if len(keys) > _MAX_CACHE_KEY_COUNT:
-            keys.popitem(last=False)
-        return is_known
+
+def _compute_cache_key(request: JsonObject) -> bytes:
+    """Return a hash of the tenant's `cache_salt` and of the start of the prompt.
+
+    llama-server ignores `cache_salt`. A prompt whose key it has not computed could hit only another
+    tenant's cache. Tools and whitespace, which a template may omit, do not count toward the length.
+    """
+    start, character_count = [request.get("cache_salt"), request.get("tools")], 0
+    for message in request["messages"]:
+        if character_count == _CACHE_KEY_CHARACTERS:
+            break
+        content = message.get("content") or ""
+        if not isinstance(content, str):
+            content = "\n".join(part.get("text") or "" for part in content)
+        text = content.strip()[: _CACHE_KEY_CHARACTERS - character_count]
+        start.append((message["role"], text))
+        character_count += len(text)
+    return hashlib.blake2s(msgspec.json.encode(start), digest_size=16).digest()

@@ -18,6 +18,7 @@ from hearthline.node.time_budget import NOTICE_S
 from hearthline.node.watchdog.stop_timer import StopTimer
 from hearthline.runtime import Runtime
 
+_TCP_LISTEN = "0A"
 _logger = logging.getLogger(__name__)
 
 
@@ -152,10 +153,14 @@ class ExternalEngine(EngineProcess):
             process.send_signal(0)
         except psutil.AccessDenied as error:
             raise ConfigError(f"{subject} belongs to another user") from error
-        ports, start_ticks = _list_listening_ports(process), _read_start_ticks(process.pid)
+        ports = _list_listening_ports(process, self._port)
+        start_ticks = _read_start_ticks(process.pid)
         is_known = (process.pid, start_ticks) == (record.process_id, record.process_start_ticks)
         if not (ports or is_known or process.pid != self._stale_id):
             raise ConfigError(f"{subject} listens on no port")
+        is_ready = record.ready_at * os.sysconf("SC_CLK_TCK") > start_ticks
+        if is_ready and not ports and _are_sockets_visible(process):
+            raise ConfigError(f"{subject} listens on no port, although the engine is ready")
         if self._port not in ports and ports & self._engine_ports:
             raise ConfigError(f"{subject} is the engine on port {min(ports & self._engine_ports)}")
         record.process_start_ticks = start_ticks
@@ -179,13 +184,33 @@ def _read_start_ticks(process_id: int) -> int:
     return int(Path(f"/proc/{process_id}/stat").read_bytes().rpartition(b")")[2].split()[19])
 
 
-def _list_listening_ports(process: psutil.Process) -> set[int]:
+def _list_listening_ports(process: psutil.Process, expected_port: int) -> set[int]:
+    """Another user's descriptors are hidden, so then that user's `expected_port` counts."""
     ports = set()
     for member in (process, *process.children(recursive=True)):
         with contextlib.suppress(psutil.Error):
-            connections = member.net_connections("tcp")
-            ports |= {c.laddr.port for c in connections if c.status == psutil.CONN_LISTEN}
+            try:
+                connections = member.net_connections("tcp")
+                ports |= {c.laddr.port for c in connections if c.status == psutil.CONN_LISTEN}
+            except psutil.AccessDenied:
+                ports |= {expected_port} & _list_user_ports(member)
     return ports
+
+
+def _list_user_ports(process: psutil.Process) -> set[int]:
+    """Return the ports on which the user of `process` listens. proc_net(5) has the format."""
+    paths = Path(f"/proc/{process.pid}/net").glob("tcp*")
+    rows = [line.split() for path in paths for line in path.read_text().splitlines()[1:]]
+    expected = (_TCP_LISTEN, str(process.uids().effective))
+    return {int(row[1].rpartition(":")[2], 16) for row in rows if (row[3], row[7]) == expected}
+
+
+def _are_sockets_visible(process: psutil.Process) -> bool:
+    """They are not for another user's process, or for one in another network namespace."""
+    with contextlib.suppress(OSError):
+        members = (process, *process.children(recursive=True))
+        return all(Path(f"/proc/{m.pid}/ns/net").samefile("/proc/self/ns/net") for m in members)
+    return False
 
 
 def _list_targets(process: psutil.Process) -> tuple[int, ...]:
