@@ -9,6 +9,7 @@ from .record import CHAT_PATH, RESPONSES_PATH
 
 RETRY_INTERVAL_S = 0.7
 OUTCOME_TIMEOUT_S = 60
+LONG_PROMPT_TOKENS = 8000
 
 
 async def fetch_outcome(recorder, request):
@@ -53,9 +54,18 @@ async def resume_stream(recorder, request, call):
 
 def create_random_request(recorder, **fields):
     path = recorder.random.choice([CHAT_PATH, CHAT_PATH, RESPONSES_PATH])
-    return recorder.create_request(
+    request = recorder.create_request(
         **{"has_key": recorder.random.random() < 0.4, "path": path} | fields
     )
+    request.deadline_ms = recorder.random.choice([0, 0, 0, 0, 300, 5000])
+    return request
+
+
+def lengthen_prompt(request, token_count, seed=0):
+    """`token_count` must exceed the number of requests, so that `prompt_tokens` stays unique."""
+    request.prompt_seed = seed or request.prompt_tokens
+    request.prompt_tokens += token_count
+    return request
 
 
 async def read_stream(recorder, chunk_limit=0, **fields):
@@ -148,6 +158,26 @@ async def flood_fleet(recorder):
     request = recorder.create_request("initech", stream=True)
     request.output_tokens = 150
     await recorder.send_call(request, "submit")
+
+
+async def store_long_prompt(recorder):
+    request = recorder.create_request("initech", path=RESPONSES_PATH, stream=True)
+    await recorder.send_call(lengthen_prompt(request, LONG_PROMPT_TOKENS), "submit")
+
+
+async def share_prompt_with_other_tenant(recorder):
+    seed = 0
+    for tenant in ("acme", "acme", "globex"):
+        request = lengthen_prompt(recorder.create_request(tenant), LONG_PROMPT_TOKENS, seed)
+        seed = request.prompt_seed
+        await submit_request(recorder, request)
+
+
+async def revisit_outcome(recorder):
+    request = create_random_request(recorder, stream=True)
+    await resume_stream(recorder, request, await submit_request(recorder, request))
+    await asyncio.sleep(recorder.random.uniform(0, 35))
+    await fetch_outcome(recorder, request)
 
 
 async def read_sdk_stream(recorder):

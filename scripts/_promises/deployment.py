@@ -2,14 +2,17 @@
 
 import asyncio
 import hashlib
-from dataclasses import dataclass
+import shlex
+from dataclasses import dataclass, field
 
 import tomli_w
 
 from .processes import HEARTHLINE, ServiceManager
 
 MODEL = "hearthline-8b"
-API_KEYS = {tenant: f"hl-test-key-of-{tenant}" for tenant in ("acme", "globex", "initech")}
+TENANTS = ("acme", "globex", "initech", "hooli")
+"""The first two behave well."""
+API_KEYS = {tenant: f"hl-test-key-of-{tenant}" for tenant in TENANTS}
 SLOT_COUNT, IDLE_WATTS, WATTS_PER_SLOT = 12, 50, 25
 FULL_WATTS = IDLE_WATTS + SLOT_COUNT * WATTS_PER_SLOT
 ENGINE = {
@@ -17,6 +20,13 @@ ENGINE = {
     "context_tokens": 32768,
     "prefill_tokens_per_s": 40_000,
     "decode_tokens_per_s": 30,
+}
+FAKETIME_ENVIRONMENT = {
+    "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
+    "FAKETIME_CACHE_DURATION": "1",
+    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+    "NO_FAKE_STAT": "1",
 }
 HAPROXY_CONFIG = """\
 global
@@ -42,8 +52,13 @@ class Metro:
     name: str
     router_count: int
     replica_count: int
+    """0 selects SQLite."""
     home_count: int
     neighbour: str = ""
+    journal_settings: dict = field(default_factory=dict)
+    has_managed_engines: bool = False
+    ignores_cancels: bool = False
+    has_fake_clocks: bool = False
 
     @property
     def routers(self):
@@ -71,6 +86,8 @@ class Deployment(ServiceManager):
         self.routers = [router for metro in metros for router in metro.routers]
         self.homes = record.homes = [home for metro in metros for home in metro.homes]
         record.is_forwarding = not metros[0].homes
+        record.ignores_cancels = metros[0].ignores_cancels
+        record.retention_s = metros[0].journal_settings.get("retention_s", record.retention_s)
 
     def list_endpoints(self, request, operation):
         if self.record.is_forwarding:
@@ -85,6 +102,14 @@ class Deployment(ServiceManager):
     def add_service(self, name, command, config):
         (self.directory / f"{name}.toml").write_text(tomli_w.dumps(config))
         self.get_service(name).command = [HEARTHLINE, *command.split(), "--config", f"{name}.toml"]
+
+    def set_clock_offset(self, name, offset_days):
+        """The first call must precede the start of the service."""
+        path = self.directory / f"{name}.clock"
+        path.with_suffix(".new").write_text(f"+{offset_days}d")
+        path.with_suffix(".new").replace(path)
+        environment = FAKETIME_ENVIRONMENT | {"FAKETIME_TIMESTAMP_FILE": str(path)}
+        self.get_service(name).environment = environment
 
     async def deploy_metros(self):
         await self.run_command("credentials create-authority authority")
@@ -124,8 +149,11 @@ class Deployment(ServiceManager):
             self.add_service(name, "journal", self._build_replica_config(metro, name))
         for name in metro.routers:
             self.add_service(name, "router", self._build_router_config(metro, name, token_hash))
+        for name in metro.routers + metro.homes if metro.has_fake_clocks else ():
+            self.set_clock_offset(name, 0)
         self.start_services(metro.replicas)
-        await self.run_command(f"journal --config {metro.replicas[0]}.toml bootstrap")
+        if metro.replicas:
+            await self.run_command(f"journal --config {metro.replicas[0]}.toml bootstrap")
         self.start_services(metro.routers)
         await asyncio.gather(*(self._deploy_home(metro, home) for home in metro.homes))
 
@@ -145,6 +173,8 @@ class Deployment(ServiceManager):
 
     def _build_router_config(self, metro, name, token_hash):
         weights = {other.name: other.home_count for other in self.metros}
+        urls = [f"https://{self.get_address(replica, 'client')}" for replica in metro.replicas]
+        etcd = {"etcd_endpoints": urls, "credentials_directory": f"{name}-journal"}
         return {
             "router_id": name,
             "metro": metro.name,
@@ -157,12 +187,7 @@ class Deployment(ServiceManager):
                 "address": self.get_address(name, "enrolment"),
                 "authority_directory": "authority",
             },
-            "journal": {
-                "etcd_endpoints": [
-                    f"https://{self.get_address(replica, 'client')}" for replica in metro.replicas
-                ],
-                "credentials_directory": f"{name}-journal",
-            },
+            "journal": (etcd if urls else {"sqlite_path": "journal.db"}) | metro.journal_settings,
             "models": {MODEL: {"allowed_fields": ["fake_*"]}},
             "forwarding_weights": weights if self.record.is_forwarding else {},
             "tenants": [
@@ -182,11 +207,12 @@ class Deployment(ServiceManager):
 
     async def _deploy_home(self, metro, home):
         engine, watchdog, _ = list_home_services(home)
-        common = ENGINE | {"model": MODEL, "pid_path": f"{engine}.pid"}
+        common = ENGINE | {"model": MODEL}
         engine_config = {
             "listen": self.get_address(engine, "api"),
             "log_path": f"{engine}.jsonl",
             "decode_slowdown_per_stream": 0.0,
+            "ignore_cancels": metro.ignores_cancels,
         }
         gpu = {
             "url": self.get_url(engine),
@@ -195,6 +221,14 @@ class Deployment(ServiceManager):
             "watts_per_slot": WATTS_PER_SLOT,
             "active_requests_metric": "fake_engine_active_requests",
         }
+        if metro.has_managed_engines:
+            program = self.directory / f"{engine}.sh"
+            command = [HEARTHLINE, "fake-engine", "--config", str(program.with_suffix(".toml"))]
+            program.write_text(f"#!/bin/sh\nexec {shlex.join(command)}\n")
+            program.chmod(0o700)
+            gpu |= {"kind": "vllm", "program": str(program), "model_path": str(self.directory)}
+        else:
+            common["pid_path"] = f"{engine}.pid"
         config = {
             "node_id": home,
             "metro": metro.name,
@@ -204,6 +238,7 @@ class Deployment(ServiceManager):
             "enrolment_addresses": [self.get_address(name, "enrolment") for name in metro.routers],
             "panel_url": f"{self.get_url('panel')}/homes/{home}",
             "watchdog": "external",
+            "engine_user": "root",
             "engines": [common | gpu],
         }
         self.add_service(engine, "fake-engine", common | engine_config)
@@ -211,7 +246,9 @@ class Deployment(ServiceManager):
         self.add_service(home, "node", config)
         token = await self.run_command(f"home token {home} --metro {metro.name}")
         await self.run_command(f"home enrol --config {home}.toml", f"{token}\n")
-        self.start_services(list_home_services(home))
+        self.start_services(
+            [watchdog, home] if metro.has_managed_engines else [engine, watchdog, home]
+        )
 
     def _start_haproxy(self):
         config = HAPROXY_CONFIG.format(address=self.get_address("haproxy", "api"))

@@ -17,6 +17,8 @@ class Generation:
     active_times: list[float] = field(default_factory=list)
     """The times of the engine's log records during this generation, at most 0.1 s apart."""
     was_cancelled_in_prefill: bool = False
+    has_stopped: bool = False
+    """False if its engine was killed."""
 
 
 class Evidence:
@@ -31,6 +33,11 @@ class Evidence:
             self._read_engine_log(home)
         for generations in self.generations.values():
             generations.sort(key=lambda generation: generation.start)
+        self.first_prompts = {}
+        """The `prompt_tokens` of each tenant's first request with each `prompt_seed`."""
+        for request in self.record.requests:
+            key = request.tenant, request.prompt_seed
+            self.first_prompts.setdefault(key, request.prompt_tokens)
         self.usage, self.budgets = defaultdict(list), defaultdict(list)
         for row in read_json_lines(directory / "usage.jsonl"):
             self.usage[row["request_id"]].append(row)
@@ -48,13 +55,15 @@ class Evidence:
                 active[row["run"]] = Generation(row["run"], home, time_s, row.get("queued", False))
                 self.generations[row["prompt_tokens"]].append(active[row["run"]])
             elif event == "stop":
-                active.pop(row["run"]).was_cancelled_in_prefill = not row["token_count"]
+                generation = active.pop(row["run"])
+                generation.has_stopped = True
+                generation.was_cancelled_in_prefill = not row["token_count"]
             if event in ("start", "tick"):
                 self.activity[home].append((time_s, len(active)))
                 for generation in active.values():
                     generation.active_times.append(time_s)
 
-    def list_faults(self, target_substring, start, end):
+    def list_faults(self, target_substring, start, end, kinds=()):
         """Return the faults between `start` and `end` whose target's name has the substring."""
         return [
             fault
@@ -62,7 +71,16 @@ class Evidence:
             if fault.start <= end
             and fault.end >= start
             and any(target_substring in target for target in fault.targets)
+            and (not kinds or fault.kind in kinds)
         ]
+
+    def list_server_faults(self, start, end):
+        return self.list_faults("-router-", start, end) + self.list_faults("-replica-", start, end)
+
+    def get_finish_time(self, request):
+        """Return the time in the usage record, without the whole days of a fake clock."""
+        rows, start = self.usage[request.get_id()], request.calls[0].start
+        return start + (rows[0]["finished_at"] - start + 1) % 86_400 - 1 if rows else start
 
     def get_starvation_s(self, name_substrings, start, end):
         """Return the longest wait for a core of a matching process, between `start` and `end`."""

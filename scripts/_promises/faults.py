@@ -25,7 +25,7 @@ class Injector:
     def record_fault(self, kind, targets, label=""):
         fault = Fault(kind, list(targets), time.time(), label=label)
         self.deployment.record.faults.append(fault)
-        yield
+        yield fault
         fault.end = time.time()
 
     async def kill_services(self, names, duration_s, label=""):
@@ -46,7 +46,9 @@ class Injector:
             await asyncio.sleep(duration_s)
             self.deployment.signal_services(names, signal.SIGCONT)
 
-    async def partition_services(self, names, duration_s, peers=None, is_one_way=False, label=""):
+    async def partition_services(
+        self, names, duration_s, peers=None, is_one_way=False, label="", loss_percent=100
+    ):
         """Drop packets between `names` and `peers`, by default all routers, replicas and agents.
 
         With `is_one_way`, only what `names` send is dropped. Clients still reach every router.
@@ -57,6 +59,8 @@ class Injector:
         rules = self._build_drop_rules(names, peers)
         if not is_one_way:
             rules += self._build_drop_rules(peers, names)
+        if loss_percent < 100:
+            rules = rules.replace("drop;", f"numgen random mod 100 < {loss_percent} drop;")
         table = f"partition{next(self._table_numbers)}"
         script = f"""table ip {table} {{
             chain input {{ type filter hook input priority 0; {rules} }}
@@ -76,17 +80,19 @@ class Injector:
                 rules += f"ct direction {direction} ct mark {group_ids} tcp {field} {ports} drop; "
         return rules
 
+    async def update_panel(self, home, **change):
+        url = f"{self.deployment.get_url('panel')}/homes/{home}"
+        async with self.session.put(url, json=change, raise_for_status=True):
+            pass
+
     async def reclaim_power(self, home, duration_s, budget_watts=0):
         """With `budget_watts` None, the panel falls silent instead."""
-        url = f"{self.deployment.get_url('panel')}/homes/{home}"
         change = {"silent": True} if budget_watts is None else {"budget_watts": budget_watts}
         undo = {"silent": False} if budget_watts is None else {"budget_watts": FULL_WATTS}
         with self.record_fault("reclaim", [f"{home}-panel"]):
-            async with self.session.put(url, json=change, raise_for_status=True):
-                pass
+            await self.update_panel(home, **change)
             await asyncio.sleep(duration_s)
-            async with self.session.put(url, json=undo, raise_for_status=True):
-                pass
+            await self.update_panel(home, **undo)
 
     async def replace_disk(self, replica, age_s=None, others=()):
         """Restart `replica` with a disk that is `age_s` old, or empty. `others` restart with it."""

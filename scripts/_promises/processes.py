@@ -26,6 +26,7 @@ class Service:
     group_id: int
     """A Unix group of its own, by which nftables recognises its connections."""
     command: list[str] = field(default_factory=list)
+    environment: dict[str, str] = field(default_factory=dict)
     ports: dict[str, int] = field(default_factory=dict)
     process: subprocess.Popen | None = None
 
@@ -56,6 +57,7 @@ class ServiceManager:
                 service.process = subprocess.Popen(
                     ["setpriv", f"--regid={service.group_id}", "--clear-groups", *service.command],
                     cwd=self.directory,
+                    env=os.environ | service.environment,
                     stdout=log,
                     stderr=log,
                 )
@@ -99,17 +101,20 @@ class ServiceManager:
                 delay_totals[process_id] = total_s
             await asyncio.sleep(SAMPLE_INTERVAL_S)
 
+    async def start_command(self, arguments):
+        return await asyncio.create_subprocess_exec(
+            HEARTHLINE,
+            *arguments.split(),
+            cwd=self.directory,
+            env=os.environ | {"HEARTHLINE_ADMIN_CONFIG": "admin.toml"},
+            **dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE),
+        )
+
     async def run_command(self, arguments, input_text="", timeout_s=90):
         """Repeat `hearthline ARGUMENTS` until it exits with 0, and return its output."""
         deadline = time.monotonic() + timeout_s
         while True:
-            process = await asyncio.create_subprocess_exec(
-                HEARTHLINE,
-                *arguments.split(),
-                cwd=self.directory,
-                env=os.environ | {"HEARTHLINE_ADMIN_CONFIG": "admin.toml"},
-                **dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE),
-            )
+            process = await self.start_command(arguments)
             stdout, stderr = await process.communicate(input_text.encode())
             if process.returncode == 0:
                 return stdout.decode().strip()

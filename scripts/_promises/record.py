@@ -58,6 +58,9 @@ class Request(msgspec.Struct, omit_defaults=True):
     path: str = CHAT_PATH
     key: str = ""
     fields: dict = {}
+    deadline_ms: int = 0
+    prompt_seed: int = 0
+    """Prompts with one nonzero seed are prefixes of one incompressible text."""
     sdk_retries: int | None = None
     """The SDK's `max_retries`, or None for the plain HTTP client."""
     crash_count: int = 0
@@ -91,10 +94,14 @@ class Fault(msgspec.Struct):
 class Record(msgspec.Struct):
     homes: list[str] = []
     is_forwarding: bool = False
+    ignores_cancels: bool = False
+    retention_s: float = 3600
     requests: list[Request] = []
     faults: list[Fault] = []
     failures: list[str] = []
     """Unexpected exits, and recoveries that timed out."""
+    expectations: list[tuple[str, bool, str]] = []
+    """What a directed sequence must cause: the rule, whether it held, and details."""
     run_queue_delays: list[tuple[float, str, float]] = []
     """Sample time, process, and the seconds that it waited for a core since the last sample."""
 

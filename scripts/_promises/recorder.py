@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import string
 import time
+from random import Random
 
 import aiohttp
 import httpx2
@@ -12,12 +14,16 @@ from .deployment import API_KEYS, MODEL
 from .record import CHAT_PATH, CLOSED_BY_CLIENT, FINAL_CODES, Call, Request
 
 FIRST_PROMPT_TOKENS = 10
+PROMPT_ALPHABET = string.ascii_lowercase + " " * 6
 # A silent stream gets a keep-alive comment within 10 s.
 CALL_TIMEOUT = aiohttp.ClientTimeout(sock_connect=5, sock_read=20)
 
 
 def build_body(request):
     prompt = f"{request.prompt_tokens:07d} " + "abc " * (request.prompt_tokens - 2)
+    if request.prompt_seed:
+        letters = Random(request.prompt_seed).choices(PROMPT_ALPHABET, k=4 * request.prompt_tokens)
+        prompt = "".join(letters)
     messages_field = "messages" if request.path == CHAT_PATH else "input"
     body = {"model": MODEL, messages_field: [{"role": "user", "content": prompt}]}
     if request.path == CHAT_PATH and request.fields.get("stream"):
@@ -119,6 +125,9 @@ class Recorder:
         self.requests.append(Request(prompt_tokens, output_tokens, tenant, path, key, fields))
         return self.requests[-1]
 
+    def record_expectation(self, rule, holds, *details):
+        self.deployment.record.expectations.append((rule, bool(holds), " ".join(map(str, details))))
+
     @contextlib.contextmanager
     def _record_call(self, request, operation, **call_fields):
         endpoint = self.random.choice(self.deployment.list_endpoints(request, operation))
@@ -145,6 +154,8 @@ class Recorder:
         if operation == "submit":
             path, body = request.path, build_body(request)
             headers |= {"Idempotency-Key": request.key} if request.key else {}
+            if request.deadline_ms:
+                headers["Hearthline-Deadline-Ms"] = str(request.deadline_ms)
         else:
             suffix = "/cancel" if operation == "cancel" else query
             path, body = f"{request.path}/{request.get_id()}{suffix}", None

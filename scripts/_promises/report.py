@@ -9,6 +9,7 @@ from .rules import apply_rules
 from .verdicts import Verdicts
 
 FIRST_TOKEN_S, DETECTION_S, RETURN_S, EXAMPLE_COUNT = 0.8, 2, 8, 3
+MAX_MISSED_SHARE = 0.05
 
 
 def list_sdk_calls(evidence, start, end, has_key=False, has_retries=False):
@@ -61,10 +62,17 @@ def measure_fault(verdicts, evidence, fault):
             if request.tenant != "initech"
             and start <= request.calls[0].start < end
             and request.fields.get("service_tier") != "flex"
+            and request.fields.get("stream")
+            and not request.deadline_ms
         ]
-        statuses = Counter(call.status for call in calls)
-        verdicts.check_rule("P5 no starvation", statuses[429] <= len(calls) / 4, statuses)
-        yield f"{statuses[429]} of the other tenants' {len(calls)} requests got 429"
+        misses = Counter(
+            call.error_code or call.transport_error or "late"
+            for call in calls
+            if not 0 < call.first_token_at - call.start <= FIRST_TOKEN_S
+        )
+        is_served = misses.total() <= MAX_MISSED_SHARE * len(calls)
+        verdicts.check_rule("P5 no starvation", calls and is_served, fault.label, misses)
+        yield f"{misses.total()} of the other tenants' {len(calls)} streams were late or refused"
         return
     yield f"no key: {describe_calls(list_sdk_calls(evidence, start, end))}"
     yield f"key: {describe_calls(list_sdk_calls(evidence, start, end, has_key=True))}"
@@ -109,9 +117,12 @@ def build_report(directory):
     (directory / "checks.txt").write_text("".join(f"{rule}: {count}\n" for rule, count in counts))
     requests = evidence.record.requests
     acknowledged_count = sum(bool(request.get_id()) for request in requests)
+    result = (
+        "FAIL" if verdicts.violations else "INCONCLUSIVE" if verdicts.starved_misses else "PASS"
+    )
     summary = (
-        f"{'FAIL' if verdicts.violations else 'PASS'} {directory.name}: "
+        f"{result} {directory.name}: "
         f"{acknowledged_count} of {len(requests)} requests acknowledged, "
         f"{len(evidence.record.faults)} faults, {verdicts.check_counts.total()} checks"
     )
-    return not verdicts.violations, "\n  ".join([summary, *lines])
+    return result == "PASS", "\n  ".join([summary, *lines])

@@ -49,6 +49,10 @@ async def record_scenario(scenario, injector, recorder):
         for behaviours, rate_per_s in scenario.loads:
             group.create_task(clients.generate_load(recorder, behaviours, rate_per_s, faults))
     await recorder.deployment.run_command("status")
+    first_index = len(recorder.requests)
+    await asyncio.gather(*(clients.read_stream(recorder, has_key=True) for _ in range(5)))
+    outcomes = {request.get_outcome() for request in recorder.requests[first_index:]}
+    recorder.record_expectation("service resumes", "completed" in outcomes, outcomes)
     await recorder.deployment.run_command("usage export usage.jsonl")
     await fetch_outcomes(recorder)
     await asyncio.sleep(USAGE_DELAY_S)

@@ -4,15 +4,14 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from random import Random
 
-from . import clients
+from . import clients, conditions
 from .deployment import FULL_WATTS, Metro, list_home_services
 
 RANDOM_DURATION_S = 60
 RECOVERY_TIMEOUT_S = 45
-CRASHING_PROMPT_TOKENS = 16_000
 
 
 async def fail_random_router(injector, random):
@@ -64,6 +63,19 @@ async def set_random_weights(injector, random):
     command = f"forwarding set {weights} --metro {random.choice(deployment.metros).name}"
     with contextlib.suppress(TimeoutError), injector.record_fault("weights", []):
         await deployment.run_command(command, timeout_s=0)
+
+
+async def interrupt_export(injector, random):
+    process = await injector.deployment.start_command("usage export usage.jsonl")
+    path = injector.deployment.directory / "usage.jsonl"
+    size_bytes = path.stat().st_size if path.exists() else 0
+    while process.returncode is None and not (path.exists() and path.stat().st_size > size_bytes):
+        await asyncio.sleep(0.002)
+    await asyncio.sleep(random.uniform(0, 0.02))
+    with contextlib.suppress(ProcessLookupError):
+        process.kill()
+    await process.communicate()
+    await asyncio.sleep(5)
 
 
 def repeat_faults(*faults):
@@ -138,7 +150,10 @@ async def cut_site_power(injector, recorder):
 async def fail_homes_during_reclaims(injector, recorder):
     async def fail_home(home, fault):
         engine, watchdog, agent = list_home_services(home)
-        for names in ([agent], [watchdog], [agent, watchdog], [engine], [engine, watchdog, agent]):
+        groups = [[agent], [watchdog], [agent, watchdog]]
+        if not injector.deployment.metros[0].has_managed_engines:
+            groups += [[engine], [engine, watchdog, agent]]
+        for names in groups:
             await asyncio.gather(injector.reclaim_power(home, 6), fault(names, 4.5))
             await asyncio.sleep(7)
 
@@ -153,30 +168,6 @@ async def fail_homes_during_reclaims(injector, recorder):
         fail_home(second, injector.pause_services),
         flap_budget(third),
     )
-
-
-async def crash_engines(injector, recorder):
-    """Kill each engine that starts the prefill of one tenant's long prompts."""
-    deployment = injector.deployment
-    engines = [list_home_services(home)[0] for home in deployment.homes]
-    for _ in range(6):
-        request = recorder.create_request("initech", stream=True)
-        request.prompt_tokens += CRASHING_PROMPT_TOKENS
-        pattern, start_counts = (
-            f'"prompt_tokens":{request.prompt_tokens}',
-            dict.fromkeys(engines, 0),
-        )
-        call = asyncio.create_task(recorder.send_call(request, "submit"))
-        async with asyncio.TaskGroup() as group:
-            while not call.done():
-                for engine in engines:
-                    log = (deployment.directory / f"{engine}.jsonl").read_text()
-                    if log.count(pattern) > start_counts[engine]:
-                        start_counts[engine] += 1
-                        request.crash_count += 1
-                        group.create_task(injector.kill_services([engine], 0.2))
-                await asyncio.sleep(0.01)
-        await asyncio.sleep(6)
 
 
 async def interrupt_router(injector, random):
@@ -236,6 +227,7 @@ class Scenario:
 
 
 ONE_METRO = (Metro("denver", 3, 3, 5),)
+SHORT_RETENTION = (Metro("denver", 3, 3, 4, journal_settings={"retention_s": 30}),)
 NEIGHBOURS = (Metro("denver", 3, 3, 1, "boulder"), Metro("boulder", 2, 1, 4, "denver"))
 ONE_URL = (
     Metro("entry", 2, 1, 0),
@@ -246,20 +238,47 @@ ONE_URL = (
 SDK_LOADS = (([clients.read_sdk_stream], 12), (clients.MIXED_BEHAVIOURS, 3))
 KEYED_LOADS = (([clients.repeat_sdk_key], 4), (clients.MIXED_BEHAVIOURS, 8))
 HEAVY_LOADS = ((clients.MIXED_BEHAVIOURS, 25),)
+LIGHT_LOADS = ((clients.MIXED_BEHAVIOURS, 4),)
+VICTIM_LOADS = (([clients.read_stream], 2), (clients.MIXED_BEHAVIOURS, 2))
+CACHE_LOADS = (*LIGHT_LOADS, ([clients.share_prompt_with_other_tenant], 0.3))
+REVISITING_LOADS = (*LIGHT_LOADS, ([clients.revisit_outcome], 4))
 ALL_FAULTS = (fail_random_router, fail_random_replica, fail_random_home, reclaim_random_home)
 SCENARIOS = {
-    "random": Scenario(ONE_METRO, repeat_faults(*ALL_FAULTS)),
+    "random": Scenario(ONE_METRO, repeat_faults(*ALL_FAULTS, interrupt_export)),
     "routers": Scenario(ONE_METRO, fail_routers),
     "stalls": Scenario(
         ONE_METRO, repeat_faults(interrupt_router, reclaim_random_home), HEAVY_LOADS
     ),
-    "crashes": Scenario((Metro("denver", 2, 1, 5),), crash_engines),
+    "crashes": Scenario((Metro("denver", 2, 1, 5),), conditions.crash_engines),
     "disks": Scenario(ONE_METRO, fail_disks),
     "site-power": Scenario((Metro("denver", 3, 5, 4),), cut_site_power),
     "homes": Scenario((Metro("denver", 2, 1, 5),), fail_homes_during_reclaims),
-    "overload": Scenario(
-        (Metro("denver", 3, 1, 5),), overload_fleet, ((clients.MIXED_BEHAVIOURS, 4),)
+    "managed-engines": Scenario(
+        (Metro("denver", 2, 1, 5, has_managed_engines=True),), fail_homes_during_reclaims
     ),
+    "ignored-cancels": Scenario(
+        (Metro("denver", 2, 1, 5, ignores_cancels=True),), fail_homes_during_reclaims
+    ),
+    "moves": Scenario((Metro("denver", 2, 1, 5),), conditions.reach_bounds_of_moves, LIGHT_LOADS),
+    "graceful-stops": Scenario(
+        (Metro("denver", 2, 1, 6),), conditions.stop_gracefully, CACHE_LOADS
+    ),
+    "outages": Scenario(SHORT_RETENTION, conditions.cause_outages, REVISITING_LOADS),
+    "clocks": Scenario(
+        (replace(SHORT_RETENTION[0], has_fake_clocks=True),),
+        conditions.step_clocks,
+        REVISITING_LOADS,
+    ),
+    "sqlite": Scenario((Metro("denver", 3, 0, 4),), conditions.fail_sqlite_routers),
+    "slow-paths": Scenario(ONE_METRO, conditions.slow_links_and_journal),
+    "restores": Scenario(ONE_METRO, conditions.restore_journal),
+    "floods": Scenario((Metro("denver", 1, 1, 5),), conditions.flood_router, VICTIM_LOADS),
+    "full-journal": Scenario(
+        (Metro("denver", 2, 1, 5, journal_settings={"quota_bytes": 8 << 20}),),
+        conditions.fill_journal,
+        VICTIM_LOADS,
+    ),
+    "overload": Scenario((Metro("denver", 3, 1, 5),), overload_fleet, VICTIM_LOADS),
     "neighbours": Scenario(NEIGHBOURS, repeat_faults(*ALL_FAULTS)),
     "forwarding-metros": Scenario(ONE_URL, fail_owning_metros, SDK_LOADS),
     "forwarding-routers": Scenario(ONE_URL, fail_owning_routers, SDK_LOADS),
@@ -272,5 +291,5 @@ SCENARIOS = {
     "forwarding-stalls": Scenario(
         ONE_URL, repeat_faults(interrupt_router, interrupt_router, set_random_weights), HEAVY_LOADS
     ),
-    "forwarding-overload": Scenario(ONE_URL, overload_fleet, ((clients.MIXED_BEHAVIOURS, 4),)),
+    "forwarding-overload": Scenario(ONE_URL, overload_fleet, VICTIM_LOADS),
 }

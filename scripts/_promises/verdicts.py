@@ -14,7 +14,7 @@ class Verdicts:
             self.violations[rule].append(" ".join(map(str, details)))
 
     def check_time_limit(self, rule, excess_s, get_starvation_s, *details):
-        """A miss is no violation if a process involved waited `excess_s` or more for a core."""
+        """A miss is inconclusive if a process involved waited `excess_s` or more for a core."""
         self.check_counts[rule] += 1
         if excess_s > 0:
             starvation_s = get_starvation_s()

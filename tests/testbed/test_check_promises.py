@@ -19,7 +19,7 @@ def build_run():
     refusal = {"operation": "submit", "router": "a-router-0", "start": 10, "status": 429}
     bill = {"request_id": "req_1", "tenant": "acme", "node_id": "home", "status": "completed"}
     bill |= {"prompt_tokens": 10, "completion_tokens": 2, "cached_tokens": 0}
-    bill |= {"is_adjustment": False, "is_estimated": False}
+    bill |= {"finished_at": 11, "is_adjustment": False, "is_estimated": False}
     request = {"output_tokens": 2, "tenant": "acme", "key": "key"}
     requests = [
         request | {"prompt_tokens": 10, "calls": [submit, fetch]},

@@ -1,0 +1,41 @@
+"""The promises, as rules over a run's evidence. Each exception is a condition from the docs."""
+
+from . import admission, billing, outcomes, power
+
+RUN_CHECKS = (
+    power.check_leases,
+    power.check_graceful_stops,
+    admission.check_crashes,
+    billing.check_unknown_bills,
+)
+REQUEST_CHECKS = (
+    admission.check_admission,
+    admission.check_deadline,
+    admission.check_availability,
+    admission.check_replies,
+)
+OUTCOME_CHECKS = (
+    outcomes.check_outcome,
+    outcomes.check_retention,
+    outcomes.check_text,
+    outcomes.check_erasure,
+    outcomes.check_duplicates,
+    outcomes.check_moves,
+    billing.check_closed_stream,
+    billing.check_bill,
+)
+
+
+def apply_rules(verdicts, evidence):
+    record = evidence.record
+    verdicts.check_rule("processes run and recover", not record.failures, *record.failures)
+    for expectation in record.expectations:
+        verdicts.check_rule(*expectation)
+    for check in RUN_CHECKS:
+        check(verdicts, evidence)
+    for request in record.requests:
+        for check in REQUEST_CHECKS:
+            check(verdicts, evidence, request)
+        if request.get_id() and not outcomes.check_restored_request(verdicts, evidence, request):
+            for check in OUTCOME_CHECKS:
+                check(verdicts, evidence, request)
