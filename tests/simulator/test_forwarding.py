@@ -132,6 +132,25 @@ def test_key_runs_once_through_changes_of_weights(informed_router):
     assert len(run.audit.traces) == 8
 
 
+def test_owner_without_clients_asks_an_earlier_owner_again_after_its_failure():
+    cluster = create_fleet(Event(2, "kill", metro="west", role="router", count=1, for_s=3))
+    requests, rounds = create_requests(16, output_tokens=2), []
+
+    async def repeat_requests():
+        rounds.append(await submit_keyed(cluster, requests))
+        set_weights(cluster, ENTRY_ROUTER, 2, east=1.0, west=0.0)
+        for delay_s in (2.5, 12):
+            await asyncio.sleep(delay_s)
+            rounds.append(await submit_keyed(cluster, requests))
+
+    run = run_requests(cluster, [], repeat_requests)
+    assert (run.violations, run.leaks) == ([], {})
+    before, during, after = ([record.request_id for record in each] for each in rounds)
+    assert None in during
+    assert None not in before
+    assert after == before
+
+
 def race_two_owners(delay_s):
     """Send one key to its old and its new owner, while only the new one has the new table."""
     cluster, requests = create_fleet(), create_requests(8, output_tokens=2)

@@ -67,7 +67,7 @@ class RemoteMetros:
         self._routers: dict[str, dict[str, RemoteRouter]] = {}
         """By metro and address."""
         self.used_at = -math.inf
-        """When a client last submitted a request at this router."""
+        """When this router last got a client's request, or asked another metro for a key."""
 
     @property
     def has_ready_router(self) -> bool:

@@ -192,6 +192,7 @@ class Owner:
 
     async def _ask_metro(self, metro: str, lookup: FindClaim) -> IdempotencyClaim | Failure | None:
         get_time = self._dependencies.runtime.get_time
+        self._metros.used_at = get_time()  # Only a poll ends the exclusion of a failed router.
         timeout_at = get_time() + TARGET_FIRST_TOKEN_S
         tried: list[RemoteRouter] = []
         while len(tried) < MAX_CALL_COUNT and (
