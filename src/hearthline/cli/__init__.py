@@ -4,12 +4,27 @@ Each subcommand is the `command` object of the module with its name. Modules loa
 a node agent does not pay for the router's imports.
 """
 
+import gc
 import importlib
 import pkgutil
+import sys
+from types import ModuleType
 
 import click
 
 from hearthline.config import ConfigError
+
+
+def _import_without_collections(name: str) -> ModuleType:
+    """Imports leave almost no garbage, so collecting it only slows a command's start and exit."""
+    if name in sys.modules:
+        return sys.modules[name]
+    gc.disable()
+    try:
+        return importlib.import_module(name)
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 class _LazyGroup(click.Group):
@@ -20,7 +35,7 @@ class _LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in self.list_commands(ctx):
             return None
-        module = importlib.import_module(f"{__name__}.{cmd_name.replace('-', '_')}")
+        module = _import_without_collections(f"{__name__}.{cmd_name.replace('-', '_')}")
         command: click.Command = module.command
         return command
 
