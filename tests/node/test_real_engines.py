@@ -30,6 +30,7 @@ from tests.support.waiting import wait_until
 
 QUESTION = "What is the capital of France?"
 COUNTING = "Continue to 500: " + ", ".join(map(str, range(1, 15)))
+STATUS_DELAY_S = 1.5
 IMAGE = {"type": "image_url", "image_url": {"url": "data:image/png;base64,AAAA"}}
 
 pytestmark = pytest.mark.skipif(
@@ -135,6 +136,45 @@ def test_reply_does_not_show_another_tenants_prompt(home):
     assert cached_counts[0] == 0
     assert len(set(cached_counts[1:])) == 1
     assert all(reply.model_extra.keys() == {"hearthline"} for reply in replies)
+
+
+def build_document(title, token_count):
+    return f"{title}: " + "The quick brown fox jumps over the lazy dog. " * (token_count // 10)
+
+
+def test_follow_up_reuses_the_engines_cache(home):
+    messages = [{"role": "user", "content": build_document("Conversation", 1000)}]
+    started_at = time.monotonic()
+    first = home.create_chat("", messages=messages, max_tokens=1)
+    first_s = time.monotonic() - started_at
+    messages += [{"role": "assistant", "content": "Yes."}, {"role": "user", "content": QUESTION}]
+    second = home.create_chat("", messages=messages, max_tokens=1)
+    assert time.monotonic() - started_at < 1.5 * first_s
+    assert first.usage.prompt_tokens_details.cached_tokens == 0
+    if home.config.engines[0].kind != "ollama":  # It reports no cached tokens.
+        assert second.usage.prompt_tokens_details.cached_tokens > 0.9 * first.usage.prompt_tokens
+
+
+def test_overtaken_prefill_changes_neither_the_usage_nor_the_learned_rate(home):
+    if home.config.engines[0].kind == "ollama":
+        pytest.skip("Ollama cannot cancel a prefill")
+    options = {"stream": True, "stream_options": {"include_usage": True}, "max_tokens": 1}
+    started_at = time.monotonic()
+    *_, expected = home.create_chat(build_document("One", 2000), **options)
+    prefill_s = time.monotonic() - started_at
+    time.sleep(STATUS_DELAY_S)
+    before = home.read_gpu_status()
+    with home.create_chat(build_document("Two", 2000), **options) as stream:
+        time.sleep(prefill_s / 4)
+        home.create_chat("Hi", max_tokens=1, extra_headers={"Hearthline-Deadline-Ms": "20000"})
+        overtaken_at = time.monotonic()
+        *_, last = stream
+    assert time.monotonic() - overtaken_at > prefill_s / 10
+    assert last.usage == expected.usage
+    time.sleep(STATUS_DELAY_S)
+    after = home.read_gpu_status()
+    assert after.cache_tokens == before.cache_tokens
+    assert after.prefill_tokens_per_s == pytest.approx(before.prefill_tokens_per_s, rel=0.1)
 
 
 def test_request_that_crashes_the_engine_fails_alone_and_the_engine_restarts(home):

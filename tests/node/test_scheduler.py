@@ -108,6 +108,23 @@ async def test_unexpected_cache_miss_does_not_delay_the_next_prefill(home):
 
 
 @with_home()
+async def test_resubmission_after_a_cache_miss_reports_no_cached_tokens(home):
+    prefixes = [Prefix(7, 4000)]
+    home.router.start_attempt(prefixes=prefixes, **LONG)
+    await sleep(4)
+    home.engine.calls[0].finish()
+    handle = home.router.start_attempt(prefixes=prefixes, **LONG)
+    await sleep(2)
+    home.router.start_attempt()
+    await sleep(0.02)
+    home.engine.calls[2].finish()
+    await sleep(0.1)
+    home.engine.calls[3].finish(build_usage(4000, cached_tokens=2048))
+    (finish,) = home.router.get_messages(handle, Finish)
+    assert json.loads(finish.usage)["prompt_tokens_details"] == {"cached_tokens": 0}
+
+
+@with_home()
 async def test_stream_keeps_its_mean_time_per_token_beside_a_flood_of_prompts(home):
     home.router.start_attempt()
     (stream,), started_at, token_count = home.engine.calls, home.runtime.get_time(), 500

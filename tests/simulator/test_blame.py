@@ -1,5 +1,6 @@
 """A request that crashes engines, and a home that refuses everything, harm nobody else."""
 
+import asyncio
 from collections import Counter
 
 import msgspec
@@ -73,6 +74,46 @@ def test_crashing_requests_fail_alone_and_their_tenant_is_stopped(monkeypatch, c
     assert set(codes[admitted_count:]) == {"crash_limit_exceeded"}
     assert len({record.calls[0].router_id for record in bad}) > 1
     assert max(run_counts[record.label] for record in bad) == 2
+
+
+def create_crashing_cluster(monkeypatch, node_count, router_count, crash_delay_s):
+    cluster = create_cluster(metros=(Metro(METRO, nodes=node_count, routers=router_count),))
+
+    def crash_engine(engine, label, connection):
+        if label.startswith("bad"):
+            cluster.scheduler.main_process.call_later(crash_delay_s, report_crash, engine)
+            cluster.scheduler.main_process.call_later(crash_delay_s + 2, engine.start)
+
+    return cluster, intercept_runs(monkeypatch, crash_engine)
+
+
+def test_flex_bystanders_are_separated_from_the_request_that_crashed_their_engine(monkeypatch):
+    bad_request = create_bad_request(0, 0, "other")
+    requests = [replace(bad_request, row=replace(bad_request.row, output_tokens=500))]
+    requests += [create_request(index, 0, 200, 50) for index in range(1, 6)]
+    cluster, _ = create_crashing_cluster(monkeypatch, 2, 2, crash_delay_s=1)
+    run = run_requests(cluster, [replace(request, is_flex=True) for request in requests])
+    (bad,), others = split_records(run)
+    assert get_last_call(bad).error_code == "engine_crashed"
+    assert {get_status(record) for record in others} == {"completed"}
+
+
+def test_queued_flex_work_of_a_tenant_that_crashes_engines_is_not_started(monkeypatch):
+    requests = [create_bad_request(index, 0, "other") for index in range(40)]
+    requests += [create_request(index, 8000, 50, 50) for index in range(40, 50)]
+    cluster, run_counts = create_crashing_cluster(monkeypatch, 3, 2, crash_delay_s=0)
+    requests, records = [replace(request, is_flex=True) for request in requests], []
+
+    async def replay_requests():
+        started_at = await cluster.wait_until_ready()
+        cluster.runtime.spawn_task(
+            cluster.create_client().replay(requests, started_at, records.append)
+        )
+        await asyncio.sleep(60)
+
+    cluster.scheduler.run(replay_requests())
+    assert sum(run_counts[f"bad{index}"] for index in range(40)) <= 15
+    assert [get_status(each) for each in records if each.tenant == "tenant"] == ["completed"] * 10
 
 
 @pytest.mark.parametrize("reason", [StopReason.INVALID_REQUEST, StopReason.CONTEXT_OVERFLOW])

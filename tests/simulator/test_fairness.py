@@ -126,6 +126,21 @@ def test_flex_request_does_not_wait_for_another_tenants_backlog():
     assert max(durations_s[-3:]) < 8 < 16 < max(durations_s)
 
 
+def test_steady_flex_overload_is_refused_and_starts_nothing_after_its_deadline():
+    requests = create_flex_requests("batch", 120, deadline_ms=3100)
+    requests = [
+        replace(
+            each, row=replace(each.row, arrival_ms=200 * index, prompt_tokens=3000, output_tokens=5)
+        )
+        for index, each in enumerate(requests)
+    ]
+    metros = (Metro(METRO, nodes=2, routers=1),)
+    run = run_requests(create_cluster(gpu_classes=UNIFORM_GPUS, metros=metros), requests)
+    assert (run.violations, run.leaks) == ([], {})
+    statuses = list(map(get_status, run.history.requests))
+    assert 5 * statuses.count("failed") < statuses.count("busy") < 70
+
+
 def test_flex_work_that_cannot_start_by_its_deadline_is_refused_at_once():
     cluster = create_cluster(gpu_classes=UNIFORM_GPUS, metros=(Metro(METRO, nodes=4, routers=3),))
     requests = create_flex_requests("batch", 300, deadline_ms=10_000)

@@ -8,6 +8,7 @@ Invariants:
 
 import asyncio
 import enum
+import math
 from collections.abc import Callable
 
 from hearthline.node.coalescer import NON_STREAMING_DELAY_S, Coalescer
@@ -63,6 +64,8 @@ class Attempt:
         self.key = (grant.request_id, grant.attempt)
         self.gpu = reservation.gpu
         self.job = reservation.job
+        if self.job.is_flex:
+            self.job.is_suspect = grant.is_suspect
         self.state = State.WAITING
         self.has_slot = True
         self.route: Route | None = reservation.route
@@ -81,6 +84,8 @@ class Attempt:
         self._handle_change = handle_change
         self._sent_count = self._sealed_token_count = 0
         self._usage = b""
+        self._first_call_cached_tokens = math.inf
+        """Estimated at its cancel. The count of a later call includes this attempt's own work."""
         self._last_output_decode_time = 0.0
         self._stop_timer: asyncio.TimerHandle | None = None
         self._call: EngineCall | None = None
@@ -112,6 +117,8 @@ class Attempt:
 
     def suspend_call(self, now: float) -> None:
         """Cancel the running prefill. `start_call` may follow once the call has closed."""
+        if self.job.call_count == 1:
+            self._first_call_cached_tokens = self.job.done_tokens
         self.gpu.scheduler.suspend_prefill(self.job, now)
         self.state, self.waiting_since = State.WAITING, now
         if self._call:
@@ -191,7 +198,8 @@ class Attempt:
         if job.first_output is None:
             gpu.record_output(job, 0, now)
         report = build_usage(usage, job.prompt_tokens, job.token_count)
-        self._usage = report.encode_report(job.match.token_count / max(1, job.prompt_tokens))
+        max_cached_tokens = min(job.match.token_count, self._first_call_cached_tokens)
+        self._usage = report.encode_report(max_cached_tokens / max(1, job.prompt_tokens))
         counts, self._body, self.finished_at = report.counts, b"", now
         self._end_job(State.FINISHED)
         self.send_updates()

@@ -293,6 +293,8 @@ class Grant(Fields, frozen=True, tag=11):
     """Only for `Priority.FLEX`, whose reservation is made before the request is chosen."""
     prefixes: tuple[Prefix, ...] = ()
     """Only for `Priority.FLEX`."""
+    is_suspect: bool = False
+    """Only for `Priority.FLEX`. It replaces `Reserve.is_suspect`."""
 
 
 class Events(Fields, frozen=True, tag=12):

@@ -112,6 +112,7 @@ class Router:
             self.metrics,
             functools.partial(transfer_request, runtime, membership, self.peers),
         )
+        self.placer.is_tenant_blocked = dependencies.blame.is_tenant_blocked
         dependencies.blame.completion_observers.append(self.auditor.sample_completion)
         self.requests = requests = RequestTable(config.metro, dependencies)
         self._recovery = recovery = Recovery(config.metro, dependencies, requests)

@@ -18,6 +18,8 @@ class FlexBacklog:
 
     started_at: float
     request_count: int = 0
+    waiting_count: int = 0
+    """The requests that no GPU has pulled yet."""
     unfinished_gpu_s: float = 0.0
     finished_gpu_s: float = 0.0
 
@@ -29,14 +31,16 @@ class FlexBacklog:
         `metro_count` is `request_count` plus the tenant's flex requests at the other routers.
         """
         gpus = pool.reference
-        waiting_fraction = 1 - gpus.slot_count / metro_count
-        if waiting_fraction <= 0:
-            return 0.0
-        prior_s = _PRIOR_DEADLINE_FRACTION * deadline_s
+        prior_s, elapsed_s = _PRIOR_DEADLINE_FRACTION * deadline_s, now - self.started_at
+        # A new batch may fill every slot. Later, the requests that still wait show that it cannot.
+        waiting_fraction = (
+            prior_s * max(0.0, 1 - gpus.slot_count / metro_count)
+            + elapsed_s * self.waiting_count / self.request_count
+        ) / (prior_s + elapsed_s)
         spare_gpu_count = max(1.0, gpus.flex_gpu_count * (1 - gpus.occupancy))
         prior_gpu_s = prior_s * spare_gpu_count * self.request_count / metro_count
         served_gpu_s = self.finished_gpu_s + prior_gpu_s
-        gpu_count = served_gpu_s / (now - self.started_at + prior_s)
+        gpu_count = served_gpu_s / (prior_s + elapsed_s)
         return waiting_fraction * self.unfinished_gpu_s / gpu_count
 
 

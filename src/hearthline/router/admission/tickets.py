@@ -46,6 +46,7 @@ class Ticket:
         "_flex_gpu_s",
         "_has_slot",
         "_holdings",
+        "_is_waiting",
         "_pool",
         "_shares",
         "_starting_work",
@@ -61,7 +62,7 @@ class Ticket:
         self._shares = shares
         self._pool = pool
         self._byte_count = byte_count
-        self._has_slot = True
+        self._has_slot = self._is_waiting = True
         self._starting_work = 0
         self._flex_gpu_s = 0.0
         if demand.priority is Priority.NEW:
@@ -83,6 +84,9 @@ class Ticket:
         if offer and offer.gpu.node.is_local != self._has_slot and not is_flex:
             self._has_slot = not self._has_slot
             self._shares.add_local_slots(self.demand.tenant, 1 if self._has_slot else -1)
+        elif offer and is_flex and self._is_waiting:
+            self._is_waiting = False
+            self._holdings.flex_backlogs[self.demand.tenant, self.demand.model].waiting_count -= 1
 
     def record_commit(self) -> None:
         """Note that the request's creation is committed."""
@@ -113,6 +117,7 @@ class Ticket:
             key = demand.tenant, demand.model
             backlog = holdings.flex_backlogs.pop(key, None) or FlexBacklog(demand.started_at)
             backlog.request_count += sign
+            backlog.waiting_count += sign * self._is_waiting
             backlog.unfinished_gpu_s += sign * self._flex_gpu_s
             if backlog.request_count:
                 holdings.flex_backlogs[key] = backlog

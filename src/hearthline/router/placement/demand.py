@@ -27,7 +27,7 @@ class Demand:
     prompt: Prompt
     started_at: float
     deadline_at: float
-    """For the first token of new work. Moved and flex work wait until their search is cancelled."""
+    """For the first token of new work, and the first start of flex work. Moved work has none."""
     priority: Priority
     is_interactive: bool
     """Whether a client waits for the first token, so that missing the target has a cost."""

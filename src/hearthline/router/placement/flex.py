@@ -1,7 +1,8 @@
 """Flex work of one model, which idle GPUs pull.
 
 While requests wait, the router keeps one reservation queued on each GPU. A node pulls it when the
-GPU has no interactive work, and only then is the request chosen.
+GPU has no interactive work, and only then is the request chosen. That may be a crash suspect, so
+every reservation is marked as one, and a GPU that runs a suspect pulls no further flex work.
 """
 
 import functools
@@ -27,11 +28,13 @@ class FlexQueue:
         environment: Environment,
         get_pool: Callable[[], Pool | None],
         get_weight: Callable[[str], float],
+        is_tenant_blocked: Callable[[str, float], bool],
     ) -> None:
         self.waiters = FairQueue(self._compute_service)
         self._environment = environment
         self._get_pool = get_pool
         self._get_weight = get_weight
+        self._is_tenant_blocked = is_tenant_blocked
         self._reservations: dict[Gpu, Reservation] = {}
 
     def add_request(self, demand: Demand, handle_result: ResultHandler) -> Waiter:
@@ -50,8 +53,9 @@ class FlexQueue:
     def handle_pull(self, reservation: Reservation, pull: Pull) -> None:
         gpu, pool, waiter = reservation.gpu, self._get_pool(), None
         del self._reservations[gpu]
-        if pool and _accepts_flex(pool.reference, gpu, self._environment.get_time()):
-            waiter = self.waiters.take_next(functools.partial(_is_suitable, pool, gpu))
+        now = self._environment.get_time()
+        if pool and _accepts_flex(pool.reference, gpu, now):
+            waiter = self._take_waiter(pool, gpu, now)
         if not waiter:
             reservation.release()
             return
@@ -82,11 +86,36 @@ class FlexQueue:
         hold_ms = int(1000 * (HOLD_S + 2 * gpu.node.health.rtt_s))
         gpu.node.link.send(
             Reserve(
-                reservation.handle, gpu.index, 0, [], _QUEUE_MS, hold_ms, _QUEUE_MS, Priority.FLEX
+                reservation.handle,
+                gpu.index,
+                0,
+                [],
+                _QUEUE_MS,
+                hold_ms,
+                _QUEUE_MS,
+                Priority.FLEX,
+                is_suspect=True,
             )
         )
 
+    def _take_waiter(self, pool: Pool, gpu: Gpu, now: float) -> Waiter | None:
+        """End the waits that are past their deadline, which journal time notices a second later."""
+        is_suitable = functools.partial(self._is_suitable, pool, gpu, now)
+        while (waiter := self.waiters.take_next(is_suitable)) and waiter.demand.deadline_at < now:
+            waiter.handle_result(None)
+        return waiter
+
+    def _is_suitable(self, pool: Pool, gpu: Gpu, now: float, demand: Demand) -> bool:
+        return (
+            gpu.info.context_tokens >= demand.get_context_tokens(pool)
+            and gpu.node.node_id not in demand.excluded_node_ids
+            and (gpu.node.is_local or demand.may_spill)
+            and not self._is_tenant_blocked(demand.tenant, now)
+        )
+
     def _compute_service(self, demand: Demand) -> float:
+        if demand.deadline_at < self._environment.get_time():
+            return 0.0
         pool = self._get_pool()
         gpu_s = estimate_gpu_s(pool, demand.prompt.token_count) if pool else 1.0
         return gpu_s / self._get_weight(demand.tenant)
@@ -107,12 +136,4 @@ def _accepts_flex(gpus: GpuSet, gpu: Gpu, now: float) -> bool:
         and gpu in gpus.slots_by_gpu
         and not node.reputation.has_repeated_faults(now)
         and len(node.receivers) <= sum([each.info.slots + 1 for each in node.gpus])
-    )
-
-
-def _is_suitable(pool: Pool, gpu: Gpu, demand: Demand) -> bool:
-    return (
-        gpu.info.context_tokens >= demand.get_context_tokens(pool)
-        and gpu.node.node_id not in demand.excluded_node_ids
-        and (gpu.node.is_local or demand.may_spill)
     )

@@ -39,6 +39,8 @@ class Placer:
         self.shares_by_model = defaultdict[str, SlotShares](SlotShares)
         self.get_time = runtime.get_time
         self.rng = runtime.rng
+        self.is_tenant_blocked: Callable[[str, float], bool] = lambda tenant, now: False
+        """Whether the tenant's queued flex work must wait, because its requests crash engines."""
         self._fleet = fleet
         self._get_weight = get_weight
         self._moves = FairQueue(lambda demand: 1 / get_weight(demand.tenant))
@@ -50,7 +52,7 @@ class Placer:
     def start_search(self, demand: Demand, handle_result: ResultHandler) -> Cancellable:
         """Call `handle_result` once, possibly before returning, unless the search is cancelled.
 
-        Moved and flex work waits for an offer without a time limit.
+        Moved work waits for an offer without a time limit, and flex work until its deadline.
         """
         if demand.priority is Priority.ACCEPTED:
             self._search_for_move(waiter := Waiter(self._moves, demand, handle_result))
@@ -58,7 +60,9 @@ class Placer:
         if demand.priority is Priority.FLEX:
             if demand.model not in self._flex_queues:
                 get_pool = functools.partial(self._fleet.get_pool, demand.model)
-                self._flex_queues[demand.model] = FlexQueue(self, get_pool, self._get_weight)
+                self._flex_queues[demand.model] = FlexQueue(
+                    self, get_pool, self._get_weight, self.is_tenant_blocked
+                )
             return self._flex_queues[demand.model].add_request(demand, handle_result)
         search = self._create_search(demand, handle_result, 0.0)
         search.advance()

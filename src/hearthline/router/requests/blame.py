@@ -61,8 +61,10 @@ class Blame:
             reputation.record_rejection(now)
         elif loss.stop_reason is not StopReason.PREEMPTED:
             reputation.record_loss(attempt.started_at, now)
-        is_blocked = self._admission.get_crash_count(info.tenant, now) > MAX_TENANT_CRASH_COUNT
-        return replace(loss, is_tenant_blocked=is_blocked)
+        return replace(loss, is_tenant_blocked=self.is_tenant_blocked(info.tenant, now))
+
+    def is_tenant_blocked(self, tenant: str, now: float) -> bool:
+        return self._admission.get_crash_count(tenant, now) > MAX_TENANT_CRASH_COUNT
 
     def list_avoided_nodes(
         self, model: str, record: Record, refusing_ids: Sequence[str], *, has_waited: bool

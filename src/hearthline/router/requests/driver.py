@@ -201,8 +201,10 @@ class OwnedRequest:
                 has_waited=self._search is not None,
             )
             self._search_restart_at = now + _AVOIDANCE_INTERVAL_S if avoided_ids else math.inf
+            has_run = any(lost.cause != "rejected" for lost in self.state.record.abandoned_attempts)
             demand = dataclasses.replace(
                 demand,
+                deadline_at=math.inf if has_run else demand.deadline_at,
                 started_at=demand.started_at if self.info.is_flex else now,
                 priority=Priority.FLEX if self.info.is_flex else Priority.ACCEPTED,
                 min_context_tokens=retries.min_context_tokens,
@@ -247,6 +249,7 @@ class OwnedRequest:
                 max_overrun_ms=self._max_overrun_ms if effect.has_deadline else None,
                 prompt_tokens=self._work.prompt.token_count,
                 prefixes=tuple(self._work.prompt.prefixes) if info.is_flex else (),
+                is_suspect=bool(self.state.retries and self.state.retries.crash_count),
             )
         )
         if effect.has_deadline:
