@@ -189,9 +189,7 @@ def test_keyed_request_is_not_refused_for_a_commit_within_its_deadline(monkeypat
     assert run.audit.traces[record.request_id].outcome.attempt == 1
 
 
-@pytest.mark.parametrize("waited_s", [0.5, 0.6])
-def test_timely_grants_of_a_backlog_are_not_rejected(monkeypatch, waited_s):
-    """A backlog is a burst, whose reservations ask for less time than the deadline leaves."""
+def add_backlog_wait(monkeypatch, waited_s):
     submit = RouterService.submit
     monkeypatch.setattr(
         RouterService,
@@ -199,5 +197,22 @@ def test_timely_grants_of_a_backlog_are_not_rejected(monkeypatch, waited_s):
         lambda handler, submission: submit(handler, replace(submission, waited_s=waited_s)),
     )
     monkeypatch.setattr(LoopLag, "get_backlog_age_s", lambda *_: waited_s)
+
+
+@pytest.mark.parametrize("waited_s", [0.5, 0.9])
+def test_wait_behind_a_stall_shortens_the_key_lookup_before_a_refusal(monkeypatch, waited_s):
+    add_backlog_wait(monkeypatch, waited_s)
+    monkeypatch.setattr(LoopLag, "get_stall_s", lambda *_: 1.0)
+    monkeypatch.setattr(RequestJournal, "read_claim", lambda *_: asyncio.sleep(2))
+    _, (record,) = run_submissions(create_cluster(), "key", 0)
+    (call,) = record.calls
+    assert call.error_code == "router_stalled"
+    assert call.ended_at - call.started_at < max(0, 0.8 - waited_s) + 0.05
+
+
+@pytest.mark.parametrize("waited_s", [0.5, 0.6])
+def test_timely_grants_of_a_backlog_are_not_rejected(monkeypatch, waited_s):
+    """A backlog is a burst, whose reservations ask for less time than the deadline leaves."""
+    add_backlog_wait(monkeypatch, waited_s)
     run = run_requests(create_cluster(), [create_request(index, 0, 5, 20) for index in range(12)])
     assert [trace.outcome.attempt for trace in run.audit.traces.values()] == [1] * 12

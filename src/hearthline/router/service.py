@@ -127,9 +127,7 @@ class RouterService:
         if key is not None and (
             isinstance(request, OwnedRequest) or self._lookup_budget.take_budget()
         ):
-            lookup = KeyLookup(
-                self._runtime, self._journal, idempotency_hash, submission.received_at
-            )
+            lookup = self._create_lookup(submission, idempotency_hash)
         try:
             if not isinstance(request, OwnedRequest):
                 failure = request
@@ -151,6 +149,13 @@ class RouterService:
         if is_only_try:
             self._metrics.record_reply(found)
         raise self._create_refusal(self._delay_retry(found), submission.tenant)
+
+    def _create_lookup(self, submission: Submission, idempotency_hash: bytes) -> KeyLookup:
+        """A refusal's time includes the wait behind a stall, and the loop's lag until the reply."""
+        loop_lag, received_at = self._fleet.loop_lag, submission.received_at
+        delay_s = min(submission.waited_s, loop_lag.get_backlog_age_s(received_at))
+        delay_s += 2 * loop_lag.standing_lag_s
+        return KeyLookup(self._runtime, self._journal, idempotency_hash, received_at - delay_s)
 
     def _delay_retry(self, failure: Failure) -> Failure:
         """While no home answers, the SDKs' two quick retries would both fall into the outage."""

@@ -50,15 +50,15 @@ class FairQueue:
     def __len__(self) -> int:
         return self._length
 
-    def add_waiter(self, waiter: Waiter) -> None:
-        """A request that is older than its tenant's first one goes before it."""
+    def add_waiter(self, waiter: Waiter, *, is_urgent: bool = False) -> None:
+        """A request that is urgent, or older than its tenant's first one, goes before that."""
         tenant = waiter.demand.tenant
         if (waiters := self._waiters.get(tenant)) is None:
             waiters = self._waiters[tenant] = OrderedDict()
             heapq.heappush(self._turns, (self._virtual_time, next(self._sequence), tenant))
         waiters[waiter] = None
         self._length += 1
-        if waiter.demand.started_at < next(iter(waiters)).demand.started_at:
+        if is_urgent or waiter.demand.started_at < next(iter(waiters)).demand.started_at:
             waiters.move_to_end(waiter, last=False)
 
     def remove_waiter(self, waiter: Waiter) -> None:

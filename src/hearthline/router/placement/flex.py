@@ -39,7 +39,8 @@ class FlexQueue:
 
     def add_request(self, demand: Demand, handle_result: ResultHandler) -> Waiter:
         waiter = Waiter(self.waiters, demand, handle_result)
-        self.waiters.add_waiter(waiter)
+        # A tenant is blocked only after second crashes, so those tries precede its backlog.
+        self.waiters.add_waiter(waiter, is_urgent=demand.is_suspect)
         self._add_reservations(_RESERVATIONS_PER_REQUEST)
         return waiter
 

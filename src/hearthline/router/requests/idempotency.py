@@ -75,9 +75,10 @@ class KeyLookup:
             self.cancel()  # The creation has found a claim that an earlier read may have missed.
         task, is_busy = self._start_read(), failure.status == HTTPStatus.TOO_MANY_REQUESTS
         is_urgent = is_busy or failure in _ROUTER_FAILURES
-        await asyncio.wait(
-            [task], timeout=self._refuse_at - self._get_time() if is_urgent else None
-        )
+        timeout_s = self._refuse_at - self._get_time()
+        # Even a wait that ends at once takes several iterations of a lagging loop.
+        if not task.done() and (timeout_s > 0 or not is_urgent):
+            await asyncio.wait([task], timeout=timeout_s if is_urgent else None)
         if task.done():
             return task.result() or failure
         if not is_busy:
