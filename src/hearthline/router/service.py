@@ -136,7 +136,8 @@ class RouterService:
             else:
                 return _Handle(self, request.info, request.info, request)
             failure = self._readiness.classify_refusal(failure)
-            found = await lookup.resolve_refusal(failure) if lookup else failure
+            refused_id = request.info.request_id if isinstance(request, OwnedRequest) else None
+            found = await lookup.resolve_refusal(failure, refused_id) if lookup else failure
         except asyncio.CancelledError:
             if isinstance(request, OwnedRequest):
                 request.abandon()

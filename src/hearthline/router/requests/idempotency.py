@@ -24,7 +24,12 @@ _LEAD_S = 0.3
 """A lookup starts this long before a busy reply is due, even if the search is still running."""
 _MIN_TIMEOUT_S = 0.1
 """Only a stall of the router leaves a lookup less time than this."""
-_ROUTER_FAILURES = (failures.ROUTER_STALLED, failures.NOT_READY, failures.DRAINING)
+_ROUTER_FAILURES = (
+    failures.ROUTER_STALLED,
+    failures.NOT_READY,
+    failures.DRAINING,
+    failures.JOURNAL_SLOW,
+)
 """They send the client to another router, so they are due as soon as a busy reply."""
 
 
@@ -67,9 +72,11 @@ class KeyLookup:
             self._task.cancel()
             self._task = None
 
-    async def resolve_refusal(self, failure: Failure) -> IdempotencyClaim | Failure:
-        """Return the key's claim, or the failure to report."""
-        if failure in (failures.JOURNAL_UNAVAILABLE, failures.JOURNAL_SLOW, failures.KEY_RELEASED):
+    async def resolve_refusal(
+        self, failure: Failure, refused_id: str | None
+    ) -> IdempotencyClaim | Failure:
+        """Return another request's claim of the key, or the failure to report."""
+        if failure in (failures.JOURNAL_UNAVAILABLE, failures.KEY_RELEASED):
             return failure
         if failure is failures.KEY_EXPIRED:
             self.cancel()  # The creation has found a claim that an earlier read may have missed.
@@ -80,7 +87,9 @@ class KeyLookup:
         if not task.done() and (timeout_s > 0 or not is_urgent):
             await asyncio.wait([task], timeout=timeout_s if is_urgent else None)
         if task.done():
-            return task.result() or failure
+            found = task.result()
+            is_own = isinstance(found, IdempotencyClaim) and found.request_id == refused_id
+            return found if found and not is_own else failure
         if not is_busy:
             return failure
         had_time = self._refuse_at - self._started_at >= _MIN_TIMEOUT_S
