@@ -34,8 +34,8 @@ from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.credentials import issue_journal_credentials
 from hearthline.journal.supervisor.group import Group
 from hearthline.journal.witness.messages import TICK_INTERVAL_S, Phase, SupervisorStatus
+from hearthline.testbed.cluster import slow_disk
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
-from tests.support import slow_disk
 from tests.support.waiting import wait_for_result
 
 WITNESS_DELAY_S = 3 * TICK_INTERVAL_S

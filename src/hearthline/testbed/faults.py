@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import Literal, Protocol, TypeAlias
 
 from hearthline.testbed.history import (
+    DiskAction,
     FaultRecord,
     LinkAction,
     PanelAction,
@@ -41,6 +42,8 @@ class FaultInjector(Protocol):
 
     async def set_link(self, target_id: str, link: LinkState) -> None:
         """Replace the link of a home, router or replica."""
+
+    async def set_fsync_delay(self, replica_id: str, delay_s: float) -> None: ...
 
     async def kill(self, role: TargetRole, target_id: str) -> None: ...
 
@@ -132,6 +135,8 @@ class FaultRunner:
             await self._reconcile_budget(target_id)
         elif event.action == "silence_panel":
             await self._reconcile_silence(target_id)
+        elif event.action == "slow_disk":
+            await self._reconcile_disk(target_id)
         elif event.action in LINK_EVENT_ACTIONS:
             await self._reconcile_link(role, target_id)
         elif role in ("node", "agent"):
@@ -156,6 +161,15 @@ class FaultRunner:
         await self._injector.set_panel_silent(node_id, is_silent)
         action: PanelAction = "silence_panel" if is_silent else "restore_panel"
         self._add_record(FaultRecord(action, "node", node_id, started_at, self._get_wall_time()))
+
+    async def _reconcile_disk(self, replica_id: str) -> None:
+        delay_ms = max((each.fsync_ms or 0 for each in self._active_events[replica_id]), default=0)
+        started_at = self._get_wall_time()
+        await self._injector.set_fsync_delay(replica_id, delay_ms / 1000)
+        action: DiskAction = "slow_disk" if delay_ms else "restore_disk_speed"
+        self._add_record(
+            FaultRecord(action, "journal", replica_id, started_at, self._get_wall_time())
+        )
 
     async def _reconcile_link(self, role: TargetRole, target_id: str) -> None:
         home = self._plan.homes.get(target_id)

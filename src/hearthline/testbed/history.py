@@ -17,6 +17,7 @@ TargetRole: TypeAlias = Literal["node", "agent", "router", "journal"]
 ProcessAction: TypeAlias = Literal["kill", "restart", "pause", "resume", "drain"]
 PanelAction: TypeAlias = Literal["set_budget", "silence_panel", "restore_panel"]
 LinkAction: TypeAlias = Literal["partition", "degrade_link", "heal_link"]
+DiskAction: TypeAlias = Literal["slow_disk", "restore_disk_speed"]
 CallKind: TypeAlias = Literal["submit", "resume", "fetch", "check"]
 StallSource: TypeAlias = Literal["timer", "steal", "saturation", "disk", "load_generator"]
 CallResult: TypeAlias = Literal["completed", "error", "broken", "unreachable"]
@@ -138,7 +139,7 @@ class BudgetChange(Record):
 class FaultRecord(Record):
     """An operation of the harness, which took effect between `started_at` and `finished_at`."""
 
-    action: ProcessAction | LinkAction | PanelAction
+    action: ProcessAction | LinkAction | PanelAction | DiskAction
     role: TargetRole
     target_id: str
     started_at: float

@@ -22,7 +22,7 @@ OutputTokens = Annotated[int, msgspec.Meta(ge=1, le=MAX_OUTPUT_TOKENS)]
 ShortName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$")]
 
 EventAction: TypeAlias = Literal[
-    "reclaim", "silence_panel", "degrade_link", "kill", "pause", "drain", "partition"
+    "reclaim", "silence_panel", "degrade_link", "kill", "pause", "drain", "partition", "slow_disk"
 ]
 LINK_EVENT_ACTIONS = ("degrade_link", "partition")
 EventRole: TypeAlias = Literal["node", "agent", "router", "journal", "journal_leader"]
@@ -38,6 +38,7 @@ _ACTION_OF_OPTION = {
     "rtt_ms": "degrade_link",
     "loss": "degrade_link",
     "restart_disk": "kill",
+    "fsync_ms": "slow_disk",
 }
 
 
@@ -124,8 +125,11 @@ class Event(Config, frozen=True):
     """Each repetition has new random targets."""
     announce_s: NonNegative | None = None
     """Each panel announces its cut this long before it."""
+    fsync_ms: Positive | None = None
 
     def __post_init__(self) -> None:
+        if self.action == "slow_disk" and not (self.fsync_ms and self.role.startswith("journal")):
+            raise ValueError("'slow_disk' needs `fsync_ms`, and the role of a journal replica")
         if self.redraw_targets and not self.every_s:
             raise ValueError("`redraw_targets` needs `every_s`")
         if self.share is not None and self.count is not None:

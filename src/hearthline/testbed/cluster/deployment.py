@@ -19,6 +19,7 @@ from hearthline.journal.supervisor.credentials import issue_journal_credentials
 from hearthline.journal.supervisor.programs import find_etcd
 from hearthline.node.config import NodeConfig
 from hearthline.protocol.link import Identity, Role
+from hearthline.testbed.cluster import slow_disk
 from hearthline.testbed.cluster.configs import ConfigBuilder, build_peer_home
 from hearthline.testbed.cluster.entry_points import (
     HEARTHLINE_COMMAND,
@@ -71,7 +72,14 @@ class Deployment:
             issue_journal_credentials(
                 self._state.path, directory, member_id, metro.plan.name, hosts
             )
-        main = partial(execute_program, [*HEARTHLINE_COMMAND, "journal", "--config", str(path)])
+        command = [*HEARTHLINE_COMMAND, "journal", "--config", str(path)]
+        faults = (
+            each for each in self._configs.layout.plan.faults if each.metro == metro.plan.name
+        )
+        if any(fault.event.action == "slow_disk" for fault in faults):
+            delay_path = self._state.get_fsync_delay_path(member_id)
+            command = [sys.executable, "-I", slow_disk.__file__, str(delay_path), *command]
+        main = partial(execute_program, command)
         log_path, addresses = path.with_suffix(".log"), (replica.supervisor_address,)
         return ProcessSpec(member_id, "journal", replica.endpoint, main, log_path, addresses)
 

@@ -66,6 +66,9 @@ class ClusterInjector:
             self._profiles[target_id] = profile
         await asyncio.to_thread(self._links.set_partitioned, target_id, link.is_partitioned)
 
+    async def set_fsync_delay(self, replica_id: str, delay_s: float) -> None:
+        self._cluster.state.get_fsync_delay_path(replica_id).write_text(str(delay_s))
+
     async def kill(self, role: TargetRole, target_id: str) -> None:
         await self._stop_processes(role, target_id, signal.SIGKILL)
 

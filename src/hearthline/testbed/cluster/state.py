@@ -94,6 +94,9 @@ class StateDirectory:
     def get_engine_log_path(self, node_id: str, gpu_index: int) -> Path:
         return self.path / node_id / f"engine-{gpu_index}.jsonl"
 
+    def get_fsync_delay_path(self, replica_id: str) -> Path:
+        return self.path / replica_id / "fsync-delay"
+
     def get_panel_log_path(self, panel_id: str) -> Path:
         return self.path / panel_id / _PANEL_LOG_FILE
 

@@ -4,6 +4,7 @@ Times count from the moment at which the harness began to apply a fault, or to u
 """
 
 import math
+import statistics
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -12,7 +13,7 @@ from typing import Any
 from hearthline.testbed.checker.power import list_excess_draws
 from hearthline.testbed.grouping import group_by
 from hearthline.testbed.history import History, RequestRecord
-from hearthline.testbed.outcomes import get_status
+from hearthline.testbed.outcomes import find_first_response, get_status, is_clean_800
 from hearthline.testbed.plan import Fault, Plan
 from hearthline.testbed.report.engine_work import group_attempts, is_moved
 from hearthline.testbed.report.samples import Sample, get_quantile, summarize_samples
@@ -21,6 +22,8 @@ from hearthline.testbed.scenario import Event
 WINDOW_S = 10.0
 
 _CLOCK_TOLERANCE_S = 0.01
+_FAILOVER_S = 2.0
+"""After this, a request without an idempotency key should avoid a failed metro."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,10 +43,12 @@ def measure_events(plan: Plan, history: History, samples: Sequence[Sample]) -> l
         metros = {fault.metro for fault in faults}
         end_s = event.at_s + event.over_s + WINDOW_S
         window = [s for s in samples if s.metro in metros and event.at_s <= s.arrival_s < end_s]
+        forwarding = observer.measure_forwarding(faults) if plan.scenario.forwarding else {}
         figures.append(
             {
                 "target_count": len(faults),
                 **observer.measure_response(event, faults),
+                **forwarding,
                 "window": summarize_samples(window, end_s - event.at_s),
             }
         )
@@ -86,6 +91,28 @@ class _Observer:
             times_s = [self._measure_stop_s(fault, event.budget_fraction or 0) for fault in faults]
             figures["stop_max_s"] = _get_maximum(times_s)
         return figures
+
+    def measure_forwarding(self, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
+        """Measure the clients of every metro, until `WINDOW_S` after the faults were undone."""
+        started_at = min((fault.started_at for fault in faults), default=math.inf)
+        ended_at = max((fault.ended_at for fault in faults), default=math.inf)
+        streams = [each for each in self._history.requests if each.is_interactive_stream]
+        new = [each for each in streams if started_at <= each.scheduled_at < ended_at + WINDOW_S]
+        calls = [call for record in new for call in record.calls if call.kind == "submit"]
+        diverted = [
+            is_clean_800(record)
+            for record in new
+            if not record.has_idempotency_key and record.scheduled_at >= started_at + _FAILOVER_S
+        ]
+        responses = filter(None, map(find_first_response, streams))
+        cut_times = [call.ended_at for call in responses if call.result != "completed"]
+        return {
+            "unkeyed_clean_800_share": round(statistics.fmean(diverted), 6) if diverted else None,
+            "cut_streams": sum(started_at <= each < ended_at + WINDOW_S for each in cut_times),
+            "unserved_requests": sum(get_status(record) != "completed" for record in new),
+            "refusal_count": sum(call.http_status != HTTPStatus.OK for call in calls),
+            "answer_max_s": _get_maximum(map(_measure_longest_answer_s, new)),
+        }
 
     def _measure_stop_s(self, fault: _AppliedFault, budget_fraction: float) -> float:
         home = self._plan.homes[fault.target_id or ""]
@@ -155,7 +182,7 @@ class _Observer:
             for record in self._history.requests
             for call in record.calls
             if (call.kind, call.http_status) == ("submit", HTTPStatus.SERVICE_UNAVAILABLE)
-            and record.metro in metros
+            and (record.metro in metros or self._plan.scenario.forwarding)
             and started_at <= call.ended_at < ended_at + WINDOW_S
         ]
         times_ms = sorted(1000 * (call.ended_at - call.started_at) for call in refusals)
@@ -165,6 +192,15 @@ class _Observer:
             "refusal_max_ms": get_quantile(times_ms, 1),
             "recovery_s": _get_maximum(max(0.0, call.ended_at - ended_at) for call in refusals),
         }
+
+
+def _measure_longest_answer_s(record: RequestRecord) -> float:
+    """Return the longest wait of a submission for its acknowledgement or refusal."""
+    return max(
+        min(call.ended_at, record.acknowledged_at or math.inf) - call.started_at
+        for call in record.calls
+        if call.kind == "submit"
+    )
 
 
 def _find_resume_time(record: RequestRecord) -> float:

@@ -93,6 +93,11 @@ class SimulatedCluster:
         _logger.info("link of %s is %s", target_id, link)
         _configure_host(self.hosts[target_id], link)
 
+    async def set_fsync_delay(self, replica_id: str, delay_s: float) -> None:
+        raise NotImplementedError(
+            "the simulator has no disks; 'slow_disk' needs `hearthline bench`"
+        )
+
     async def kill(self, role: TargetRole, target_id: str) -> None:
         if role == "journal":
             self._replicas[target_id].state = ProcessState.DEAD

@@ -14,37 +14,38 @@ import sys
 import threading
 from pathlib import Path
 
-SECCOMP, FSYNC, FDATASYNC = {"x86_64": (317, 74, 75), "aarch64": (277, 82, 83)}[os.uname().machine]
+SYSTEM_CALLS = {"x86_64": (317, 74, 75), "aarch64": (277, 82, 83)}
 PR_SET_PDEATHSIG, PR_SET_NO_NEW_PRIVS = 1, 38
 SET_MODE_FILTER, FLAG_NEW_LISTENER, FLAG_CONTINUE = 1, 8, 1
 NOTIF_RECV, NOTIF_SEND = 0xC0502100, 0xC0182101
 BPF_LOAD, BPF_JUMP_IF_EQUAL, BPF_RETURN = 0x20, 0x15, 0x06
 RET_ALLOW, RET_USER_NOTIF = 0x7FFF0000, 0x7FC00000
-FILTER = (
-    (BPF_LOAD, 0, 0, 0),
-    (BPF_JUMP_IF_EQUAL, 2, 0, FSYNC),
-    (BPF_JUMP_IF_EQUAL, 1, 0, FDATASYNC),
-    (BPF_RETURN, 0, 0, RET_ALLOW),
-    (BPF_RETURN, 0, 0, RET_USER_NOTIF),
-)
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 
-def install_filter():
-    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *row) for row in FILTER))
+def install_filter() -> int:
+    seccomp, fsync, fdatasync = SYSTEM_CALLS[os.uname().machine]
+    rows = (
+        (BPF_LOAD, 0, 0, 0),
+        (BPF_JUMP_IF_EQUAL, 2, 0, fsync),
+        (BPF_JUMP_IF_EQUAL, 1, 0, fdatasync),
+        (BPF_RETURN, 0, 0, RET_ALLOW),
+        (BPF_RETURN, 0, 0, RET_USER_NOTIF),
+    )
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *row) for row in rows))
     LIBC.prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
-    program = struct.pack("HP", len(FILTER), ctypes.addressof(code))
-    if (listener := LIBC.syscall(SECCOMP, SET_MODE_FILTER, FLAG_NEW_LISTENER, program)) < 0:
+    program = struct.pack("HP", len(rows), ctypes.addressof(code))
+    if (listener := LIBC.syscall(seccomp, SET_MODE_FILTER, FLAG_NEW_LISTENER, program)) < 0:
         raise OSError(ctypes.get_errno(), "seccomp refused the filter")
-    return listener
+    return int(listener)
 
 
-def continue_call(listener, call_id):
+def continue_call(listener: int, call_id: bytes) -> None:
     with contextlib.suppress(FileNotFoundError):  # A signal has interrupted the call.
         fcntl.ioctl(listener, NOTIF_SEND, call_id + struct.pack("qiI", 0, 0, FLAG_CONTINUE))
 
 
-def delay_calls(listener, delay_path):
+def delay_calls(listener: int, delay_path: Path) -> None:
     LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     while True:
         with contextlib.suppress(FileNotFoundError, InterruptedError):
