@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from hearthline.journal.routing import ForwardingTable, Routing
 from hearthline.protocol.framing import encode_frame
 from hearthline.protocol.request_ids import parse_metro
+from hearthline.router.failures import ROUTER_BUSY
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import Event, Links, Metro
@@ -94,8 +95,8 @@ def test_requests_without_a_key_avoid_a_failed_metro(action, role, count):
     assert max(call.ended_at - call.started_at for call in calls) < 0.8
 
 
-@pytest.mark.parametrize("action", ["kill", "partition"])
-def test_failure_of_an_owning_router_breaks_no_stream(action):
+@pytest.mark.parametrize(("action", "max_pause_s"), [("kill", 0.5), ("partition", 2)])
+def test_failure_of_an_owning_router_breaks_no_stream(action, max_pause_s):
     cluster = create_fleet(Event(3, action, metro="east", role="router", count=1, for_s=8))
     calls = []
 
@@ -104,7 +105,7 @@ def test_failure_of_an_owning_router_breaks_no_stream(action):
         calls.extend((await submit_once(cluster, request)).calls)
 
     async def submit_requests():
-        await asyncio.gather(*map(submit_at_arrival, create_requests(60, output_tokens=100)))
+        await asyncio.gather(*map(submit_at_arrival, create_requests(120, 125, output_tokens=100)))
 
     run = run_requests(cluster, [], submit_requests)
     assert (run.violations, run.leaks) == ([], {})
@@ -113,6 +114,29 @@ def test_failure_of_an_owning_router_breaks_no_stream(action):
     assert any(
         len({record.owner for _, record in t.records}) > 1 for t in run.audit.traces.values()
     )
+    adopted_at = max(t.records[1][0] for t in run.audit.traces.values() if len(t.records) > 1)
+    assert adopted_at - run.history.faults[0].started_at < max_pause_s
+
+
+def test_slow_router_gets_fewer_requests():
+    cluster = create_fleet(Event(0, "degrade_link", metro="east", role="router", rtt_ms=100))
+    run = run_requests(cluster, create_requests(150, interval_ms=30, output_tokens=2))
+    owners = Counter(trace.records[0][1].owner.split(".")[0] for trace in run.audit.traces.values())
+    slow_count = owners.pop(cluster.plan.faults[0].target_id)
+    assert 2 * slow_count < owners["east-router-0"] + owners["east-router-1"]
+
+
+def test_keyed_request_avoids_an_overloaded_router_of_its_metro():
+    cluster, records = create_fleet(), []
+    cluster.routers["east-router-0"].router.requests.submit_request = lambda *_: ROUTER_BUSY
+
+    async def submit_requests():
+        requests = create_requests(60, output_tokens=2)
+        for start in range(0, 60, 20):
+            records.extend(await submit_keyed(cluster, requests[start : start + 20]))
+
+    assert run_requests(cluster, [], submit_requests).violations == []
+    assert sum(record.calls[0].result != "completed" for record in records) <= 2
 
 
 @pytest.mark.parametrize("informed_router", [ENTRY_ROUTER, "east-router-0", "west-router-0"])

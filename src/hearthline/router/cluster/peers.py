@@ -1,6 +1,7 @@
 """Calls between routers, which let any router answer for any request."""
 
 import asyncio
+import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -22,7 +23,7 @@ from hearthline.runtime import Runtime
 
 _DIAL_TIMEOUT_S = 1.0
 _CALLER_TIMEOUT_TICK_COUNT = round(1.4 / TICK_INTERVAL_S)
-"""Shorter than a session, so that a reader is waiting at the adopter when it takes over."""
+"""Shorter than a session, so that a reader has found another router before the session ends."""
 _PING_TICK_COUNT = 2
 """A caller pings once a whole tick has passed without a message."""
 _SUSPECT_TICK_COUNT = _PING_TICK_COUNT + 2
@@ -30,6 +31,7 @@ _SUSPECT_TICK_COUNT = _PING_TICK_COUNT + 2
 _KEEP_ALIVE_TICK_COUNT = round(2.0 / TICK_INTERVAL_S)
 _CALLEE_TIMEOUT_TICK_COUNT = round(5.0 / TICK_INTERVAL_S)
 _IDLE_TICK_COUNT = round(10.0 / TICK_INTERVAL_S)
+_FAILURE_MEMORY_S = 5.0
 
 QueryHandler: TypeAlias = Callable[[Query, Sink, str], Awaitable[Answer]]
 """Answers a query from a router of the given metro."""
@@ -56,11 +58,12 @@ class _PendingCall:
 
 
 class _CallerLink:
-    def __init__(self, link: Link) -> None:
+    def __init__(self, link: Link, record_failure: Callable[[], None]) -> None:
         self.link = link
         self.is_open = True
         self.unsent_counters: Counters | None = None
         self._calls: dict[int, _PendingCall] = {}
+        self._record_failure = record_failure
         self._last_handle = 0
         self._silent_tick_count = 0
         self._idle_tick_count = 0
@@ -135,6 +138,8 @@ class _CallerLink:
     def handle_close(self, reason: str) -> None:
         self.is_open = False
         self.has_negotiated.set()
+        if self._idle_tick_count <= _IDLE_TICK_COUNT:
+            self._record_failure()
         for handle in list(self._calls):
             self.handle_message(Reply(handle, None, None))
 
@@ -235,6 +240,7 @@ class Peers:
         self._runtime = runtime
         self._callers: dict[str, _CallerLink] = {}
         self._dials: dict[str, asyncio.Task[None]] = {}
+        self._failed_at: dict[str, float] = {}
         self._waiting_counters: dict[str, Counters] = {}
         """By address, until its dial ends."""
         self._links: list[_CallerLink | _CalleeLink] = []
@@ -274,6 +280,11 @@ class Peers:
         caller = self._callers.get(address)
         return caller is not None and caller.is_open and caller.is_silent
 
+    def is_unreachable(self, address: str) -> bool:
+        """Return whether `address` is silent, or its latest link or dial has just failed."""
+        failed_at = self._failed_at.get(address, -math.inf)
+        return self.is_silent(address) or self._runtime.get_time() < failed_at + _FAILURE_MEMORY_S
+
     def send_counters(self, address: str, counters: Counters) -> None:
         """Add `counters` to this tick's ping, or to the first one on a new link."""
         if caller := self._get_open_caller(address):
@@ -307,8 +318,12 @@ class Peers:
         return self._dials[address]
 
     async def _dial(self, address: str) -> None:
+        def record_failure() -> None:
+            self._failed_at[address] = self._runtime.get_time()
+
         def create_caller(link: Link) -> _CallerLink:
-            caller = self._callers[address] = _CallerLink(link)
+            self._failed_at.pop(address, None)
+            caller = self._callers[address] = _CallerLink(link, record_failure)
             caller.unsent_counters = self._waiting_counters.pop(address, None)
             self._links.append(caller)
             return caller
@@ -317,7 +332,7 @@ class Peers:
             async with asyncio.timeout(_DIAL_TIMEOUT_S):
                 await self._network.dial(address, create_caller)
         except OSError:
-            pass
+            record_failure()
         finally:
             del self._dials[address]
             self._waiting_counters.pop(address, None)

@@ -29,6 +29,8 @@ class Query(msgspec.Struct):
     """False if no client receives the answer, which then bills nothing."""
     is_from_submitter: bool = False
     """From the router that forwarded the request. The callee answers from memory or not at all."""
+    unreachable_addresses: tuple[str, ...] = ()
+    """The routers of the callee's metro to which the caller has lost its links."""
 
 
 class Answer(msgspec.Struct, frozen=True):

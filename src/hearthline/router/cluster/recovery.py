@@ -156,15 +156,22 @@ class Recovery:
         """Claim this router's part of the orphans, and return whether there were any."""
         unseen = {name: each for name, each in self._requests.by_id.items() if each.state.revision}
         has_orphans = False
-        async for page in self._journal.scan_records(self._metro, self._runtime.get_wall_time()):
-            for current in page:
-                if current.record.owner == self._membership.session_id:
-                    unseen.pop(current.request_id, None)
-            orphans = [current for current in page if self._is_orphan(current)]
-            has_orphans |= bool(orphans)
-            await asyncio.gather(
-                *(self._adopt_request(o) for o in orphans if self._should_claim(o, pass_index))
-            )
+        claims: list[asyncio.Task[bool]] = []
+        try:
+            async for page in self._journal.scan_records(
+                self._metro, self._runtime.get_wall_time()
+            ):
+                for current in page:
+                    if current.record.owner == self._membership.session_id:
+                        unseen.pop(current.request_id, None)
+                    if self._is_orphan(current):
+                        has_orphans = True
+                        if self._should_claim(current, pass_index):
+                            claims.append(self._runtime.spawn_task(self._adopt_request(current)))
+                if self._is_due.is_set() and not (has_orphans or pass_index):
+                    return False  # A session has ended. Most of its records are in the first pages.
+        finally:
+            await asyncio.gather(*claims)
         # A request that waits for a node makes no write, which would show that it was taken over.
         for request in unseen.values():
             if request.state.phase is Phase.WAITING:

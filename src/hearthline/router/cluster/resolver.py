@@ -157,7 +157,11 @@ class Resolver:
                 if isinstance(found, Outcome):
                     return Answer(found.info, found)
                 is_foreign = found.record.owner != self._membership.session_id
-                if is_foreign and tried_at - stalled_at > _TAKEOVER_DELAY_S:
+                owner = self._membership.members.get(found.record.owner)
+                # The caller has already waited for this owner, and its client has a stream open.
+                is_lost = owner and owner.link_address in query.unreachable_addresses
+                query = replace(query, unreachable_addresses=())
+                if is_foreign and (is_lost or tried_at - stalled_at > _TAKEOVER_DELAY_S):
                     needs_node = query.operation not in _CANCEL_OPERATIONS
                     if await self._recovery.take_over_request(found, needs_node=needs_node):
                         stalled_at = get_time()
@@ -211,12 +215,16 @@ class Resolver:
             raise RequestError(failures.NOT_FOUND)
         runtime = self._runtime
         timeout_at = self._get_timeout_at(query)
-        index = runtime.rng.randrange(len(addresses))
+        index, is_unreachable = 0, self._peers.is_unreachable
+        addresses = sorted(runtime.rng.sample(addresses, len(addresses)), key=is_unreachable)
         tries_left = max(_MAX_METRO_TRIES, len(addresses))
         while tries_left and not self._readiness.is_stopping:
             started_at = runtime.get_time()
             with contextlib.suppress(PeerUnavailableError):
                 forwarded = self._shorten_wait(query, timeout_at)
+                if query.operation is Operation.FOLLOW:
+                    lost_addresses = tuple(filter(is_unreachable, addresses))
+                    forwarded = replace(forwarded, unreachable_addresses=lost_addresses)
                 return await self._peers.call(addresses[index], forwarded, sink)
             index = (index + 1) % len(addresses)
             tries_left -= runtime.get_time() - started_at < _ESTABLISHED_CALL_S

@@ -13,6 +13,7 @@ from typing import Any
 from hearthline.testbed.checker.power import list_excess_draws
 from hearthline.testbed.grouping import group_by
 from hearthline.testbed.history import History, RequestRecord
+from hearthline.testbed.load.client import SILENCE_TIMEOUT_S
 from hearthline.testbed.outcomes import find_first_response, get_status, is_clean_800
 from hearthline.testbed.plan import Fault, Plan
 from hearthline.testbed.report.engine_work import group_attempts, is_moved
@@ -105,10 +106,19 @@ class _Observer:
             if not record.has_idempotency_key and record.scheduled_at >= started_at + _FAILOVER_S
         ]
         responses = filter(None, map(find_first_response, streams))
-        cut_times = [call.ended_at for call in responses if call.result != "completed"]
+        silences_s = [
+            call.ended_at - (call.last_token_at or call.started_at)
+            if call.result == "broken"
+            else 0
+            for call in responses
+            if call.result != "completed" and started_at <= call.ended_at < ended_at + WINDOW_S
+        ]
+        # The load generator closes a silent stream, which a stock SDK would go on reading.
+        paused_count = sum(each > SILENCE_TIMEOUT_S - _CLOCK_TOLERANCE_S for each in silences_s)
         return {
             "unkeyed_clean_800_share": round(statistics.fmean(diverted), 6) if diverted else None,
-            "cut_streams": sum(started_at <= each < ended_at + WINDOW_S for each in cut_times),
+            "cut_streams": len(silences_s) - paused_count,
+            "paused_streams": paused_count,
             "unserved_requests": sum(get_status(record) != "completed" for record in new),
             "refusal_count": sum(call.http_status != HTTPStatus.OK for call in calls),
             "answer_max_s": _get_maximum(map(_measure_longest_answer_s, new)),

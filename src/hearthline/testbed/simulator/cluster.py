@@ -5,6 +5,7 @@ import logging
 import math
 from collections.abc import Iterable
 
+from hearthline.config import ConfigError
 from hearthline.node.config import NodeConfig
 from hearthline.testbed.history import FaultRecord, History, RequestRecord, TargetRole
 from hearthline.testbed.load.client import RetryingClient
@@ -35,6 +36,8 @@ class SimulatedCluster:
     """It implements `faults.FaultInjector`."""
 
     def __init__(self, plan: Plan, settings: SimulationSettings) -> None:
+        if any(event.action == "slow_disk" for event in plan.scenario.events):
+            raise ConfigError("the simulator has no disks, so 'slow_disk' needs `hearthline bench`")
         self.plan = plan
         self.scheduler = Scheduler(plan.scenario.seed)
         self.runtime = self.scheduler.main_process.runtime
@@ -94,9 +97,7 @@ class SimulatedCluster:
         _configure_host(self.hosts[target_id], link)
 
     async def set_fsync_delay(self, replica_id: str, delay_s: float) -> None:
-        raise NotImplementedError(
-            "the simulator has no disks; 'slow_disk' needs `hearthline bench`"
-        )
+        raise NotImplementedError("the simulator has no disks")
 
     async def kill(self, role: TargetRole, target_id: str) -> None:
         if role == "journal":

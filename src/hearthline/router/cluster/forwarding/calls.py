@@ -7,6 +7,7 @@ import msgspec
 from hearthline.journal.records import IdempotencyClaim, RequestInfo
 from hearthline.journal.routing import ForwardingTable
 from hearthline.protocol.errors import Failure
+from hearthline.router.cluster.forwarding.load import RouterLoad
 from hearthline.router.requests.interfaces import Submission
 
 
@@ -63,5 +64,4 @@ class Response(_Fields, frozen=True):
     status: RouterStatus | None = None
     claim: IdempotencyClaim | None = None
     info: RequestInfo | None = None
-    busy_models: list[str] = []
-    """Those of which the router is refusing forwarded work. It then takes no second tries."""
+    load: RouterLoad = RouterLoad()

@@ -89,8 +89,8 @@ class Forwarder:
         unavailability: Failure | None = None
         refusing_metros: list[str] = []
         tried: list[RemoteRouter] = []
+        metro, router = self._select_target(submission, refusing_metros, tried)
         for _ in range(MAX_CALL_COUNT):
-            metro, router = self._select_target(submission, refusing_metros, tried)
             if metro != self._metro and not router:
                 failure = failure or failures.describe_unavailable_metro(metro)
                 break
@@ -110,8 +110,16 @@ class Forwarder:
                 submission = replace(submission, is_rate_counted=True)
             if router and failure.code in _ROUTER_FAILURE_CODES:
                 tried.append(router)
+            elif (
+                router
+                and failure.code == failures.FLEET_BUSY.code
+                and (alternative := self._metros.select_less_busy_router(router, submission.model))
+            ):
+                router = alternative
+                continue
             elif failure.code != failures.TABLE_CHANGED.code:
                 refusing_metros.append(metro)
+            metro, router = self._select_target(submission, refusing_metros, tried)
         assert failure
         # A busy reply promises that nothing ran, and a try that ended with 503 may have.
         if unavailability and failure.status in _REFUSAL_STATUSES:
@@ -152,7 +160,7 @@ class Forwarder:
 
     def _is_busy(self, metro: str, model: str) -> bool:
         if metro == self._metro:
-            return model in self.owner.list_busy_models()
+            return model in self.owner.load_meter.compute_load(self._runtime.get_time()).busy_models
         return self._metros.is_busy(metro, model)
 
     def _may_try_again(self, submission: Submission, failure: Failure) -> bool:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 from msgspec.structs import replace
@@ -18,6 +18,7 @@ from hearthline.router.cluster.forwarding.calls import (
     RouterStatus,
     Submit,
 )
+from hearthline.router.cluster.forwarding.load import RouterLoad
 from hearthline.router.cluster.forwarding.table import TableReplica
 from hearthline.router.cluster.peers import Peers, PeerUnavailableError
 from hearthline.router.requests.interfaces import Submission
@@ -47,7 +48,7 @@ class RemoteRouter:
     table_digest: bytes = b""
     sent_settled_ids: dict[str, str] | None = None
     is_polled: bool = False
-    busy_models: Sequence[str] = ()
+    load: RouterLoad = field(default_factory=RouterLoad)
 
     def record_clock(self, response: Response, now: float) -> None:
         offset_s = response.sent_at - now
@@ -83,7 +84,7 @@ class RemoteMetros:
     def select_router(
         self, metro: str, model: str | None, excluded: Collection[RemoteRouter]
     ) -> RemoteRouter | None:
-        """Return a random ready router that has `model`.
+        """Return a random ready router that has `model`. A slow one is less likely.
 
         With no `model`, the call has no other metro to go to, so a linked unready router will do.
         """
@@ -101,10 +102,21 @@ class RemoteMetros:
         ]
         if not candidates and not model:
             candidates = [router for router in routers if router.status]
-        return self._runtime.rng.choice(candidates) if candidates else None
+        weights = [router.load.weight for router in candidates]
+        return self._runtime.rng.choices(candidates, weights)[0] if candidates else None
 
     def is_busy(self, metro: str, model: str) -> bool:
-        return any(model in router.busy_models for router in self._routers[metro].values())
+        return any(model in router.load.busy_models for router in self._routers[metro].values())
+
+    def select_less_busy_router(self, router: RemoteRouter, model: str) -> RemoteRouter | None:
+        """If `router` is busy, return one of the same metro that is not."""
+        routers = self._routers.get(router.metro, {}).values()
+        busy_routers = [each for each in routers if model in each.load.busy_models]
+        return (
+            self.select_router(router.metro, model, busy_routers)
+            if router in busy_routers
+            else None
+        )
 
     async def invoke(self, router: RemoteRouter, operation: Operation) -> Response:
         """Call `router`, and merge the two tables. Raises `PeerUnavailableError` on silence."""
@@ -116,10 +128,10 @@ class RemoteMetros:
                 await self._peers.invoke(router.address, Method.FORWARDING, payload)
             )
         except PeerUnavailableError:
-            router.is_ready, router.status, router.busy_models = False, None, ()
+            router.is_ready, router.status, router.load = False, None, RouterLoad()
             raise
         router.record_clock(response, self._runtime.get_time())
-        router.table_digest, router.busy_models = response.table_digest, response.busy_models
+        router.table_digest, router.load = response.table_digest, response.load
         replica.merge_table(response.table)
         return response
 

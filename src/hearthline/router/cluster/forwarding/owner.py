@@ -27,10 +27,10 @@ from hearthline.router.cluster.forwarding.calls import (
     RouterStatus,
     Submit,
 )
+from hearthline.router.cluster.forwarding.load import LoadMeter
 from hearthline.router.cluster.forwarding.metros import RemoteMetros, RemoteRouter
 from hearthline.router.cluster.forwarding.table import TableReplica
 from hearthline.router.cluster.peers import PeerUnavailableError
-from hearthline.router.decay import DecayingSums
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.idempotency import hash_idempotency_key
 from hearthline.router.requests.interfaces import RequestHandle, RequestService, Submission
@@ -39,12 +39,6 @@ ANSWER_TIMEOUT_S = 1.0
 """From the arrival of an interactive request until another metro must have answered it."""
 MAX_CALL_COUNT = 3
 """Limit on the routers that one submission, or one lookup in one metro, is sent to."""
-
-_MAX_REFUSAL_COUNT = 2.0
-"""A router is busy beyond this many recent busy replies for one model."""
-_REFUSALS_PER_ACCEPTANCE = 0.02
-"""These are not counted, because some prompts fit no GPU at any load."""
-_REFUSAL_TIME_CONSTANT_S = 1.0
 
 _decode_invocation = msgspec.msgpack.Decoder(Invocation).decode
 _encode_response = msgspec.msgpack.Encoder().encode
@@ -79,12 +73,7 @@ class Owner:
         self._metros = metros
         self._service = service
         self._clock_id = int.from_bytes(dependencies.runtime.generate_secret(7))
-        self._refusal_counts = DecayingSums(_REFUSAL_TIME_CONSTANT_S)
-        """By model."""
-
-    def list_busy_models(self) -> list[str]:
-        counts = self._refusal_counts.collect_values(self._dependencies.runtime.get_time())
-        return [model for model, count in counts.items() if count > _MAX_REFUSAL_COUNT]
+        self.load_meter = LoadMeter()
 
     async def answer_invocation(self, payload: bytes) -> bytes:
         invocation, replica = _decode_invocation(payload), self._replica
@@ -112,24 +101,27 @@ class Owner:
                 sent_at=now,
                 table_digest=replica.digest,
                 table=table,
-                busy_models=self.list_busy_models(),
+                load=self.load_meter.compute_load(now),
             )
         )
 
     async def submit_request(self, submission: Submission) -> RequestHandle:
         """Run a request in this metro."""
-        counts, get_time = self._refusal_counts, self._dependencies.runtime.get_time
+        is_keyed = submission.idempotency_key is not None
+        submit = self._submit_keyed if is_keyed else self._service.submit_locally
+        if submission.is_flex:
+            return await submit(submission)
+        meter, get_time = self.load_meter, self._dependencies.runtime.get_time
+        started_at = get_time()
         try:
-            if submission.idempotency_key is None:
-                handle = await self._service.submit_locally(submission)
-            else:
-                handle = await self._submit_keyed(submission)
+            handle = await submit(submission)
         except RequestError as error:
-            if error.failure.code == failures.FLEET_BUSY.code and not submission.is_flex:
-                counts.add_amount(submission.model, 1, get_time())
+            meter.record_refusal(submission.model, error.failure, get_time())
             raise
-        if count := counts.get_value(submission.model, now := get_time()):
-            counts.add_amount(submission.model, -min(count, _REFUSALS_PER_ACCEPTANCE), now)
+        except asyncio.CancelledError:
+            meter.record_answer(get_time() - started_at, get_time())
+            raise
+        meter.record_acceptance(submission.model, (now := get_time()) - started_at, now)
         return handle
 
     async def _submit_keyed(self, submission: Submission) -> RequestHandle:

@@ -1,0 +1,67 @@
+"""How well a router has lately answered submissions. Forwarding routers choose by it."""
+
+from http import HTTPStatus
+
+import msgspec
+
+from hearthline.protocol.errors import Failure
+from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
+from hearthline.router import failures
+from hearthline.router.decay import DecayingSum, DecayingSums
+
+_MAX_REFUSAL_COUNT = 2.0
+"""A router is busy beyond this many recent busy replies for one model."""
+_REFUSALS_PER_ACCEPTANCE = 0.02
+"""These are not counted, because some prompts fit no GPU at any load."""
+_REFUSAL_TIME_CONSTANT_S = 1.0
+_ANSWER_TIME_CONSTANT_S = 3.0
+"""Several poll intervals. All forwarding routers act on the same report, and must not oscillate."""
+_BASE_ANSWER_S = 0.05
+"""Added to each mean, so that small differences move little traffic."""
+_PRIOR_ANSWER_COUNT = 10
+"""Each mean includes this many answers of `_BASE_ANSWER_S`, so that one sample moves it little."""
+
+
+class RouterLoad(msgspec.Struct, frozen=True, array_like=True):
+    answer_s: float = _BASE_ANSWER_S
+    """The mean time from a submission to its acknowledgement."""
+    busy_models: tuple[str, ...] = ()
+    """Those of which the router is refusing work. It then gets no second tries."""
+
+    @property
+    def weight(self) -> float:
+        """The router's relative share of its metro's submissions."""
+        return 1 / (_BASE_ANSWER_S + self.answer_s)
+
+
+class LoadMeter:
+    def __init__(self) -> None:
+        self._refusal_counts = DecayingSums(_REFUSAL_TIME_CONSTANT_S)
+        """By model."""
+        self._answer_count = DecayingSum(_ANSWER_TIME_CONSTANT_S)
+        self._total_answer_s = DecayingSum(_ANSWER_TIME_CONSTANT_S)
+
+    def compute_load(self, now: float) -> RouterLoad:
+        total_s = _PRIOR_ANSWER_COUNT * _BASE_ANSWER_S + self._total_answer_s.get_value(now)
+        counts = self._refusal_counts.collect_values(now)
+        return RouterLoad(
+            total_s / (_PRIOR_ANSWER_COUNT + self._answer_count.get_value(now)),
+            tuple(model for model, count in counts.items() if count > _MAX_REFUSAL_COUNT),
+        )
+
+    def record_acceptance(self, model: str, answer_s: float, now: float) -> None:
+        self.record_answer(answer_s, now)
+        if count := self._refusal_counts.get_value(model, now):
+            self._refusal_counts.add_amount(model, -min(count, _REFUSALS_PER_ACCEPTANCE), now)
+
+    def record_refusal(self, model: str, failure: Failure, now: float) -> None:
+        """A refusal that the router itself caused, and not the homes, counts as a late answer."""
+        if failure.code == failures.FLEET_BUSY.code:
+            self._refusal_counts.add_amount(model, 1, now)
+        is_router_busy = failure.message == failures.ROUTER_BUSY.message
+        if is_router_busy or failure.status == HTTPStatus.SERVICE_UNAVAILABLE:
+            self.record_answer(TARGET_FIRST_TOKEN_S, now)
+
+    def record_answer(self, answer_s: float, now: float) -> None:
+        self._answer_count.add_amount(1, now)
+        self._total_answer_s.add_amount(min(answer_s, TARGET_FIRST_TOKEN_S), now)
