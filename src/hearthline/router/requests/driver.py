@@ -75,6 +75,7 @@ class OwnedRequest:
         self._ticket = ticket
         self._body_hash = body_hash
         self._conditions = conditions
+        self._bucket_read: asyncio.Future[int | None] | None = None
         self._pending_events: list[events.RequestEvent] = []
         self._search: Cancellable | None = None
         self._search_restart_at = math.inf
@@ -192,6 +193,10 @@ class OwnedRequest:
 
     def _start_search(self, effect: events.StartSearch, now: float) -> None:
         demand = self._ticket.demand
+        if self.state.is_keyed and not self.state.revision:
+            self._bucket_read = self._dependencies.journal.prefetch_bucket(
+                self.info.idempotency_hash
+            )
         if retries := self.state.retries:
             refusing_ids, blame = retries.refusing_node_ids, self._dependencies.blame
             avoided_ids = blame.list_avoided_nodes(
@@ -309,8 +314,15 @@ class OwnedRequest:
             self._grant_timer = loop.call_later(timeout_s, self._report_overdue_grant)
         create = self._dependencies.journal.create_request
         send = functools.partial(
-            create, self._work, self.state.record, self._body_hash, delay_s, self._conditions
+            create,
+            self._work,
+            self.state.record,
+            self._body_hash,
+            delay_s,
+            self._conditions,
+            self._bucket_read,
         )
+        self._bucket_read = None
         self._start_write(send, self._handle_record)
 
     def _update_record(self, effect: events.UpdateRecord, now: float) -> None:
