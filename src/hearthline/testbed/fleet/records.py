@@ -107,13 +107,13 @@ def collect_records(bundle: Bundle, state_directory: Path) -> MachineRecords:
     except (OSError, msgspec.DecodeError) as error:
         raise ConfigError(f"cannot read the records in {state_directory}: {error}") from error
     if bundle.plan.forwarding_weights:
-        owners = _compute_owners(bundle, assignment)
+        owners = compute_owners(bundle, assignment)
         for record in history.requests:
             record.owner = owners[record.label]
     return MachineRecords(launch, entries, history)
 
 
-def _compute_owners(bundle: Bundle, assignment: Assignment) -> dict[str, str]:
+def compute_owners(bundle: Bundle, assignment: Assignment) -> dict[str, str]:
     """Return each request's owning metro by label. A refused request has no ID that names it."""
     routing, owners = Routing(1, bundle.plan.forwarding_weights), {}
     tenants = {name: f"tenant-{n}" for n, name in enumerate(bundle.manifest.tenants, start=1)}
