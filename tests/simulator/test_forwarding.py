@@ -228,6 +228,23 @@ def test_overloaded_fleet_of_many_metros_refuses_after_one_hop():
     assert max(call.ended_at - call.started_at for call in refusals) < 0.14
 
 
+def test_idle_entry_keeps_its_links():
+    metros = (Metro("entry", nodes=0), Metro("east", nodes=1))
+    cluster, counts = create_cluster(metros=metros, forwarding=True), Counter()
+
+    def count_message(link, message):
+        counts[type(message).__name__] += 1
+
+    async def observe_links():
+        cluster.fabric.observers.append(count_message)
+        await asyncio.sleep(30)
+        cluster.fabric.observers.remove(count_message)
+
+    run_requests(cluster, [], observe_links)
+    assert counts["Welcome"] == 0
+    assert counts["Reply"] > 20
+
+
 def test_long_prompt_fits_the_initial_congestion_window():
     cluster, (request,), frame_sizes = create_fleet(), create_requests(1), []
     cluster.fabric.observers.append(lambda _, each: frame_sizes.append(len(encode_frame(each))))

@@ -83,7 +83,7 @@ class _CallerLink:
         reply = asyncio.get_running_loop().create_future()
         is_urgent = type(message) is Invoke and message.method is Method.FORWARDING
         call = self._calls[handle] = _PendingCall(cursor, sink, reply, is_urgent)
-        self._unsent_tick_count = 0
+        self._unsent_tick_count = self._idle_tick_count = 0
         self.link.send(msgspec.structs.replace(message, handle=handle))
         try:
             return await call.reply
