@@ -14,7 +14,7 @@ from hearthline.testbed.checker.power import list_excess_draws
 from hearthline.testbed.grouping import group_by
 from hearthline.testbed.history import History, RequestRecord
 from hearthline.testbed.load.client import SILENCE_TIMEOUT_S
-from hearthline.testbed.outcomes import find_first_response, get_status, is_clean_800
+from hearthline.testbed.outcomes import TTFT_TARGET_MS, find_first_response, get_status, get_ttft_ms
 from hearthline.testbed.plan import Fault, Plan
 from hearthline.testbed.report.engine_work import group_attempts, is_moved
 from hearthline.testbed.report.samples import Sample, get_quantile, summarize_samples
@@ -101,7 +101,7 @@ class _Observer:
         new = [each for each in streams if started_at <= each.scheduled_at < ended_at + WINDOW_S]
         calls = [call for record in new for call in record.calls if call.kind == "submit"]
         diverted = [
-            is_clean_800(record)
+            (get_ttft_ms(record) or math.inf) <= TTFT_TARGET_MS
             for record in new
             if not record.has_idempotency_key and record.scheduled_at >= started_at + _FAILOVER_S
         ]
@@ -116,7 +116,7 @@ class _Observer:
         # The load generator closes a silent stream, which a stock SDK would go on reading.
         paused_count = sum(each > SILENCE_TIMEOUT_S - _CLOCK_TOLERANCE_S for each in silences_s)
         return {
-            "unkeyed_clean_800_share": round(statistics.fmean(diverted), 6) if diverted else None,
+            "unkeyed_ttft_800_share": round(statistics.fmean(diverted), 6) if diverted else None,
             "cut_streams": len(silences_s) - paused_count,
             "paused_streams": paused_count,
             "unserved_requests": sum(get_status(record) != "completed" for record in new),

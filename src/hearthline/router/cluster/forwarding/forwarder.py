@@ -13,6 +13,7 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
+from hearthline.router.cluster.forwarding.load import ForwardingThrottle
 from hearthline.router.cluster.forwarding.metros import RemoteMetros, RemoteRouter
 from hearthline.router.cluster.forwarding.owner import (
     ANSWER_TIMEOUT_S,
@@ -73,6 +74,7 @@ class Forwarder:
         self._metros = metros
         self._resolver = resolver
         self._service = service
+        self._throttle = ForwardingThrottle()
 
     @property
     def is_active(self) -> bool:
@@ -178,7 +180,8 @@ class Forwarder:
         if self._readiness.is_draining and not submission.is_drain_exempt:
             raise RequestError(failures.DRAINING)
         submission = replace(submission, is_drain_exempt=False)
-        time_left_s = submission.received_at + ANSWER_TIMEOUT_S - self._runtime.get_time()
+        get_time = self._runtime.get_time
+        time_left_s = submission.received_at + ANSWER_TIMEOUT_S - get_time()
         try:
             with self._admission.hold_forwarded(
                 submission.tenant,
@@ -186,10 +189,13 @@ class Forwarder:
                 is_flex=submission.is_flex,
                 is_rate_counted=submission.is_rate_counted,
             ):
+                if self._throttle.is_throttled(router.metro, submission, get_time()):
+                    raise RequestError(failures.FLEET_BUSY)
                 async with asyncio.timeout(None if submission.is_flex else time_left_s):
                     response = await self._metros.submit(router, submission)
         except (PeerUnavailableError, TimeoutError):
             raise RequestError(failures.describe_unavailable_metro(router.metro)) from None
+        self._throttle.record_reply(router.metro, submission, response.failure, get_time())
         if not response.info:
             assert response.failure
             if response.failure.code in _UNREADY_CODES:

@@ -1,4 +1,4 @@
-"""How well a router has lately answered submissions. Forwarding routers choose by it."""
+"""How well a router has lately answered submissions. Forwarding routers choose and refuse by it."""
 
 from http import HTTPStatus
 
@@ -8,6 +8,7 @@ from hearthline.protocol.errors import Failure
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.decay import DecayingSum, DecayingSums
+from hearthline.router.requests.interfaces import Submission
 
 _MAX_REFUSAL_COUNT = 2.0
 """A router is busy beyond this many recent busy replies for one model."""
@@ -20,6 +21,7 @@ _BASE_ANSWER_S = 0.05
 """Added to each mean, so that small differences move little traffic."""
 _PRIOR_ANSWER_COUNT = 10
 """Each mean includes this many answers of `_BASE_ANSWER_S`, so that one sample moves it little."""
+_MAX_EXCESS_REFUSAL_COUNT = 10
 
 
 class RouterLoad(msgspec.Struct, frozen=True, array_like=True):
@@ -65,3 +67,32 @@ class LoadMeter:
     def record_answer(self, answer_s: float, now: float) -> None:
         self._answer_count.add_amount(1, now)
         self._total_answer_s.add_amount(min(answer_s, TARGET_FIRST_TOKEN_S), now)
+
+
+class ForwardingThrottle:
+    """Refuses without a hop while a metro refuses most of a tenant's prompts of one size.
+
+    Many idle entries could otherwise saturate an owner with submissions that it only refuses.
+    """
+
+    def __init__(self) -> None:
+        self._excess_counts = DecayingSums(_REFUSAL_TIME_CONSTANT_S)
+        """Busy replies less acceptances."""
+
+    def is_throttled(self, metro: str, submission: Submission, now: float) -> bool:
+        count = self._excess_counts.get_value(_build_key(metro, submission), now)
+        return count > _MAX_EXCESS_REFUSAL_COUNT
+
+    def record_reply(
+        self, metro: str, submission: Submission, failure: Failure | None, now: float
+    ) -> None:
+        count = self._excess_counts.get_value(key := _build_key(metro, submission), now)
+        if failure and failure.code == failures.FLEET_BUSY.code:
+            self._excess_counts.add_amount(key, min(1, 2 * _MAX_EXCESS_REFUSAL_COUNT - count), now)
+        elif count and not failure:
+            self._excess_counts.add_amount(key, -min(1, count), now)
+
+
+def _build_key(metro: str, submission: Submission) -> str:
+    size_class = submission.prompt.token_count.bit_length()
+    return f"{metro}/{submission.tenant}/{submission.model}/{size_class}/{submission.is_flex}"
