@@ -3,29 +3,45 @@
 `tests.support.cluster` is imported only by tests that use a cluster.
 """
 
+import collections
 import contextlib
 import gc
+import math
 
 import pytest
 
 from hearthline.protocol.authority import Authority
 
-SLOW_DIRECTORIES = (
-    "replicas",
-    "faults",
-    "e2e",
-    "cluster",
-    "operations",
-    "journal",
-    "metros",
-    "simulator",
+CLUSTER_DIRECTORIES = ("replicas", "faults", "e2e", "cluster", "operations", "metros", "node")
+SIMULATED_PATHS = (
+    "tests/simulator/",
+    "tests/metros/test_cooperation.py",
+    "tests/journal/test_recovery_model.py",
 )
+WORKERS_PER_SIMULATION = 4
 
 
-def pytest_collection_modifyitems(items):
-    """Run `SLOW_DIRECTORIES` first, so that the xdist workers finish together."""
-    ranks = {name: rank for rank, name in enumerate(SLOW_DIRECTORIES)}
-    items.sort(key=lambda item: ranks.get(item.path.parent.name, len(ranks)))
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(config, items):
+    """Keep the CPU demand even, because tests on real processes fail when they are starved.
+
+    A simulation uses a whole core, so one xdist worker in `WORKERS_PER_SIMULATION` runs them all.
+    The others alternate between `CLUSTER_DIRECTORIES`, file by file. Quick tests come last.
+    """
+    worker_count = getattr(config, "workerinput", {}).get("workercount", 1)
+    group_count = math.ceil(worker_count / WORKERS_PER_SIMULATION)
+    paths_by_directory, positions = collections.defaultdict(list), {}
+    for path in dict.fromkeys(item.path for item in items):
+        paths_by_directory[path.parent].append(path)
+    for item in items:
+        siblings = paths_by_directory[item.path.parent]
+        index, group = siblings.index(item.path), item.nodeid.partition("::")[0]
+        is_slow = item.path.parent.name in CLUSTER_DIRECTORIES
+        positions[item.path] = index / len(siblings) if is_slow else 1
+        if item.nodeid.startswith(SIMULATED_PATHS):
+            group, positions[item.path] = f"simulated-{index % group_count}", -1
+        item.add_marker(pytest.mark.xdist_group(group))
+    items.sort(key=lambda item: positions[item.path])
 
 
 def pytest_collection_finish():
@@ -59,13 +75,4 @@ def sqlite_cluster(tmp_path_factory):
     from tests.support.cluster import start_cluster
 
     with start_cluster(tmp_path_factory.mktemp("sqlite-cluster")) as cluster:
-        yield cluster
-
-
-@pytest.fixture(scope="module")
-def etcd_cluster(tmp_path_factory):
-    """Like `sqlite_cluster`, on three etcd replicas."""
-    from tests.support.cluster import start_cluster
-
-    with start_cluster(tmp_path_factory.mktemp("etcd-cluster"), journal="etcd") as cluster:
         yield cluster

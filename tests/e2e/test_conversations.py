@@ -11,7 +11,7 @@ import pytest
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.e2e.test_node_sdk import SDK_DIRECTORY, requires_node_sdk
 from tests.support.api import build_chunk_fields
-from tests.support.cluster import start_cluster, use_mock_engine
+from tests.support.cluster import SINGLE_REPLICA, start_cluster, use_mock_engine
 from tests.support.scripted_engine import Script, build_stream, serve_scripted_engine
 from tests.support.sdk import expect_error
 
@@ -28,7 +28,9 @@ def engine():
 def cluster(engine, tmp_path_factory):
     use_engine = use_mock_engine(engine.url, context_tokens=10**6, prefill_tokens_per_s=10**6)
     directory = tmp_path_factory.mktemp("conversations")
-    with start_cluster(directory, "etcd", node_count=1, adjust_config=use_engine) as cluster:
+    with start_cluster(
+        directory, "etcd", scenario=SINGLE_REPLICA, adjust_config=use_engine
+    ) as cluster:
         yield cluster
 
 

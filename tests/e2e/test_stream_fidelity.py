@@ -13,7 +13,7 @@ from hearthline.protocol.events import MAX_OUTPUT_BYTES
 from hearthline.router.api.inputs import MAX_BODY_BYTES
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.api import MESSAGES, USAGE, build_chunk_fields, build_tool_call_deltas
-from tests.support.cluster import start_cluster, use_mock_engine
+from tests.support.cluster import SINGLE_REPLICA, start_cluster, use_mock_engine
 from tests.support.scripted_engine import (
     RESET,
     STREAM_END,
@@ -40,7 +40,7 @@ def cluster(engine, tmp_path_factory):
     with start_cluster(
         tmp_path_factory.mktemp("scripted"),
         journal="etcd",
-        node_count=1,
+        scenario=SINGLE_REPLICA,
         adjust_config=use_mock_engine(
             engine.url, context_tokens=1_000_000, prefill_tokens_per_s=1_000_000
         ),

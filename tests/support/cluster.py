@@ -26,9 +26,14 @@ from hearthline.testbed.cluster.processes import Process
 from hearthline.testbed.cluster.settings import ClusterSettings, JournalKind
 from hearthline.testbed.history import TargetRole
 from hearthline.testbed.links import open_links
-from hearthline.testbed.scenario import RestartDisk, Scenario
+from hearthline.testbed.scenario import Metro, RestartDisk, Scenario
 
 ConfigAdjuster = Callable[[str, Any], Any]
+
+SINGLE_REPLICA = replace(
+    DEFAULT_SCENARIO, metros=(Metro(name="local", nodes=1, routers=2, journal_replicas=1),)
+)
+"""For tests that need etcd but not its replication. Each idle replica uses a seventh of a core."""
 
 
 class RunningCluster:
@@ -118,7 +123,7 @@ def start_cluster(
     """Run what `hearthline up --port 0` runs: by default 2 routers and 4 homes."""
     scenario = resize_scenario(scenario, node_count, router_count)
     settings = ClusterSettings(
-        journal=journal, adjust_config=adjust_config, tenant_count=tenant_count
+        journal=journal, adjust_config=adjust_config, tenant_count=tenant_count, forks_servers=True
     )
     stack = contextlib.AsyncExitStack()
     with _run_background_loop() as run_coroutine, open_links("none", []) as links:

@@ -36,6 +36,8 @@ from hearthline.journal.supervisor.group import Group
 from hearthline.journal.witness.messages import TICK_INTERVAL_S, Phase, SupervisorStatus
 from hearthline.testbed.cluster import slow_disk
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
+from tests.support.commands import HEARTHLINE
+from tests.support.forked_commands import ForkedCommand
 from tests.support.waiting import wait_for_result
 
 WITNESS_DELAY_S = 3 * TICK_INTERVAL_S
@@ -59,7 +61,7 @@ class ReplicaGroup:
     ) -> None:
         self.directory = directory
         self.names = list("abcde"[:replica_count])
-        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.processes: dict[str, subprocess.Popen[bytes] | ForkedCommand] = {}
         self.commands: dict[str, Sequence[str]] = {}
         """The `hearthline` command of each replica that does not run this release's."""
         self._ports = PortReservations()
@@ -97,7 +99,7 @@ class ReplicaGroup:
 
     def format_command(self, name: str, *arguments: str) -> list[str]:
         return [
-            *self.commands.get(name, (sys.executable, "-m", "hearthline")),
+            *self.commands.get(name, HEARTHLINE),
             *("journal", f"--config={self.config_paths[name]}"),
             *(f"--name={name}", f"--data-directory={self.directory / name}", *arguments),
         ]
@@ -108,12 +110,13 @@ class ReplicaGroup:
 
     def start(self, *names: str) -> None:
         for name in names:
-            with (self.directory / f"{name}.log").open("ab") as log:
+            command, log_path = self.format_command(name), self.directory / f"{name}.log"
+            if name not in self.commands:
+                self.processes[name] = ForkedCommand(command[len(HEARTHLINE) :], log_path)
+                continue
+            with log_path.open("ab") as log:
                 self.processes[name] = subprocess.Popen(
-                    self.format_command(name),
-                    stdout=log,
-                    stderr=log,
-                    start_new_session=True,
+                    command, stdout=log, stderr=log, start_new_session=True
                 )
 
     async def bootstrap(self) -> None:

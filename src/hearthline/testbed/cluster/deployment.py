@@ -1,11 +1,11 @@
 """Writes each member's configuration and credentials, and lists the processes that use them.
 
-Routers and replicas are new programs, so that their measured memory is their own. The homes'
-processes, of which there may be thousands, share the fork server's imports.
+The homes' processes, of which there may be thousands, share the fork server's imports. Routers and
+replicas are new programs, unless `forks_servers` is set.
 """
 
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -170,6 +170,12 @@ class Deployment:
         identity = Identity(Role.NODE, config.node_id, config.metro)
         self._authority.issue_credentials(config.credentials_directory, identity)
         return config
+
+    def _create_main(self, command: Sequence[str]) -> Callable[[], None]:
+        prefix_length = len(HEARTHLINE_COMMAND)
+        if self._settings.forks_servers and tuple(command[:prefix_length]) == HEARTHLINE_COMMAND:
+            return partial(run_subcommand, *command[prefix_length:])
+        return partial(execute_program, command)
 
     def _create_member_directory(self, member_id: str) -> Path:
         directory = self._state.path / member_id

@@ -101,9 +101,11 @@ def serve() -> None:
     for stop_signal in (signal.SIGINT, signal.SIGTERM):
         signal.signal(stop_signal, signal.default_int_handler)
     try:
+        gc.disable()
         for module in sys.argv[4:]:
             importlib.import_module(module)
         gc.freeze()  # A collection in a child would otherwise copy the shared pages.
+        gc.enable()
         while True:
             request = connection.recv()
             connection.send(_fork_child(request, descriptors) if request else _reap_children())

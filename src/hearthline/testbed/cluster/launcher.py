@@ -184,7 +184,10 @@ async def run_processes(
     waits_for_journals: bool = False,
 ) -> AsyncIterator[Cluster]:
     """Run the processes that `prepare_specs` selects. None of them outlives the context."""
-    fork_server = ForkServer(PRELOADED_MODULES, state.lock_descriptor, state.description_path)
+    modules = list(PRELOADED_MODULES)
+    if settings.forks_servers:
+        modules += ["hearthline.cli.router", "hearthline.cli.journal"]
+    fork_server = ForkServer(modules, state.lock_descriptor, state.description_path)
     with contextlib.closing(fork_server):
         api_keys = state.ensure_api_keys(settings.tenant_count)
         configs = ConfigBuilder(layout, state, settings, api_keys)

@@ -22,6 +22,10 @@ class ClusterSettings:
     """Receives a member's ID and each of its configurations, and returns the one to use."""
     tenant_weights: Mapping[int, float] = field(default_factory=dict)
     """By the tenant's number, which counts from 1. The default weight is 1."""
+    forks_servers: bool = False
+    """Routers and replicas share the fork server's imports, which saves each 0.5 s of CPU time. It
+    is off by default because their measured memory and restart times are then not their own. Turn
+    it on where neither is measured. See journal/test-suite.md."""
 
     @property
     def uses_proxies(self) -> bool:
