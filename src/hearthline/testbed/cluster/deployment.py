@@ -79,7 +79,7 @@ class Deployment:
         if any(fault.event.action == "slow_disk" for fault in faults):
             delay_path = self._state.get_fsync_delay_path(member_id)
             command = [sys.executable, "-I", slow_disk.__file__, str(delay_path), *command]
-        main = partial(execute_program, command)
+        main = self._create_main(command)
         log_path, addresses = path.with_suffix(".log"), (replica.supervisor_address,)
         return ProcessSpec(member_id, "journal", replica.endpoint, main, log_path, addresses)
 
@@ -104,7 +104,7 @@ class Deployment:
             self._authority.issue_credentials(config.credentials_directory, identity)
             if directory := config.journal.credentials_directory:
                 issue_journal_credentials(self._state.path, directory, member_id, config.metro, [])
-        main = partial(execute_program, command)
+        main = self._create_main(command)
         addresses = (router.api_address,)
         return ProcessSpec(member_id, "router", router.endpoint, main, log_path, addresses)
 
