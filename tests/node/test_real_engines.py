@@ -159,6 +159,7 @@ def test_overtaken_prefill_changes_neither_the_usage_nor_the_learned_rate(home):
     if home.config.engines[0].kind == "ollama":
         pytest.skip("Ollama cannot cancel a prefill")
     options = {"stream": True, "stream_options": {"include_usage": True}, "max_tokens": 1}
+    options["extra_headers"] = {"Hearthline-Deadline-Ms": "500000"}
     started_at = time.monotonic()
     *_, expected = home.create_chat(build_document("One", 2000), **options)
     prefill_s = time.monotonic() - started_at

@@ -215,7 +215,7 @@ class RetryingClient:
         )
 
     async def _fetch(self, record: RequestRecord, kind: CallKind) -> Call:
-        wait_s = 0.0 if kind == "check" else SILENCE_TIMEOUT_S / 2
+        wait_s = 0.0 if kind == "check" else _get_poll_wait_s(record)
         return await self._make_call(
             record,
             self._create_call(record, kind),
