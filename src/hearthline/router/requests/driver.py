@@ -345,7 +345,11 @@ class OwnedRequest:
     def _report_overdue_grant(self) -> None:
         loop_lag, now = self._dependencies.fleet.loop_lag, self._dependencies.runtime.get_time()
         sent_at = self._ticket.demand.started_at - self._ticket.demand.backlog_wait_s
-        self.handle_event(events.GrantOverdue(loop_lag.has_stalled_since(sent_at, now)))
+        # `router_stalled` promises that nothing runs, but an adopter would run the request.
+        is_owner = self._dependencies.membership.is_session_certain
+        self.handle_event(
+            events.GrantOverdue(is_owner and loop_lag.has_stalled_since(sent_at, now))
+        )
 
     def _commit_outcome(self, effect: events.CommitOutcome, now: float) -> None:
         dependencies, state = self._dependencies, self.state
