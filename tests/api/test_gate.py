@@ -245,6 +245,17 @@ async def test_large_bodies_beyond_a_budget_are_refused_for_their_tenant_only(ht
     assert [reply.status for reply in replies] == [200, 429, 200]
 
 
+async def test_busy_replies_that_needed_a_body_lead_to_refusals_from_the_headers(
+    http, service, monkeypatch
+):
+    monkeypatch.setattr(accounts, "CPU_FRACTION", 1e-6)
+    service.refusal = failures.FLEET_BUSY
+    await http.post(CHAT, json=REQUEST)
+    service.refusal = None
+    replies = [await http.post(CHAT, json=REQUEST, headers=each) for each in ({}, OTHER_TENANT)]
+    assert [reply.status for reply in replies] == [429, 200]
+
+
 @pytest.mark.parametrize("data", [b"\r\n" * 1000, b"\x16\x03\x01", b"GET /" + b"a" * 17_000])
 async def test_input_that_cannot_be_a_request_gets_400_at_once(send_bytes, data):
     reader, _ = await send_bytes(data)

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 CPU_FRACTION = 0.25
-"""Of one core, for each kind of work: refusals, queries, and large or invalid request bodies."""
+"""Of one core, for each kind of work: refusals, queries, and large or refused request bodies."""
 MAX_CONCURRENT_QUERIES = 16
 """Of one tenant, while the size of their outcomes is unknown."""
 

@@ -211,7 +211,7 @@ class ClientConnection(asyncio.Protocol):
         """The handler calls this after it has written its whole response."""
         if not (call := self.call):
             return
-        if not call.is_query and 400 <= status < 429:
+        if not call.is_query and 400 <= status <= 429:
             call.account.bodies.charge_time(CALL_COST_S, self._gate.get_time())
         self._release_call(call)
         self._is_keep_alive &= is_keep_alive

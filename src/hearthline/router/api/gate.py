@@ -34,8 +34,8 @@ SMALL_BYTES = 64 << 10
 REFUSAL_COST_S = 50e-6
 CALL_COST_S = 200e-6
 BYTE_COST_S = 15e-9
-BUSY_REPLY_COST_S = REFUSAL_COST_S / 3
-"""Busy replies may take most of the core: in an overload, each late one adds a connection."""
+BUSY_REPLY_COST_S = REFUSAL_COST_S / 2
+"""Busy replies may take half of the core: in an overload, each late one adds a connection."""
 
 _RETRY_DELAY_MS = 800
 _COPY_COUNT = 3
@@ -44,7 +44,7 @@ _HEALTH_CHECKER = "/"
 """Health checks have an account of their own, so that wrong keys do not delay them."""
 _CREATION_PATHS = (b"/v1/chat/completions", b"/v1/responses")
 BODIES_OVER_BUDGET = Failure(
-    429, "fleet_busy", "This tenant sends large or invalid bodies faster than a router reads them."
+    429, "fleet_busy", "This tenant sends large or refused bodies faster than a router reads them."
 )
 _MEMORY_OVER_BUDGET = Failure(
     429, "fleet_busy", "This tenant's open calls hold all of its share of the router's memory."
