@@ -72,9 +72,12 @@ async def reach_bounds_of_moves(injector, recorder):
         readers = (expect_outcome(recorder, rule, "completed", *stream) for stream in streams)
         await asyncio.gather(*readers, *faults)
 
-    await follow_streams(
-        "work leaves an unreachable home", 20, injector.partition_services(homes[:2], 22)
-    )
+    async def partition_busy_home():
+        request = max(recorder.requests, key=lambda each: (bool(each.get_id()), each.output_tokens))
+        home = await anext(watch_starts(injector.deployment, request, asyncio.Future()))
+        await injector.partition_services([home], 22)
+
+    await follow_streams("work leaves an unreachable home", 25, partition_busy_home())
     await follow_streams(
         "P1 moved work waits", 6, *(injector.reclaim_power(home, 36) for home in homes)
     )

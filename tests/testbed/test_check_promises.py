@@ -39,16 +39,28 @@ def append_copy(rows, **changes):
     rows.append(rows[0] | changes)
 
 
+def overlap_attempts_in_a_reclaim(run):
+    run.record["faults"] = [{"kind": "reclaim", "targets": ["home-panel"], "start": 9, "end": 12}]
+    append_copy(run.engine, run="y")
+    run.engine += [{"event": "tick", "time_s": time_s} for time_s in (10.2, 10.3)]
+
+
 VIOLATIONS = {
     "P1 one outcome": lambda run: run.fetch.update(outcome="request_cancelled"),
     "P1 not lost": lambda run: run.fetch.update(status=404, outcome=""),
     "P2 no splice": lambda run: run.fetch.update(text="x.0 y.1 "),
     "P2 same completion": lambda run: run.fetch.update(text="y.0 y.1 "),
+    "P2 no early expiry": lambda run: run.fetch.update(status=410, error_code="request_expired"),
+    "P2 one attempt at a time": overlap_attempts_in_a_reclaim,
     "P3 lease": lambda run: append_copy(run.panel, time_s=7, budget_watts=0),
     "P4 prompt refusal": lambda run: run.refusal.update(replied_at=11),
     "P4 no late start": lambda run: run.engine[0].update(time_s=11.1),
     "P4 refusal runs nothing": lambda run: append_copy(run.engine, run="y", prompt_tokens=11),
     "P5 foreign ID": lambda run: run.fetch.update(is_foreign=True),
+    "P5 foreign cache": lambda run: run.fetch.update(usage=[10, 2, 8]),
+    "503 has a cause": lambda run: run.refusal.update(status=503, end=11),
+    "broken stream has a cause": lambda run: run.fetch.update(transport_error="ClientPayloadError"),
+    "move has a cause": lambda run: append_copy(run.engine, run="y"),
     "key has one ID": lambda run: run.fetch.update(operation="submit", request_id="req_2"),
     "runs once per attempt": lambda run: append_copy(run.engine, run="y"),
     "billed once": lambda run: append_copy(run.usage),

@@ -18,15 +18,10 @@ REFUSAL_S, LATE_START_S = 0.8, 0.2
 
 
 def may_start_late(evidence, request, generation):
-    """A lossy link can delay a grant, and so can the journal, which commits a key before it."""
+    """A lossy link can delay a grant."""
     list_faults = partial(evidence.list_faults, start=request.calls[0].start, end=generation.start)
     has_lossy_link = list_faults("-router-", kinds=["partition"])
-    has_slow_commit = request.key and list_faults("-replica-")
-    return (
-        has_lossy_link
-        or has_slow_commit
-        or list_faults(generation.home, kinds=["partition", "pause"])
-    )
+    return has_lossy_link or list_faults(generation.home, kinds=["partition", "pause"])
 
 
 def check_admission(verdicts, evidence, request):
@@ -116,6 +111,9 @@ def check_availability(verdicts, evidence, request):
         elif is_broken or (call.status > 500 and not call.outcome):
             if call.error_code == "router_stalled":
                 has_cause = evidence.list_faults("-router-", start, call.end, ["pause"])
+            elif call.transport_error == "SocketTimeoutError" and not request.fields.get("stream"):
+                # Without a stream, a call is silent while its work waits for a slot.
+                has_cause = is_flex(request) or evidence.list_faults("", call.start, call.end)
             else:
                 has_cause = (
                     evidence.list_server_faults(start, call.end)
@@ -125,7 +123,7 @@ def check_availability(verdicts, evidence, request):
             verdicts.check_time_limit(
                 "503 has a cause",
                 0 if has_cause else min(call.end - call.start, REFUSAL_S) / 2 + TRANSIT_S,
-                partial(evidence.get_starvation_s, CALL_PROCESSES, call.start - 2, call.end),
+                partial(evidence.get_starvation_s, CALL_PROCESSES, call.end - 3, call.end),
                 label,
                 call.error_code or call.transport_error,
             )
