@@ -81,14 +81,21 @@ async def reach_bounds_of_moves(injector, recorder):
     await follow_streams(
         "P1 moved work waits", 6, *(injector.reclaim_power(home, 36) for home in homes)
     )
-    request, call = await start_long_stream(recorder, 20)
+    await kill_each_attempt(injector, recorder, "", "attempts_exhausted", 5)
+    await kill_each_attempt(injector, recorder, "-engine", "engine_crashed", 3)
+
+
+async def kill_each_attempt(injector, recorder, service_suffix, expected_outcome, expected_count):
+    """Kill the agent or the engine of one request, at a later point of its output each time."""
+    stream, kill_count = await start_long_stream(recorder, 20, tenant="hooli"), 0
+    rule = f"{expected_outcome} after {expected_count} attempts"
     async with asyncio.TaskGroup() as group:
-        reader = group.create_task(
-            expect_outcome(recorder, "P1 five attempts", "attempts_exhausted", request, call)
-        )
-        async for home in watch_starts(injector.deployment, request, reader):
-            await asyncio.sleep(2)
-            group.create_task(injector.kill_services([home], 0))
+        reader = group.create_task(expect_outcome(recorder, rule, expected_outcome, *stream))
+        async for home in watch_starts(injector.deployment, stream[0], reader):
+            kill_count += 1
+            await asyncio.sleep(kill_count)
+            group.create_task(injector.kill_services([home + service_suffix], 0))
+    recorder.record_expectation(rule, kill_count == expected_count, kill_count)
 
 
 async def leave_streams_unread(recorder):

@@ -3,13 +3,16 @@
 import asyncio
 import hashlib
 import shlex
+import subprocess
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import tomli_w
 
 from .processes import HEARTHLINE, ServiceManager
 
 MODEL = "hearthline-8b"
+PREVIOUS_RELEASE_COMMIT = "6a48a01"
 TENANTS = ("acme", "globex", "initech", "hooli")
 """The first two behave well."""
 API_KEYS = {tenant: f"hl-test-key-of-{tenant}" for tenant in TENANTS}
@@ -59,6 +62,8 @@ class Metro:
     has_managed_engines: bool = False
     ignores_cancels: bool = False
     has_fake_clocks: bool = False
+    old_home_count: int = 0
+    """How many of the homes run `PREVIOUS_RELEASE_COMMIT`."""
 
     @property
     def routers(self):
@@ -112,6 +117,8 @@ class Deployment(ServiceManager):
         self.get_service(name).environment = environment
 
     async def deploy_metros(self):
+        if any(metro.old_home_count for metro in self.metros):
+            self._extract_previous_release()
         await self.run_command("credentials create-authority authority")
         token_hash = await self.run_command("credentials create-admin-token admin-token")
         metros = [
@@ -134,6 +141,11 @@ class Deployment(ServiceManager):
         if self.record.is_forwarding:
             self._start_haproxy()
         await self.run_command("status")
+
+    def _extract_previous_release(self):
+        command = ["git", "archive", "--prefix=previous-release/", PREVIOUS_RELEASE_COMMIT, "src"]
+        archive = subprocess.check_output(command, cwd=Path(__file__).parents[2])
+        subprocess.run(["tar", "-x"], input=archive, cwd=self.directory, check=True)
 
     async def _deploy_metro(self, metro, token_hash):
         options = f"--metro {metro.name} --authority-directory authority --output-directory"
@@ -241,6 +253,10 @@ class Deployment(ServiceManager):
             "engine_user": "root",
             "engines": [common | gpu],
         }
+        if home in metro.homes[: metro.old_home_count]:
+            del config["engine_user"], config["engines"][0]["active_watts"]
+            for name in (watchdog, home):
+                self.get_service(name).environment = {"PYTHONPATH": "previous-release/src"}
         self.add_service(engine, "fake-engine", common | engine_config)
         self.add_service(watchdog, "node watchdog", config)
         self.add_service(home, "node", config)

@@ -259,6 +259,10 @@ SCENARIOS = {
     "ignored-cancels": Scenario(
         (Metro("denver", 2, 1, 5, ignores_cancels=True),), fail_homes_during_reclaims
     ),
+    "old-homes": Scenario(
+        (Metro("denver", 3, 1, 5, old_home_count=3),),
+        repeat_faults(fail_random_router, reclaim_random_home),
+    ),
     "moves": Scenario((Metro("denver", 2, 1, 5),), conditions.reach_bounds_of_moves, LIGHT_LOADS),
     "graceful-stops": Scenario(
         (Metro("denver", 2, 1, 6),), conditions.stop_gracefully, CACHE_LOADS
