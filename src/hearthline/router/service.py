@@ -93,7 +93,9 @@ class RouterService:
             failure := self._admission.check_headers(tenant, byte_count, now, is_retry=is_retry)
         ):
             return None
-        if is_keyed and self._lookup_budget.take_reading_budget(byte_count):
+        if is_keyed and self._lookup_budget.take_reading_budget(
+            tenant, byte_count, is_retry=is_retry
+        ):
             return None  # It may repeat an accepted request, which only its body can show.
         self._metrics.record_refusal(failure, tenant)
         self._metrics.record_reply(failure)

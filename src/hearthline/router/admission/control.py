@@ -75,12 +75,14 @@ class AdmissionControl:
         if wait_s := self._counters.rate_limits.get_wait_s(tenant, now):
             return self._describe_rate_limit(wait_s)
         holdings = self._holdings
-        if tenant in holdings.flex_memory.amounts:
+        if tenant in holdings.flex_memory.amounts and not (
+            self._limiter.is_lagging and holdings.refusals.is_overloaded(tenant, now)
+        ):
             return None  # Only the body shows whether this is more flex work, which waits instead.
         if is_retry and not self._has_room_for_retry(tenant, now):
             return self._add_retry_delay(failures.RETRY_REFUSED, tenant, now)
         # A lagging router does not parse what it would probably refuse as it did a moment ago.
-        is_paused = self._limiter.is_active and now < self._paused_until.get(tenant, 0.0)
+        is_paused = self._limiter.is_lagging and now < self._paused_until.get(tenant, 0.0)
         if is_paused or not self._can_start_work(tenant, work := compute_work(byte_count), now):
             return self._refuse_request(failures.ROUTER_BUSY, tenant, now)
         self._limiter.unparsed_work += work

@@ -61,9 +61,11 @@ class WorkLimiter:
 
     def __init__(self, get_lag_ratio: Callable[[float], float]) -> None:
         """`get_lag_ratio` returns the lag at a time, divided by its target."""
-        self.is_active = False
+        self.is_lagging = False
+        """From the first lag above the target until the limit is out of reach again."""
         self.unparsed_work = 0
         """Admitted by its headers. Bodies may never arrive, so every update forgets it."""
+        self._is_active = False
         self._limit = math.inf
         self._get_lag_ratio = get_lag_ratio
         self._levels = DecayingSums(_RATE_TIME_CONSTANT_S)
@@ -77,7 +79,7 @@ class WorkLimiter:
         """`starting_work` is that of all tenants."""
         if now >= self._updated_at + _UPDATE_INTERVAL_S:
             self._update_limit(starting_work, now)
-        if not self.is_active:
+        if not self._is_active:
             return False
         load = (starting_work + self.unparsed_work) / self._limit
         return load * (self._levels.get_value(tenant, now) + 1 / weight) >= self._mean_level
@@ -95,10 +97,9 @@ class WorkLimiter:
             # A slight lag refuses nothing at first. At twice the target, the work stops growing.
             limit = min(limit, starting_work * max(1.0, 2 * math.exp(error)))
         limit *= math.exp(parameters.LAG_GAIN_PER_S * error * step_s)
+        self.is_lagging = error < 0 or limit <= parameters.MAX_STARTING_WORK
+        self._limit = max(limit, parameters.MIN_STARTING_WORK) if self.is_lagging else math.inf
         # Little work does not saturate a core, so refusing some would not reduce the lag.
         is_busy = self._total_rate.get_value(now) > parameters.MIN_WORK_RATE
-        self._limit = max(limit, parameters.MIN_STARTING_WORK)
-        if error > 0 and limit > parameters.MAX_STARTING_WORK:
-            self._limit = math.inf
-        self.is_active = is_busy and self._limit < math.inf
+        self._is_active = self.is_lagging and is_busy
         self.unparsed_work = 0

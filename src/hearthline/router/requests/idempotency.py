@@ -12,12 +12,15 @@ from hearthline.protocol.errors import Failure
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.rate_limits import TokenBucket
+from hearthline.router.decay import DecayingSums
 from hearthline.runtime import Runtime
 
 MAX_LOOKUPS_PER_S = 50
 """For requests that admission refuses. Beyond it, a flood of refusals would load the journal."""
 
 _LOOKUP_BURST = 200
+_FLOOD_RATE_PER_S = 5 * MAX_LOOKUPS_PER_S
+"""A tenant with more keyed refusals would find few of its repeats, and leave others no lookup."""
 _MAX_READ_BYTES_PER_S = 1 << 20
 """Of the bodies of keyed requests that their headers alone would have refused."""
 _LEAD_S = 0.3
@@ -42,10 +45,14 @@ class LookupBudget:
         self._get_time = runtime.get_time
         self._budget = TokenBucket()
         self._reading_budget = TokenBucket()
+        self._refusal_rates = DecayingSums(1.0)
 
-    def take_reading_budget(self, byte_count: int) -> bool:
+    def take_reading_budget(self, tenant: str, byte_count: int, *, is_retry: bool) -> bool:
+        now = self._get_time()
+        if not is_retry and self._refusal_rates.add_amount(tenant, 1, now) > _FLOOD_RATE_PER_S:
+            return False
         cost_s = max(byte_count / _MAX_READ_BYTES_PER_S, 1 / MAX_LOOKUPS_PER_S)
-        return self._reading_budget.take_token(1, 5, self._get_time(), cost_s)
+        return self._reading_budget.take_token(1, 5, now, cost_s)
 
     def take_budget(self) -> bool:
         return self._budget.take_token(MAX_LOOKUPS_PER_S, _LOOKUP_BURST, self._get_time())
