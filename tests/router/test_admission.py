@@ -14,6 +14,8 @@ from hearthline.router.admission.refusals import MAX_RETRY_AFTER_S, RefusalHisto
 from hearthline.router.admission.saturation import WorkLimiter
 from hearthline.router.decay import DecayingSums
 from hearthline.router.placement.shares import MAX_SHARED_TENANT_COUNT, SlotShares
+from hearthline.router.requests.idempotency import LookupBudget
+from hearthline.runtime import Runtime
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -185,3 +187,15 @@ def test_hedges_are_limited_to_five_percent_of_accepted_requests():
 
 def test_there_are_at_most_40_tuned_parameters():
     assert 0 < sum(name.isupper() for name in vars(parameters)) <= 40
+
+
+def test_flood_of_keyed_requests_leaves_lookups_for_retries_and_other_tenants():
+    now, read_count = 0.0, 0
+    budget = LookupBudget(Runtime(get_time=lambda: now))
+    for index in range(3000):
+        now = index / 1000
+        read_count += budget.take_reading_budget("flood", 100, is_retry=False) and now > 1
+    assert read_count == 0
+    for _ in range(20):
+        assert budget.take_reading_budget("flood", 100, is_retry=True)
+        assert budget.take_reading_budget("light", 100, is_retry=False)
