@@ -11,11 +11,16 @@ from msgspec.structs import replace
 
 from hearthline.client import Client, Reconnect, Restart
 from hearthline.router import failures
-from hearthline.router.api.errors import create_error_response, render_error
+from hearthline.router.api.errors import build_error_headers, render_error
 from tests.support.api import API_KEY, MESSAGES, MODEL, REQUEST_ID, build_chunk_fields
 
 BUSY = replace(failures.FLEET_BUSY, retry_after_ms=1)
 ABANDONED = failures.describe_abandonment(REQUEST_ID, 1, 2)
+
+
+def create_error_response(failure):
+    body, headers = {"error": render_error(failure)}, build_error_headers(failure)
+    return web.json_response(body, status=failure.status, headers=headers)
 
 
 def build_frame(attempt, sequence, finish_reason=None):

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from hearthline.protocol.errors import Failure
 from hearthline.router import failures
-from hearthline.router.api.errors import create_error_response
+from hearthline.router.api.errors import build_error_headers
 
 MANUAL_PATH = Path(__file__).parents[2] / "docs" / "api.md"
 
@@ -20,6 +20,5 @@ def test_every_error_is_documented_and_retried_as_documented():
     defined = {(f.status, f.code) for f in vars(failures).values() if isinstance(f, Failure)}
     assert defined <= expected.keys()
     assert expected == {
-        error: create_error_response(Failure(*error, "")).headers["x-should-retry"]
-        for error in expected
+        error: build_error_headers(Failure(*error, ""))["x-should-retry"] for error in expected
     }

@@ -4,18 +4,18 @@ from collections.abc import Sequence
 from typing import Any
 
 import msgspec
-from aiohttp import web
 
 from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
 from hearthline.protocol.validation import decode_object, validate_fields
 from hearthline.router.api.completions import encode_completion
-from hearthline.router.api.connection import get_connection
+from hearthline.router.api.connection import Request
 from hearthline.router.api.endpoints import BuildSubmission, Endpoints, get_failure_status
 from hearthline.router.api.errors import render_error
 from hearthline.router.api.inputs import RetrieveQuery
 from hearthline.router.api.parsing import ParsedRequest, RouterOptions
+from hearthline.router.api.response import Response
 from hearthline.router.requests.interfaces import Cursor, Submission
 
 _ROLE_CHUNK = b'"choices":[{"index":0,"delta":{"role":"assistant"},"finish_reason":null}]'
@@ -101,13 +101,13 @@ class ChatEndpoints(Endpoints):
     default_wait_s = 30.0
 
     async def _parse_request(
-        self, request: web.Request, tenant: str, build: BuildSubmission
+        self, request: Request, tenant: str, build: BuildSubmission
     ) -> tuple[Submission, bool]:
         def parse_body(body: bytes) -> tuple[Submission, bool]:
             fields = decode_object(body)
             return build(fields, parse_chat_request(fields))
 
-        return get_connection(request).parse_body(parse_body)
+        return request.connection.parse_body(parse_body)
 
     def _create_cursor(self, query: RetrieveQuery) -> Cursor:
         return Cursor(query.attempt, query.starting_after + 1)
@@ -129,6 +129,6 @@ class ChatEndpoints(Endpoints):
     async def _fetch_state(self, tenant: str, request_id: str, wait_s: float) -> Outcome:
         return await self._service.fetch(tenant, request_id, wait_s)
 
-    async def _create_fetch_response(self, state: RequestInfo | Outcome) -> web.Response:
+    async def _create_fetch_response(self, state: RequestInfo | Outcome) -> Response:
         assert isinstance(state, Outcome)
         return await self._create_outcome_response(state)

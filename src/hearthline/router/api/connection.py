@@ -1,4 +1,4 @@
-"""A client's connection. It passes a call to aiohttp once that is admitted and its body is here.
+"""A client's connection. It passes a call to a handler once that is admitted and has its body.
 
 Until then a connection has no task, and holds at most `MAX_HEAD_BYTES` besides a body that its
 tenant's account pays for. Calls on one connection run one at a time.
@@ -7,11 +7,11 @@ tenant's account pays for. Calls on one connection run one at a time.
 import asyncio
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from typing import TypeVar, cast
 
 import httptools
-from aiohttp import web
+import msgspec
 
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router.api.errors import BODY_TIMED_OUT
@@ -29,6 +29,7 @@ from hearthline.router.api.gate import (
 )
 from hearthline.router.api.inputs import BODY_TOO_LARGE, MAX_BODY_BYTES
 from hearthline.router.api.messages import ChunkedDecoder, RequestHead, validate_head
+from hearthline.router.api.response import ResponseWriter
 from hearthline.router.failures import FLEET_BUSY
 
 MAX_HEAD_BYTES = 16 << 10
@@ -57,35 +58,50 @@ _INVALID_HTTP = (
 )
 
 
+class Request(msgspec.Struct):
+    """An admitted call, as its handler sees it."""
+
+    connection: "ClientConnection"
+    call: Call
+    writer: ResponseWriter
+    path_parameter: str = ""
+    query: bytes = b""
+
+
 class ClientConnection(asyncio.Protocol):
     __slots__ = (
         "_account",
         "_buffer",
         "_chunked_decoder",
-        "_create_handler",
         "_gate",
-        "_handler",
         "_has_creation_slot",
+        "_has_served",
         "_is_closed",
         "_is_keep_alive",
         "_queued_action",
         "_remaining_bytes",
+        "_serve_request",
         "_slot_timer",
         "_transport",
+        "_writer",
         "call",
         "is_reused",
-        "is_serving",
+        "task",
         "timeout_at",
     )
 
-    def __init__(self, gate: Gate, create_handler: Callable[[], asyncio.Protocol]) -> None:
+    def __init__(
+        self, gate: Gate, serve_request: Callable[[Request], Coroutine[None, None, None]]
+    ) -> None:
         self.call: Call | None = None
         """From its headers until its reply has been written."""
-        self.is_serving = self.is_reused = False
+        self.task: asyncio.Task[None] | None = None
+        """The handler of `call`."""
+        self.is_reused = self._has_served = False
         self.timeout_at = math.inf
         self._gate = gate
-        self._create_handler = create_handler
-        self._handler: asyncio.Protocol | None = None
+        self._serve_request = serve_request
+        self._writer: ResponseWriter | None = None
         self._buffer = b""
         self._remaining_bytes = 0
         """Of the latest body. They are discarded unless its call is waiting for them."""
@@ -94,6 +110,10 @@ class ClientConnection(asyncio.Protocol):
         self._is_closed = self._has_creation_slot = False
         self._queued_action: Callable[[], None] | None = None
         self._slot_timer: asyncio.TimerHandle | None = None
+
+    @property
+    def is_serving(self) -> bool:
+        return self.task is not None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -104,19 +124,16 @@ class ClientConnection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._release_resources()
-        if handler := self._handler:
-            self._handler = None
-            handler.connection_lost(exc)
 
     def pause_writing(self) -> None:
-        if self._handler and self.is_serving:
-            self._handler.pause_writing()
+        if self._writer:
+            self._writer.pause_writing()
         else:
             self.abort()  # The client does not read its refusals.
 
     def resume_writing(self) -> None:
-        if self._handler:
-            self._handler.resume_writing()
+        if self._writer:
+            self._writer.resume_writing()
 
     def data_received(self, data: bytes) -> None:
         is_new_input = not self._buffer
@@ -144,11 +161,15 @@ class ClientConnection(asyncio.Protocol):
         self._release_resources()
         self._transport.abort()
 
+    def close(self) -> None:
+        self._release_resources()
+        self._transport.close()
+
     def close_if_idle(self, now: float) -> bool:
         """Return whether a call is in progress, or may still follow the previous one."""
         if self.call or self._transport.get_write_buffer_size():
             return True
-        if not (self.is_reused and self._is_keep_alive and self._handler):
+        if not (self.is_reused and self._is_keep_alive and self._has_served):
             return False
         if self._buffer or now < self.timeout_at - KEEP_ALIVE_TIMEOUT_S + _DRAIN_IDLE_S:
             return True
@@ -207,14 +228,14 @@ class ClientConnection(asyncio.Protocol):
             if failure := call.hold_bytes(byte_count):
                 raise RequestError(failure)
 
-    def finish_call(self, status: int, *, is_keep_alive: bool) -> None:
+    def finish_call(self, status: int) -> None:
         """The handler calls this after it has written its whole response."""
         if not (call := self.call):
             return
         if not call.is_query and 400 <= status <= 429:
             call.account.bodies.charge_time(CALL_COST_S, self._gate.get_time())
+        self._is_keep_alive &= bool(self._writer and self._writer.is_keep_alive)
         self._release_call(call)
-        self._is_keep_alive &= is_keep_alive
         self._await_next_call()
 
     def _buffer_partial_head(self, data: bytes, *, is_new: bool) -> None:
@@ -312,7 +333,7 @@ class ClientConnection(asyncio.Protocol):
         if failure := call.add_reader():
             self._refuse_call(call, failure)
             return
-        self.is_serving, self.timeout_at = True, math.inf
+        self._has_served, self.timeout_at = True, math.inf
         if call.is_query:
             call.account.queries.charge_time(CALL_COST_S, self._gate.get_time())
             call.account.queries.free_slots -= 1
@@ -321,11 +342,9 @@ class ClientConnection(asyncio.Protocol):
         else:
             call.account.creations.free_slots -= 1
             self._has_creation_slot = True
-        if not self._handler:
-            self._handler = self._create_handler()
-            self._handler.connection_made(self._transport)
-        self._handler.data_received(call.head.encode_without_body())
-        call.head.headers.clear()
+        self._writer = ResponseWriter(self._transport, self._gate, call)
+        handler = self._serve_request(Request(self, call, self._writer))
+        self.task = asyncio.get_running_loop().create_task(handler)
 
     def _refuse_call(self, call: Call, reply: Failure | str) -> None:
         """A tenant's refusals beyond its budget are late, which slows a client without backoff."""
@@ -391,11 +410,11 @@ class ClientConnection(asyncio.Protocol):
 
     def _release_call(self, call: Call) -> None:
         call.release_bytes()
-        if self.is_serving:
+        if self.task:
             call.remove_reader()
             self.release_query_slot()
             self._release_creation_slot()
-        self.call, self.is_serving = None, False
+        self.call = self.task = self._writer = None
 
     def _release_resources(self) -> None:
         if self._is_closed:
@@ -403,14 +422,9 @@ class ClientConnection(asyncio.Protocol):
         self._is_closed = True
         if self._queued_action:
             self._remove_queued_action(self._queued_action)
+        if self.task:
+            self.task.cancel()
         if self.call:
             self._release_call(self.call)
         del self._account.connections[self]
         self._gate.accounts.connection_count -= 1
-
-
-def get_connection(request: web.BaseRequest) -> ClientConnection:
-    protocol = request.transport.get_protocol() if request.transport else None
-    if not isinstance(protocol, ClientConnection):
-        raise ConnectionResetError("the client closed the connection")
-    return protocol

@@ -1,9 +1,7 @@
 """The headers with which pages of the operator's listed origins may call the API."""
 
 import re
-from collections.abc import Collection
-
-from aiohttp import web
+from collections.abc import Collection, Mapping
 
 from hearthline.protocol.errors import Failure, RequestError
 
@@ -11,7 +9,7 @@ _EXPOSED_HEADERS = (
     "x-request-id, hearthline-deadline-ms, x-should-retry, retry-after, retry-after-ms, "
     "x-ratelimit-limit-requests, x-ratelimit-remaining-requests, x-ratelimit-reset-requests"
 )
-_HEADER_NAME = re.compile(r"[\w.-]+", re.ASCII)
+_HEADER_NAME = re.compile(rb"[\w.-]+")
 _ORIGIN_NOT_ALLOWED = Failure(
     403, "origin_not_allowed", "The `Origin` of this request is not in the router's `cors_origins`."
 )
@@ -30,14 +28,15 @@ def build_cors_headers(origin: str, allowed_origins: Collection[str]) -> dict[st
     }
 
 
-def answer_preflight(request: web.Request, allowed_origins: Collection[str]) -> web.Response:
+def build_preflight_headers(
+    headers: Mapping[bytes, bytes], allowed_origins: Collection[str]
+) -> dict[str, str]:
     """Allow every header that the browser names, since each SDK version adds its own."""
-    if "*" not in allowed_origins and request.headers.get("Origin") not in allowed_origins:
+    if "*" not in allowed_origins and headers[b"origin"].decode("latin-1") not in allowed_origins:
         raise RequestError(_ORIGIN_NOT_ALLOWED)
-    names = _HEADER_NAME.findall(request.headers.get("Access-Control-Request-Headers", ""))
-    headers = {
+    names = _HEADER_NAME.findall(headers.get(b"access-control-request-headers", b""))
+    return {
         "Access-Control-Allow-Methods": "GET, POST, DELETE",
-        "Access-Control-Allow-Headers": ", ".join(names),
+        "Access-Control-Allow-Headers": b", ".join(names).decode(),
         "Access-Control-Max-Age": "7200",
     }
-    return web.Response(status=204, headers=headers)

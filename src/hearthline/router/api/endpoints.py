@@ -1,15 +1,13 @@
 """The HTTP handlers that Chat Completions and Responses share."""
 
 import abc
-import asyncio
 import functools
 import hashlib
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Any, TypeAlias
 
 import msgspec
-from aiohttp import web
 
 from hearthline.journal.records import Mode, Outcome, RequestInfo
 from hearthline.journal.routing import Route, hash_conversation
@@ -20,14 +18,11 @@ from hearthline.protocol.validation import create_invalid_request_error
 from hearthline.router import failures
 from hearthline.router.admission.control import check_context
 from hearthline.router.api import inputs
-from hearthline.router.api.connection import get_connection
-from hearthline.router.api.errors import (
-    INTERNAL_ERROR,
-    attribute_failure,
-    create_error_response,
-)
+from hearthline.router.api.connection import Request
+from hearthline.router.api.errors import INTERNAL_ERROR, attribute_failure
 from hearthline.router.api.event_stream import EventStream, Renderer
 from hearthline.router.api.parsing import ParsedRequest, build_engine_request
+from hearthline.router.api.response import Response, create_error_response
 from hearthline.router.api.socket_wait import measure_socket_wait_s
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.placement.prompts import build_prompt
@@ -42,8 +37,12 @@ from hearthline.router.requests.readers import write_new_events
 from hearthline.runtime import Runtime
 
 BuildSubmission: TypeAlias = Callable[[dict[str, Any], ParsedRequest], tuple[Submission, bool]]
+Handler: TypeAlias = Callable[[Request], Awaitable[Response | None]]
+"""Returns None if it has written a stream."""
+Routes: TypeAlias = dict[str, dict[bytes, Handler]]
+"""By the path's regular expression, whose group is the `path_parameter`, and by method."""
 
-_REQUEST_ID_PATTERN = "{request_id:[A-Za-z0-9._~-]{1,200}}"
+_REQUEST_ID_PATTERN = "([A-Za-z0-9._~-]{1,200})"
 _EVENT_BYTES = 100
 """The memory and the rendering time of an event, as that of so many bytes of text."""
 _MAX_PROMPT_BYTES = 4 * inputs.MAX_BODY_BYTES
@@ -70,18 +69,17 @@ class Endpoints(abc.ABC):
         self._service = service
         self._runtime = runtime
 
-    def get_routes(self) -> list[web.RouteDef]:
+    def get_routes(self) -> Routes:
         item_path = f"{self.path}/{_REQUEST_ID_PATTERN}"
-        return [
-            web.post(self.path, self._handle_create),
-            web.get(item_path, self._handle_retrieve, allow_head=False),
-            web.post(f"{item_path}/cancel", self._handle_cancel),
-            web.delete(item_path, self._handle_delete),
-        ]
+        return {
+            self.path: {b"POST": self._handle_create},
+            item_path: {b"GET": self._handle_retrieve, b"DELETE": self._handle_delete},
+            f"{item_path}/cancel": {b"POST": self._handle_cancel},
+        }
 
     @abc.abstractmethod
     async def _parse_request(
-        self, request: web.Request, tenant: str, build: BuildSubmission
+        self, request: Request, tenant: str, build: BuildSubmission
     ) -> tuple[Submission, bool]:
         """Return the result of `build` for the request's body, and charge the CPU time."""
 
@@ -105,12 +103,12 @@ class Endpoints(abc.ABC):
         """Read for a retrieval that is not streamed."""
 
     @abc.abstractmethod
-    async def _create_fetch_response(self, state: RequestInfo | Outcome) -> web.Response: ...
+    async def _create_fetch_response(self, state: RequestInfo | Outcome) -> Response: ...
 
-    async def _handle_create(self, request: web.Request) -> web.StreamResponse:
-        tenant = authenticate(self._service, request)
-        headers = inputs.parse_create_headers(request)
-        waited_s = measure_socket_wait_s(request.transport)
+    async def _handle_create(self, request: Request) -> Response | None:
+        tenant = request.call.tenant or authenticate(self._service, request)
+        headers = inputs.parse_create_headers(request.call.head.headers)
+        waited_s = measure_socket_wait_s(request.writer.transport)
         received_at = self._runtime.get_time()
         build = functools.partial(
             self._build_submission, request, tenant, headers, received_at, waited_s
@@ -127,15 +125,16 @@ class Endpoints(abc.ABC):
         if isinstance(handle.state, Outcome):
             hold_state(request, handle.state)
         if is_streaming:
-            return await self._serve_stream(request, handle.info, Cursor(is_fresh=True), -1, handle)
+            await self._serve_stream(request, handle.info, Cursor(is_fresh=True), -1, handle)
+            return None
         if handle.info.mode is Mode.BACKGROUND:
             return await self._create_state_response(handle.state)
         return await self._wait_for_outcome(handle)
 
-    async def _handle_retrieve(self, request: web.Request) -> web.StreamResponse:
+    async def _handle_retrieve(self, request: Request) -> Response | None:
         tenant = authenticate(self._service, request)
-        request_id = request.match_info["request_id"]
-        query = inputs.parse_retrieve_query(request)
+        request_id = request.path_parameter
+        query = inputs.parse_retrieve_query(request.query)
         if not query.stream:
             state = await self._wait_for_state(request, tenant, query.wait)
             hold_state(request, state)
@@ -143,13 +142,14 @@ class Endpoints(abc.ABC):
         cursor = self._create_cursor(query)
         state = await self._service.describe(tenant, request_id, cursor)
         hold_state(request, state)
-        return await self._serve_stream(request, state, cursor, query.starting_after)
+        await self._serve_stream(request, state, cursor, query.starting_after)
+        return None
 
     async def _wait_for_state(
-        self, request: web.Request, tenant: str, wait_s: float | None
+        self, request: Request, tenant: str, wait_s: float | None
     ) -> RequestInfo | Outcome:
         """A long poll first reads without waiting, so that it holds its query slot only briefly."""
-        request_id = request.match_info["request_id"]
+        request_id = request.path_parameter
         wait_s = self.default_wait_s if wait_s is None else wait_s
         if wait_s:
             try:
@@ -157,24 +157,25 @@ class Endpoints(abc.ABC):
             except RequestError as error:
                 if error.failure.code != failures.PENDING.code:
                     raise
-            get_connection(request).release_query_slot()
+            request.connection.release_query_slot()
         return await self._fetch_state(tenant, request_id, wait_s)
 
-    async def _handle_cancel(self, request: web.Request) -> web.Response:
+    async def _handle_cancel(self, request: Request) -> Response:
         tenant = authenticate(self._service, request)
-        outcome = await self._service.cancel(tenant, request.match_info["request_id"])
+        outcome = await self._service.cancel(tenant, request.path_parameter)
         hold_state(request, outcome)
         return await self._create_state_response(outcome)
 
-    async def _handle_delete(self, request: web.Request) -> web.Response:
+    async def _handle_delete(self, request: Request) -> Response:
         tenant = authenticate(self._service, request)
-        request_id = request.match_info["request_id"]
+        request_id = request.path_parameter
         await self._service.delete(tenant, request_id)
-        return web.json_response({"id": request_id, "object": self.deleted_object, "deleted": True})
+        fields = {"id": request_id, "object": self.deleted_object, "deleted": True}
+        return Response(msgspec.json.encode(fields))
 
     def _build_submission(
         self,
-        request: web.Request,
+        request: Request,
         tenant: str,
         headers: inputs.CreateHeaders,
         received_at: float,
@@ -216,7 +217,7 @@ class Endpoints(abc.ABC):
                 parsed.metro,
             ),
             history=parsed.history,
-            is_drain_exempt=get_connection(request).is_reused,
+            is_drain_exempt=request.connection.is_reused,
             is_flex=parsed.options.service_tier == "flex",
             is_stored=parsed.options.store is not False,
         )
@@ -226,7 +227,7 @@ class Endpoints(abc.ABC):
         """Hash the request's meaning: key order and white space do not matter."""
         return hashlib.sha256(msgspec.json.encode((self.path, fields), order="sorted")).digest()
 
-    async def _wait_for_outcome(self, handle: RequestHandle) -> web.Response:
+    async def _wait_for_outcome(self, handle: RequestHandle) -> Response:
         info = handle.info
         try:
             outcome = await handle.wait_for_outcome()
@@ -238,18 +239,17 @@ class Endpoints(abc.ABC):
 
     async def _serve_stream(
         self,
-        request: web.Request,
+        request: Request,
         state: RequestInfo | Outcome,
         cursor: Cursor,
         starting_after: int,
         handle: RequestHandle | None = None,
-    ) -> web.StreamResponse:
+    ) -> None:
         info = get_info(state)
-        renderer = self._create_renderer(info, starting_after)
+        headers, renderer = _get_acknowledgement(info), self._create_renderer(info, starting_after)
         try:
-            stream = EventStream(request, _get_acknowledgement(info), renderer, self._runtime)
-            await stream.open()
-        except (ConnectionError, asyncio.CancelledError):
+            stream = EventStream(request.writer, headers, renderer, self._runtime)
+        except ConnectionError:
             if handle:
                 handle.abandon()
             raise
@@ -257,7 +257,6 @@ class Endpoints(abc.ABC):
             await stream.finish(await self._relay_events(state, cursor, stream, renderer, handle))
         finally:
             stream.close()
-        return stream.response
 
     async def _relay_events(
         self,
@@ -288,29 +287,31 @@ class Endpoints(abc.ABC):
         await stream.flush()
         return renderer.render_failure(failure, is_final=is_final)
 
-    async def _create_outcome_response(self, outcome: Outcome) -> web.Response:
+    async def _create_outcome_response(self, outcome: Outcome) -> Response:
         """Return a completion as a 200, and a failure as its stored HTTP error."""
         if outcome.failure is None:
             return _create_json_response(outcome.info, await self._encode_completion(outcome))
         return create_error_response(outcome.failure)
 
-    async def _create_state_response(self, state: RequestInfo | Outcome) -> web.Response:
+    async def _create_state_response(self, state: RequestInfo | Outcome) -> Response:
         return _create_json_response(get_info(state), await self._encode_state(state))
 
 
-def authenticate(service: RequestService, request: web.Request) -> str:
+def authenticate(service: RequestService, request: Request) -> str:
     return service.authenticate(_get_api_key(request))
 
 
-def _get_api_key(request: web.Request) -> str:
-    return inputs.parse_api_key(request.headers.get("Authorization", ""))
+def _get_api_key(request: Request) -> str:
+    return inputs.parse_api_key(
+        request.call.head.headers.get(b"authorization", b"").decode("latin-1")
+    )
 
 
-def hold_state(request: web.Request, state: RequestInfo | Outcome) -> None:
+def hold_state(request: Request, state: RequestInfo | Outcome) -> None:
     if isinstance(state, Outcome):
         byte_count = sum(map(get_event_size, state.events)) + _EVENT_BYTES * len(state.events)
-        get_connection(request).hold_outcome(byte_count + len(state.history))
-    get_connection(request).release_query_slot()
+        request.connection.hold_outcome(byte_count + len(state.history))
+    request.connection.release_query_slot()
 
 
 def get_failure_status(code: str) -> str:
@@ -334,9 +335,9 @@ def _get_acknowledgement(info: RequestInfo) -> dict[str, str]:
     return {"x-request-id": info.request_id, "hearthline-deadline-ms": str(info.deadline_ms)}
 
 
-def _create_json_response(info: RequestInfo, body: bytes) -> web.Response:
+def _create_json_response(info: RequestInfo, body: bytes) -> Response:
     headers = _get_acknowledgement(info)
     if info.mode is not Mode.STREAMING and not info.idempotency_hash:
         # If the body is cut, the Python SDK would otherwise submit the request again.
         headers["x-should-retry"] = "false"
-    return web.Response(body=body, headers=headers, content_type="application/json")
+    return Response(body, headers=headers)

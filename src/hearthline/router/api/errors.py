@@ -73,15 +73,6 @@ def build_error_headers(failure: Failure, *, may_retry: bool = True) -> dict[str
     return headers
 
 
-def create_error_response(failure: Failure, *, may_retry: bool = True) -> web.Response:
-    return web.Response(
-        status=failure.status,
-        body=msgspec.json.encode({"error": render_error(failure)}),
-        headers=build_error_headers(failure, may_retry=may_retry),
-        content_type="application/json",
-    )
-
-
 def is_safe_to_log(record: logging.LogRecord) -> bool:
     """An HTTP parser's error quotes the client's bytes, which may hold a key or a prompt."""
     error = record.exc_info[1] if record.exc_info else None

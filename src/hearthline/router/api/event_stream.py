@@ -3,22 +3,17 @@
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import Protocol
-
-from aiohttp import HttpVersion11, web
 
 from hearthline.journal.records import Outcome
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
 from hearthline.router.api.completions import BATCH_EVENT_COUNT
+from hearthline.router.api.response import WRITE_BUFFER_BYTES, ResponseWriter
 from hearthline.runtime import Runtime
 
 KEEP_ALIVE_INTERVAL_S = 5.0
-WRITE_TIMEOUT_S = 30.0
-"""A client that does not accept one batch of events within this time is disconnected."""
-WRITE_BUFFER_BYTES = 64 << 10
-"""With more unsent bytes than this, events wait unrendered in the backlog."""
 
 _STREAM_HEADERS = {
     "Content-Type": "text/event-stream; charset=utf-8",
@@ -48,7 +43,7 @@ class Renderer(Protocol):
 class EventStream:
     """The `Sink` of one HTTP response.
 
-    While the client keeps up, each call is one write to its transport. Otherwise events go to a
+    Up to `WRITE_BUFFER_BYTES` unsent, each call is one write to the transport. Then events go to a
     backlog that a task renders in batches. The backlog holds references to one attempt's events,
     so `MAX_OUTPUT_BYTES` bounds it, and a slow client never pauses a node link.
     """
@@ -60,34 +55,24 @@ class EventStream:
         "_is_idle",
         "_keep_alive_timer",
         "_renderer",
-        "_request",
         "_runtime",
         "_transport",
-        "response",
+        "_writer",
     )
 
     def __init__(
-        self, request: web.Request, headers: Mapping[str, str], renderer: Renderer, runtime: Runtime
+        self, writer: ResponseWriter, headers: dict[str, str], renderer: Renderer, runtime: Runtime
     ) -> None:
-        if request.transport is None:
-            raise ConnectionResetError("the client closed the connection")
-        self.response = web.StreamResponse(headers={**_STREAM_HEADERS, **headers})
-        self._request = request
-        self._transport = request.transport
+        """Send the head. The caller must call `close` afterwards."""
+        writer.start_stream(_STREAM_HEADERS | headers)
+        self._writer = writer
+        self._transport = writer.transport
         self._renderer = renderer
         self._runtime = runtime
-        self._is_chunked = request.version >= HttpVersion11
-        self._is_idle = True
+        self._is_chunked = writer.is_chunked
         self._backlog: deque[tuple[int, int, Sequence[Event]]] = deque()
         self._backlog_task: asyncio.Task[None] | None = None
-        self._keep_alive_timer: asyncio.TimerHandle | None = None
-
-    async def open(self) -> None:
-        """Send the headers. The caller must call `close` afterwards."""
-        if not self._is_chunked:
-            self.response.force_close()
-        await self.response.prepare(self._request)
-        self._write(self._renderer.render_start())
+        self._write(renderer.render_start())
         self._schedule_keep_alive()
 
     def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
@@ -113,14 +98,12 @@ class EventStream:
         """End the body with `frames`. The caller must call `flush` before rendering them."""
         self.close()
         frames = _escape_line_breaks(frames)
-        if self._transport.get_write_buffer_size() or len(frames) > WRITE_BUFFER_BYTES // 2:
-            await write_body_end(self._request, self.response, frames)
-        else:  # This write cannot block, so it needs no timer.
-            await self.response.write_eof(frames)
+        if self._is_chunked:
+            frames = (frames and b"%x\r\n%b\r\n" % (len(frames), frames)) + b"0\r\n\r\n"
+        await self._writer.finish_response(frames)
 
     def close(self) -> None:
-        if self._keep_alive_timer is not None:
-            self._keep_alive_timer.cancel()
+        self._keep_alive_timer.cancel()
         if self._backlog_task is not None:
             self._backlog_task.cancel()
 
@@ -146,12 +129,11 @@ class EventStream:
     async def _write_backlog(self) -> None:
         try:
             while self._backlog and not self._transport.is_closing():
-                async with asyncio.timeout(WRITE_TIMEOUT_S):
-                    await self._request.writer.drain()
+                await self._writer.drain_buffer()
                 self._write_batch(*self._backlog.popleft())
                 # A long replay to a fast client must not delay other streams.
                 await asyncio.sleep(0)
-        except (TimeoutError, ConnectionError):
+        except ConnectionError:
             self._transport.abort()
         self._backlog_task = None
 
@@ -165,22 +147,6 @@ class EventStream:
         if self._is_idle:
             self._write(b": keep-alive\n\n")
         self._schedule_keep_alive()
-
-
-async def write_body_end(request: web.Request, response: web.StreamResponse, data: bytes) -> None:
-    """Finish a prepared response, and disconnect a client that does not read it in time."""
-    try:
-        async with asyncio.timeout(WRITE_TIMEOUT_S):
-            await response.write_eof(data)
-            if (transport := request.transport) and transport.get_write_buffer_size():
-                # An unsent tail is a view, which keeps the whole body in memory.
-                transport.set_write_buffer_limits(high=1, low=0)
-                await request.writer.drain()
-                transport.set_write_buffer_limits(high=WRITE_BUFFER_BYTES)
-    except TimeoutError:
-        if request.transport is not None:
-            request.transport.abort()
-        raise ConnectionResetError(f"the client read nothing for {WRITE_TIMEOUT_S:g} s") from None
 
 
 def _escape_line_breaks(frames: bytes) -> bytes:

@@ -191,7 +191,6 @@ class Gate:
 
     def render_reply(self, call: Call, *, is_keep_alive: bool) -> bytes:
         reply = call.reply
-        headers = self.service.get_rate_limit_headers(call.tenant) if call.tenant else {}
         if isinstance(reply, Failure):
             if not call.is_counted:
                 self.service.count_refusal(reply)
@@ -204,6 +203,11 @@ class Gate:
                 )
         else:
             head, body = _render_json(HTTPStatus.OK, {}, {"status": reply})
+        return self.encode_response(call, head, body, is_keep_alive)
+
+    def encode_response(self, call: Call, head: bytes, body: bytes, is_keep_alive: bool) -> bytes:
+        """Add the headers that every response has to `head`, and append `body`."""
+        headers = self.service.get_rate_limit_headers(call.tenant) if call.tenant else {}
         if self.cors_origins:
             origin = call.head.headers.get(b"origin", b"").decode("latin-1")
             headers |= build_cors_headers(origin, self.cors_origins)

@@ -1,10 +1,11 @@
 """Validation of a request's body, headers and query string."""
 
 import zlib
+from collections.abc import Mapping
 from typing import Annotated
+from urllib.parse import parse_qsl
 
 import msgspec
-from aiohttp import web
 
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.validation import create_invalid_request_error, validate_fields
@@ -48,18 +49,19 @@ def parse_api_key(authorization: str) -> str:
     return api_key.strip()
 
 
-def parse_create_headers(request: web.Request) -> CreateHeaders:
+def parse_create_headers(headers: Mapping[bytes, bytes]) -> CreateHeaders:
     values = {}
     for name in CreateHeaders.__struct_encode_fields__:
-        if (value := request.headers.get(name)) is not None:
+        if (value := headers.get(name.lower().encode())) is not None:
             if not value.isascii():
                 raise create_invalid_request_error(f"The header `{name}` must be ASCII.", name)
-            values[name] = value
+            values[name] = value.decode().strip()
     return validate_fields(values, CreateHeaders, strict=False) if values else CreateHeaders()
 
 
-def parse_retrieve_query(request: web.Request) -> RetrieveQuery:
-    return validate_fields(dict(request.query), RetrieveQuery, strict=False)
+def parse_retrieve_query(query: bytes) -> RetrieveQuery:
+    pairs = parse_qsl(query.decode("latin-1"), keep_blank_values=True)
+    return validate_fields(dict(reversed(pairs)), RetrieveQuery, strict=False)
 
 
 def decompress_body(body: bytes, encoding: str) -> bytes:

@@ -1,4 +1,4 @@
-"""HTTP/1 requests as bytes, before they are worth a task and aiohttp's objects."""
+"""HTTP/1 requests as bytes, before they are worth a task."""
 
 import contextlib
 import re
@@ -7,10 +7,9 @@ from types import SimpleNamespace
 import httptools
 
 _CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
-_FRAMING_HEADERS = frozenset({b"content-length", b"transfer-encoding", b"expect", b"upgrade"})
 _MAX_HEADER_COUNT = 100
 _find_used_headers = re.compile(
-    rb"\r\n(?i:(authorization|content-length|content-encoding|transfer-encoding|expect|host|origin"
+    rb"\r\n(?i:(authorization|content-length|content-encoding|transfer-encoding|expect|origin"
     rb"|idempotency-key|hearthline-deadline-ms|x-stainless-retry-count"
     rb"|access-control-request-headers)):[ \t]*+([^\r]*+)"
 ).findall
@@ -47,13 +46,6 @@ class RequestHead:
         is_chunked = b"transfer-encoding" in headers
         self.body_bytes = None if is_chunked else int(headers.get(b"content-length", 0))
         """None for a chunked body."""
-
-    def encode_without_body(self) -> bytes:
-        lines = [
-            b"%b: %b\r\n" % item for item in self.headers.items() if item[0] not in _FRAMING_HEADERS
-        ]
-        version = self.version.encode()
-        return b"%b %b HTTP/%b\r\n%b\r\n" % (self.method, self.target, version, b"".join(lines))
 
 
 class ChunkedDecoder:

@@ -5,10 +5,8 @@ import resource
 from collections.abc import Iterable
 from typing import cast
 
-from aiohttp import web
-
 from hearthline.router.api.accounts import Accounts
-from hearthline.router.api.application import create_application
+from hearthline.router.api.application import Application
 from hearthline.router.api.connection import ClientConnection
 from hearthline.router.api.gate import Gate
 from hearthline.router.catalogue import Catalogue
@@ -34,33 +32,32 @@ class ApiServer:
         max_connection_count = min(max_connection_count, descriptor_limit // 2)
         self.accounts = Accounts(runtime.get_time, max_connection_count, max_held_bytes)
         self._gate = Gate(service, runtime, self.accounts)
-        self._runner = web.AppRunner(
-            create_application(self._gate, catalogue, runtime),
-            access_log=None,
-            handler_cancellation=True,
-            shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
-        )
+        self._application = Application(self._gate, catalogue, runtime)
 
     async def start(self) -> None:
-        await self._runner.setup()
         self._sweep_connections()
 
     async def stop(self) -> None:
+        """Give the running handlers `_SHUTDOWN_TIMEOUT_S` to finish, and close each connection."""
         self._sweep_timer.cancel()
-        await self._runner.cleanup()
+        if tasks := [connection.task for connection in self._list_connections() if connection.task]:
+            await asyncio.wait(tasks, timeout=_SHUTDOWN_TIMEOUT_S)
+        for connection in self._list_connections():
+            connection.close()
 
     def set_cors_origins(self, origins: Iterable[str]) -> None:
         self._gate.cors_origins = frozenset(origins)
 
     def close_idle_connections(self) -> bool:
         """Make keep-alive clients reconnect. Return whether any call is still in progress."""
-        connections = cast(list[ClientConnection], self.accounts.list_connections())
         now = self._gate.get_time()
-        return sum(connection.close_if_idle(now) for connection in connections) > 0
+        return sum(connection.close_if_idle(now) for connection in self._list_connections()) > 0
 
     def create_connection(self) -> ClientConnection:
-        assert self._runner.server, "create_connection before start"
-        return ClientConnection(self._gate, self._runner.server)
+        return ClientConnection(self._gate, self._application.serve_request)
+
+    def _list_connections(self) -> list[ClientConnection]:
+        return cast(list[ClientConnection], self.accounts.list_connections())
 
     def _sweep_connections(self) -> None:
         loop, now = asyncio.get_running_loop(), self._gate.get_time()

@@ -11,7 +11,7 @@ from hearthline.journal.records import Mode, Outcome, RequestInfo
 from hearthline.journal.routing import Route, hash_conversation
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Event
-from hearthline.router.api.errors import create_error_response
+from hearthline.router.api.errors import build_error_headers
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.interfaces import (
     Cursor,
@@ -101,7 +101,7 @@ class _Handler:
         self._exchange.write(_record_events, attempt, sequence, len(events), extract_text(events))
 
     def write_error(self, failure: Failure, *, may_retry: bool = True) -> None:
-        headers = create_error_response(failure, may_retry=may_retry).headers
+        headers = build_error_headers(failure, may_retry=may_retry)
         self._exchange.write(CallRecorder.record_headers, failure.status, failure.request_id)
         self._exchange.write(CallRecorder.record_retry_after, failure.retry_after_ms)
         self._exchange.write(_record_failure, failure, headers["x-should-retry"] == "false")

@@ -3,16 +3,16 @@
 from typing import Any
 
 import msgspec
-from aiohttp import web
 
 from hearthline.journal.records import HISTORY_MARGIN_FRACTION, Outcome, RequestInfo
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.protocol.validation import decode_object
 from hearthline.router import failures
-from hearthline.router.api.connection import get_connection
+from hearthline.router.api.connection import Request
 from hearthline.router.api.endpoints import BuildSubmission, Endpoints, hold_state
 from hearthline.router.api.inputs import RetrieveQuery
+from hearthline.router.api.response import Response
 from hearthline.router.api.responses.conversations import Conversation
 from hearthline.router.api.responses.rendering import (
     ResponsesRenderer,
@@ -32,7 +32,7 @@ class ResponsesEndpoints(Endpoints):
     deleted_object = "response.deleted"
 
     async def _parse_request(
-        self, request: web.Request, tenant: str, build: BuildSubmission
+        self, request: Request, tenant: str, build: BuildSubmission
     ) -> tuple[Submission, bool]:
         async def read_state(response_id: str) -> RequestInfo | Outcome:
             hold_state(request, state := await self._service.describe(tenant, response_id))
@@ -43,7 +43,7 @@ class ResponsesEndpoints(Endpoints):
             items = options.list_items()
             return fields, options, Conversation(options.previous_response_id, items, read_state)
 
-        connection = get_connection(request)
+        connection = request.connection
         fields, options, conversation = connection.parse_body(parse_body)
         items = await conversation.resolve_items()
 
@@ -87,5 +87,5 @@ class ResponsesEndpoints(Endpoints):
                 raise
         return await self._service.describe(tenant, request_id)
 
-    async def _create_fetch_response(self, state: RequestInfo | Outcome) -> web.Response:
+    async def _create_fetch_response(self, state: RequestInfo | Outcome) -> Response:
         return await self._create_state_response(state)
