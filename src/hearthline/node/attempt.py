@@ -11,7 +11,7 @@ import enum
 import math
 from collections.abc import Callable
 
-from hearthline.node.coalescer import NON_STREAMING_DELAY_S, Coalescer
+from hearthline.node.coalescer import NON_STREAMING_DELAY_S, Coalescer, FlushPeriod
 from hearthline.node.interfaces import EngineCall, JsonObject
 from hearthline.node.ledger import Reservation, Route
 from hearthline.node.output import Output, OutputTooLargeError
@@ -79,6 +79,9 @@ class Attempt:
         self._body = grant.body
         self._is_streaming = grant.is_streaming and not self.job.is_flex
         self._coalescer = coalescer
+        self._flush_period = FlushPeriod(
+            now + grant.flush_offset_ms / 1000, grant.flush_interval_ms / 1000
+        )
         self._is_flush_scheduled = False
         self._get_time = runtime.get_time
         self._handle_change = handle_change
@@ -245,15 +248,14 @@ class Attempt:
             self.send_updates()
             self._handle_change(self)
         elif self._call and not self._is_flush_scheduled:
-            delay_s = NON_STREAMING_DELAY_S
+            due_at, is_exact = now + NON_STREAMING_DELAY_S, False
             if self._is_streaming:
-                elapsed_s = now - first_output.at
-                delay_s = self._coalescer.compute_stream_delay_s(
-                    self._sealed_token_count, elapsed_s
+                due_at, is_exact = self._coalescer.plan_stream_flush(
+                    self._sealed_token_count, first_output.at, self._flush_period, now
                 )
-            if delay_s:
+            if due_at > now:
                 self._is_flush_scheduled = True
-                self._coalescer.schedule_flush(self, now + delay_s)
+                self._coalescer.schedule_flush(self, due_at, is_exact=is_exact)
                 self._call.pause_output()
             else:
                 self._seal_text()

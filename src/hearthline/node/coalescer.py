@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Callable
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from hearthline.protocol.link import Link, Message
 
@@ -22,24 +22,45 @@ class Flushable(Protocol):
         """Return what the holder has not received, which the caller must send."""
 
 
+class FlushPeriod(NamedTuple):
+    """The times at which a router asks for a stream's output."""
+
+    start_at: float
+    interval_s: float
+    """0 if it has no preference."""
+
+
 class Coalescer:
-    """A flush includes every attempt that would be due within `min_delay_s`."""
+    """A flush includes each attempt due within `min_delay_s`, unless it follows a period."""
 
     def __init__(self, min_delay_s: float, get_time: Callable[[], float]) -> None:
         self._min_delay_s = min_delay_s
         self._max_delay_s = min(_MAX_DELAY_RATIO * min_delay_s, MAX_STREAM_DELAY_S)
         self._get_time = get_time
-        self._due_times: dict[Flushable, float] = {}
+        self._windows: dict[Flushable, tuple[float, float]] = {}
+        """The latest and the earliest time of each attempt's next flush."""
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
 
-    def compute_stream_delay_s(self, token_count: int, elapsed_s: float) -> float:
-        """Return half of the time that a reader needs for the unread tokens, within the limits."""
-        lead_s = token_count / _READER_TOKENS_PER_S - elapsed_s
-        return max(self._min_delay_s, min(lead_s / 2, self._max_delay_s))
+    def plan_stream_flush(
+        self, token_count: int, first_token_at: float, period: FlushPeriod, now: float
+    ) -> tuple[float, bool]:
+        """Return the time of the next flush, and whether it is one of `period`.
 
-    def schedule_flush(self, attempt: Flushable, due_at: float) -> None:
-        self._due_times[attempt] = due_at
+        Output waits for at most half of the time that a reader needs for the unread tokens.
+        """
+        allowed_s = (first_token_at + token_count / _READER_TOKENS_PER_S - now) / 2
+        max_delay_s = self._max_delay_s
+        if period.interval_s and max_delay_s == MAX_STREAM_DELAY_S:
+            earliest_at = now + self._min_delay_s
+            due_at = earliest_at + (period.start_at - earliest_at) % period.interval_s
+            if due_at - now <= allowed_s:
+                return due_at, True
+            max_delay_s = period.interval_s
+        return now + max(self._min_delay_s, min(allowed_s, max_delay_s)), False
+
+    def schedule_flush(self, attempt: Flushable, due_at: float, *, is_exact: bool = False) -> None:
+        self._windows[attempt] = due_at, due_at if is_exact else due_at - self._min_delay_s
         self._schedule_timer(due_at)
 
     def _schedule_timer(self, due_at: float) -> None:
@@ -50,12 +71,13 @@ class Coalescer:
             self._timer = asyncio.get_running_loop().call_later(delay_s, self._flush_attempts)
 
     def _flush_attempts(self) -> None:
-        limit_at = max(self._timer_at, self._get_time()) + self._min_delay_s
+        now = max(self._timer_at, self._get_time())
         self._timer, self._timer_at = None, math.inf
-        attempts = [attempt for attempt, due_at in self._due_times.items() if due_at <= limit_at]
+        attempts = [attempt for attempt, window in self._windows.items() if window[1] <= now]
         for attempt in attempts:
-            del self._due_times[attempt]
-        self._schedule_timer(min(self._due_times.values(), default=math.inf))
+            del self._windows[attempt]
+        if self._windows:
+            self._schedule_timer(min(self._windows.values())[0])
         for attempt in attempts:
             attempt.collect_output()
         last_messages: dict[Link, Message] = {}

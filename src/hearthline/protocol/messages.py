@@ -295,6 +295,10 @@ class Grant(Fields, frozen=True, tag=11):
     """Only for `Priority.FLEX`."""
     is_suspect: bool = False
     """Only for `Priority.FLEX`. It replaces `Reserve.is_suspect`."""
+    flush_interval_ms: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 0
+    """Unless 0, the period of the `Events` of a stream that is far enough ahead of its reader."""
+    flush_offset_ms: _Count = 0
+    """The start of one such period, from the grant's arrival."""
 
 
 class Events(Fields, frozen=True, tag=12):

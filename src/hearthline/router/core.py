@@ -43,6 +43,7 @@ from hearthline.router.metrics import Metrics
 from hearthline.router.placement.placer import Placer
 from hearthline.router.requests.blame import Blame
 from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.requests.flush_schedule import FlushSchedule
 from hearthline.router.requests.state import REQUEST_TIMEOUT_S
 from hearthline.router.requests.table import RequestTable
 from hearthline.router.service import RouterService
@@ -109,6 +110,7 @@ class Router:
             commit_lag,
             HedgeBudget(),
             Blame(fleet, admission),
+            FlushSchedule(fleet.loop_lag),
             self.metrics,
             functools.partial(transfer_request, runtime, membership, self.peers),
         )

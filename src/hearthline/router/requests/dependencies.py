@@ -13,6 +13,7 @@ from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.metrics import Metrics
 from hearthline.router.placement.placer import Placer
 from hearthline.router.requests.blame import Blame
+from hearthline.router.requests.flush_schedule import FlushSchedule
 from hearthline.runtime import Runtime
 
 
@@ -28,6 +29,7 @@ class Dependencies:
     commit_lag: CommitLag
     hedge_budget: HedgeBudget
     blame: Blame
+    flush_schedule: FlushSchedule
     metrics: Metrics
     transfer_request: Callable[[str, int], Awaitable[bool | None]]
     """Offers a request ID and revision to other routers. True if one has taken it."""

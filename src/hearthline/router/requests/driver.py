@@ -244,6 +244,9 @@ class OwnedRequest:
         self._attempt = Attempt(node, offer.handle, self, get_time, now, predicted_at)
         self._attempt.stall_detector.affects_reputation = not info.is_flex
         self._attempt.gpu_index = offer.gpu.index
+        interval_ms, offset_ms = self._dependencies.flush_schedule.assign_stream(
+            node.health.rtt_s, now
+        )
         node.send_grant(
             Grant(
                 offer.handle,
@@ -255,6 +258,8 @@ class OwnedRequest:
                 prompt_tokens=self._work.prompt.token_count,
                 prefixes=tuple(self._work.prompt.prefixes) if info.is_flex else (),
                 is_suspect=bool(self.state.retries and self.state.retries.crash_count),
+                flush_interval_ms=interval_ms,
+                flush_offset_ms=offset_ms,
             )
         )
         if effect.has_deadline:
