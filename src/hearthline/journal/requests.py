@@ -43,6 +43,7 @@ from hearthline.journal.state import JournalState
 from hearthline.journal.store import (
     ABSENT,
     BATCH_DELAY_S,
+    MAX_BATCH_DELAY_FACTOR,
     PRESENT,
     Entry,
     QueueTimeoutError,
@@ -53,6 +54,8 @@ from hearthline.journal.store import (
     select_prefix,
 )
 
+_SHORT_REQUEST_S = 0.25
+"""The outcome of a longer request may wait proportionally longer for its batch."""
 _CORRUPT_RECORD = Record(owner="", attempt=1, node_id=None)
 """Stands for a record that cannot be decoded. It has no owner, so a sweep claims it."""
 
@@ -149,11 +152,12 @@ class RequestJournal(OutcomeStore):
         outcome, puts = encode_outcome(
             outcome, usage, deferred_usage, idempotency_hash, self.state, is_delivered=is_delivered
         )
+        delay_factor = (outcome.finished_at - outcome.info.created_at) / _SHORT_REQUEST_S
         write = Transaction(
             [_require_session(current.record), (keys.RECORD + name, current.revision)],
             puts,
             deletes,
-            max_delay_s=BATCH_DELAY_S,
+            max_delay_s=BATCH_DELAY_S * min(max(1.0, delay_factor), MAX_BATCH_DELAY_FACTOR),
             is_quota_exempt=True,
             tenant=outcome.info.tenant,
         )

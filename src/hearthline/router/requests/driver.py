@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from hearthline.journal.records import FirstTokenTiming, Mode, Outcome, UsageRecord, Work
 from hearthline.journal.requests import Finalized, OwnershipLostError, VersionedRecord
-from hearthline.journal.store import BATCH_DELAY_S
+from hearthline.journal.store import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Adopt, Confirm, Grant, Priority
 from hearthline.router import failures
@@ -313,7 +313,8 @@ class OwnedRequest:
     def _create_record(self, effect: events.CreateRecord, now: float) -> None:
         delay_s = 0.0
         if self._attempt:
-            delay_s = min(BATCH_DELAY_S, (self._attempt.predicted_at - now) / 4)
+            max_delay_s = MAX_BATCH_DELAY_FACTOR * BATCH_DELAY_S
+            delay_s = min(max_delay_s, (self._attempt.predicted_at - now) / 4)
         elif (timeout_s := self.state.timeout_at - now) < math.inf:
             loop = asyncio.get_running_loop()
             self._grant_timer = loop.call_later(timeout_s, self._report_overdue_grant)
