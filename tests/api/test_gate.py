@@ -272,3 +272,19 @@ async def test_idle_connections_keep_no_outcome_in_memory(send_bytes, http, serv
         assert tracemalloc.get_traced_memory()[0] < 4_000_000
     finally:
         tracemalloc.stop()
+
+
+async def test_any_target_gets_one_response_and_no_server_error(send_bytes, http, caplog):
+    await http.post(CHAT, json=REQUEST)
+    rng, statuses = random.Random(1), set()
+    prefixes = f"{CHAT}/{REQUEST_ID}", "/v1/models", "http://test/v1/models", "http://test", "/"
+    suffixes = "/", "/cancel", "?", "&", "wait=", "0", "%ff", "%0d%0a", "%", "#", ":99999", ".."
+    for _ in range(200):
+        target = rng.choice(prefixes) + "".join(rng.choices(suffixes, k=rng.randrange(4)))
+        line = f"{rng.choice(['GET', 'PUT', 'OPTIONS'])} {target}"
+        reader, writer = await send_bytes(encode_head("Connection: close", line=line))
+        response = await reader.read()
+        writer.close()
+        assert response.count(b"\r\n\r\n") == 1
+        statuses.add(int(response.split()[1]))
+    assert (statuses, caplog.text) == ({200, 400, 404, 405}, "")

@@ -55,12 +55,33 @@ async def test_only_a_stream_ahead_of_its_reader_gets_larger_frames(
     assert frames[-1].token_count == 10 * tokens_per_s
 
 
+@pytest.mark.parametrize("interval_ms", [250, 500])
+@pytest.mark.parametrize("tokens_per_s", [10, 25, 100])
+@with_home()
+async def test_stream_follows_the_routers_period_without_delaying_a_reader(
+    home, tokens_per_s, interval_ms
+):
+    handle, get_time = home.router.reserve().handle, home.runtime.get_time
+    home.router.grant(handle, flush_interval_ms=interval_ms, flush_offset_ms=133)
+    started_at, frame_times_ms = get_time(), []
+    for time_ms in range(0, 8000, 10):
+        await sleep(started_at + time_ms / 1000 - get_time())
+        if time_ms % (1000 // tokens_per_s) == 0:
+            home.engine.calls[0].emit_text()
+        frames = home.router.get_messages(handle, Events)
+        frame_times_ms += [time_ms] * (len(frames) - len(frame_times_ms))
+        assert frames[-1].token_count >= min(tokens_per_s, 20) * (time_ms - 60) / 1000
+    phases_ms = {time_ms % interval_ms for time_ms in frame_times_ms if time_ms > 6000}
+    assert (phases_ms == {140}) == (tokens_per_s > 20)
+
+
 @with_home(coalesce_ms=0)
 async def test_coalescing_can_be_turned_off(home):
-    handle = home.router.start_attempt()
-    for text in "abc":
+    handle = home.router.reserve().handle
+    home.router.grant(handle, flush_interval_ms=250)
+    for text in 10 * "abc":
         home.engine.calls[0].emit_text(text)
-    assert len(home.router.get_messages(handle, Events)) == 3
+    assert len(home.router.get_messages(handle, Events)) == 30
 
 
 @with_home()

@@ -147,9 +147,11 @@ class ScriptedRouter:
         self.deliver(Reserve(handle=handle, prompt_tokens=prompt_tokens, **keys))
         return self.get_messages(handle)[0]
 
-    def grant(self, handle: int, request_id: str = "", is_streaming: bool = True) -> None:
+    def grant(
+        self, handle: int, request_id: str = "", is_streaming: bool = True, **fields: Any
+    ) -> None:
         request_id = request_id or f"{self.peer.name}-{handle}"
-        self.deliver(Grant(handle, request_id, 1, b"{}", is_streaming))
+        self.deliver(Grant(handle, request_id, 1, b"{}", is_streaming, **fields))
 
     def start_attempt(self, request_id: str = "", is_streaming: bool = True, **fields: Any) -> int:
         pull = self.reserve(**fields)
