@@ -71,7 +71,7 @@ class TenantCounts(Collector):
 class Metrics:
     def __init__(self) -> None:
         self.registry = registry = CollectorRegistry()
-        self.accepted = Counter(
+        self.accepted = PlainCounter(
             "hearthline_accepted", "Requests committed to the journal.", registry=registry
         )
         self.forwarded = Counter(
@@ -83,8 +83,8 @@ class Metrics:
         self.refusals = PlainCounter(
             "hearthline_refusals", "Requests refused, by error code.", "code", registry=registry
         )
-        self.outcomes = Counter(
-            "hearthline_outcomes", "Final outcomes, by status.", ["status"], registry=registry
+        self.outcomes = PlainCounter(
+            "hearthline_outcomes", "Final outcomes, by status.", "status", registry=registry
         )
         self.moves = Counter(
             "hearthline_moves", "Attempts abandoned, by cause.", ["cause"], registry=registry
@@ -118,10 +118,8 @@ class Metrics:
         )
         self.tenants = TenantCounts()
         registry.register(self.tenants)
-        self.completions = self.outcomes.labels("completed")
         # Prometheus sees no increase in a series that first appears with the value 1.
-        for status in ("no_capacity", "attempts_exhausted"):
-            self.outcomes.labels(status)
+        self.outcomes.counts.update(completed=0, no_capacity=0, attempts_exhausted=0)
         self.unauthorized.counts.update(api=0, admin=0)
 
     def record_refusal(self, failure: Failure, tenant: str = "") -> None:

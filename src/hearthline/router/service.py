@@ -75,6 +75,10 @@ class RouterService:
     def has_format_1(self) -> bool:
         return self._membership.journal_state.format_version == 1
 
+    @property
+    def is_forwarding(self) -> bool:
+        return self.forwarder.is_active
+
     def authenticate(self, api_key: str) -> str:
         try:
             return self._tenants.authenticate(api_key)

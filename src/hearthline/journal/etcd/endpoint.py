@@ -1,4 +1,4 @@
-"""Persistent HTTP/1.1 connections to one etcd member.
+"""Persistent HTTP/1.1 connections to one etcd member, or to its supervisor.
 
 This replaces aiohttp's client on the path of every request; journal/store.md has the costs.
 """
@@ -95,19 +95,22 @@ class _Connection(asyncio.Protocol):
 class Endpoint:
     """One member's client URL. Every failure is a `StoreUnavailableError`."""
 
-    def __init__(self, url: str, ssl_context: ssl.SSLContext | None) -> None:
+    def __init__(
+        self, url: str, ssl_context: ssl.SSLContext | None, path_prefix: str = "/v3/"
+    ) -> None:
         self.url = url
         self._parts = urlsplit(url)
         self._ssl_context = ssl_context
         self._header_format = (
-            f"POST /v3/%b HTTP/1.1\r\nHost: {self._parts.netloc}\r\nContent-Length: %d\r\n\r\n%b"
+            f"POST {path_prefix}%b HTTP/1.1\r\nHost: {self._parts.netloc}\r\n"
+            "Content-Length: %d\r\n\r\n%b"
         ).encode()
         self._idle_connections: list[_Connection] = []
         self._dial: asyncio.Task[str | None] | None = None
         """One handshake at a time, so that a slow member is not made slower."""
 
     def send(self, method: bytes, body: bytes) -> asyncio.Future[bytearray]:
-        """POST `body` to `/v3/<method>`. The member may act on it even after a cancellation."""
+        """POST `body` to `path_prefix` + `method`. It may take effect even after a cancellation."""
         request = self._header_format % (method, len(body), body)
         if connection := self._take_idle_connection():
             return connection.send_request(request)

@@ -8,10 +8,10 @@ import ssl
 from collections.abc import Sequence
 from pathlib import Path
 
-import aiohttp
 import msgspec
 from msgspec.structs import replace
 
+from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.store import Store, StoreUnavailableError, Transaction
 from hearthline.journal.witness.histories import Histories, get_generation, merge_histories
 from hearthline.journal.witness.messages import (
@@ -26,7 +26,7 @@ from hearthline.journal.witness.state_file import CorruptStateError, StateFile
 from hearthline.runtime import Runtime
 
 _logger = logging.getLogger(__name__)
-_EXCHANGE_TIMEOUT = aiohttp.ClientTimeout(total=2.0)
+_EXCHANGE_TIMEOUT_S = 2.0
 _DISCOVERY_INTERVAL_S = 1.0
 _MAX_CLUSTER_COUNT = 16
 
@@ -61,6 +61,8 @@ class Witness:
         self._replaced_cluster_ids = self._list_replaced_cluster_ids()
         self._machine = socket.gethostname()
         self._runtime = Runtime()
+        self._ssl_context: ssl.SSLContext | None = None
+        self._endpoints: dict[str, Endpoint] = {}
 
     @property
     def replica_count(self) -> int:
@@ -103,22 +105,18 @@ class Witness:
         self, store: Store, etcd_urls: Sequence[str], ssl_context: ssl.SSLContext | None
     ) -> None:
         """Exchange histories with the supervisors until cancelled."""
-        connector = aiohttp.TCPConnector(ssl=ssl_context or True)
-        async with aiohttp.ClientSession(
-            connector=connector,
-            timeout=_EXCHANGE_TIMEOUT,
-            headers={"Content-Type": "application/json"},
-            raise_for_status=True,
-        ) as session:
-            self._runtime.spawn_task(self._discover_supervisors(session, store, etcd_urls))
-            if self._file:
-                self._runtime.spawn_task(self._save_changes(self._file))
-            try:
-                await self._poll_supervisors(session)
-            finally:
-                await self._runtime.cancel_tasks()
+        self._ssl_context = ssl_context
+        self._runtime.spawn_task(self._discover_supervisors(store, etcd_urls))
+        if self._file:
+            self._runtime.spawn_task(self._save_changes(self._file))
+        try:
+            await self._poll_supervisors()
+        finally:
+            await self._runtime.cancel_tasks()
+            for endpoint in self._endpoints.values():
+                endpoint.close()
 
-    async def _poll_supervisors(self, session: aiohttp.ClientSession) -> None:
+    async def _poll_supervisors(self) -> None:
         """Each supervisor relays all histories, so those that answer are asked in turn."""
         exchanges: dict[str, asyncio.Task[None]] = {}
         """The latest for each URL, oldest first."""
@@ -130,12 +128,10 @@ class Witness:
             for url in (*answering[:1], *(url for url in urls if url not in self.statuses)):
                 if url not in exchanges or exchanges[url].done():
                     exchanges.pop(url, None)
-                    exchanges[url] = self._runtime.spawn_task(self._exchange(session, url))
+                    exchanges[url] = self._runtime.spawn_task(self._exchange(url))
             await asyncio.sleep(TICK_INTERVAL_S)
 
-    async def _discover_supervisors(
-        self, session: aiohttp.ClientSession, store: Store, etcd_urls: Sequence[str]
-    ) -> None:
+    async def _discover_supervisors(self, store: Store, etcd_urls: Sequence[str]) -> None:
         while True:
             if not self.statuses:
                 try:
@@ -145,16 +141,18 @@ class Witness:
                         self._state.supervisor_urls = tuple(urls)
                 except StoreUnavailableError:
                     # A supervisor that waits for a router answers at the address of its etcd too.
-                    await asyncio.gather(*(self._exchange(session, url) for url in etcd_urls))
+                    await asyncio.gather(*(self._exchange(url) for url in etcd_urls))
             await asyncio.sleep(_DISCOVERY_INTERVAL_S)
 
-    async def _exchange(self, session: aiohttp.ClientSession, url: str) -> None:
+    async def _exchange(self, url: str) -> None:
         state = self._state
         request = WitnessRequest(self._machine, self.is_durable, state.histories, state.regression)
         try:
-            async with session.post(url + WITNESS_PATH, data=msgspec.json.encode(request)) as reply:
-                response = msgspec.json.decode(await reply.read(), type=WitnessResponse)
-        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
+            if not (endpoint := self._endpoints.get(url)):
+                endpoint = self._endpoints[url] = Endpoint(url, self._ssl_context, WITNESS_PATH)
+            body = await endpoint.call(b"", msgspec.json.encode(request), _EXCHANGE_TIMEOUT_S)
+            response = msgspec.json.decode(body, type=WitnessResponse)
+        except (StoreUnavailableError, ValueError):
             self.statuses.pop(url, None)
             return
         status = self.statuses[url] = response.status

@@ -194,6 +194,11 @@ class Endpoints(abc.ABC):
             failure := check_context(prompt.token_count, model.context_tokens)
         ):
             raise RequestError(failure)
+        digest = b""
+        if headers.idempotency_key or self._service.is_forwarding:
+            messages = parsed.sent_messages or parsed.chat_fields["messages"]
+            cache_key = fields.get("prompt_cache_key")
+            digest = hash_conversation(tenant, parsed.options.model, cache_key, messages)
         submission = Submission(
             tenant=tenant,
             model=parsed.options.model,
@@ -207,15 +212,7 @@ class Endpoints(abc.ABC):
             idempotency_key=headers.idempotency_key,
             body_hash=self._hash_request(fields) if headers.idempotency_key else b"",
             key_hash=hash_secret(_get_api_key(request)),
-            route=Route(
-                hash_conversation(
-                    tenant,
-                    parsed.options.model,
-                    fields.get("prompt_cache_key"),
-                    parsed.sent_messages or parsed.chat_fields["messages"],
-                ),
-                parsed.metro,
-            ),
+            route=Route(digest, parsed.metro),
             history=parsed.history,
             is_drain_exempt=request.connection.is_reused,
             is_flex=parsed.options.service_tier == "flex",

@@ -41,6 +41,8 @@ _ADOPTION_LINK_TIMEOUT_S = 2.0
 """A router that has just started or woken may claim a request before its home redials."""
 _AVOIDANCE_INTERVAL_S = 10.0
 """A search that avoids nodes starts again after this time, since the others may stay full."""
+_STREAMING_TICK_INTERVAL_S = 1.0
+"""Each timeout of a running attempt that has relayed an event is at least ten times as long."""
 
 _T = TypeVar("_T")
 _logger = logging.getLogger(__name__)
@@ -68,6 +70,8 @@ class OwnedRequest:
         """The submitter has the acknowledgement of a foreground request, and is not reading yet."""
         self.is_forwarded = False
         """Then the acknowledgement may be lost on its way to the router that has the client."""
+        self.tick_at = 0.0
+        """Until then, `handle_tick` has nothing urgent to do."""
         self._dependencies = dependencies
         self._table = table
         self._work = work
@@ -96,7 +100,7 @@ class OwnedRequest:
 
     def handle_event(self, event: events.RequestEvent) -> None:
         """An event that an effect causes waits for the remaining effects."""
-        pending = self._pending_events
+        pending, self.tick_at = self._pending_events, 0.0
         pending.append(event)
         if len(pending) > 1:
             return
@@ -167,6 +171,8 @@ class OwnedRequest:
             elif status is ProgressStatus.SUSPECT and self._take_hedge():
                 attempt.end(events.AttemptLost("slow", "the first token was long overdue"))
         self.handle_event(tick)
+        if self.state.phase is Phase.RUNNING and self._attempt and self._attempt.was_relayed:
+            self.tick_at = now + _STREAMING_TICK_INTERVAL_S
 
     def handle_first_event(self, now: float) -> None:
         info, demand = self.info, self._ticket.demand
@@ -425,7 +431,7 @@ class OwnedRequest:
             self._acknowledged_at = now
             self._has_known_client = not self.is_forwarded
             self.is_submitter_expected = self.info.mode is not Mode.BACKGROUND
-            self._dependencies.metrics.accepted.inc()
+            self._dependencies.metrics.accepted.counts[""] += 1
             self._dependencies.hedge_budget.record_acceptance()
 
     def _announce_move(self, effect: events.AnnounceMove, now: float) -> None:
@@ -454,9 +460,9 @@ class OwnedRequest:
         info, result = self.info, "failed" if outcome.failure else "completed"
         dependencies.metrics.tenants.record_request(info.tenant, info.model, result, self._usage)
         if outcome.failure:
-            dependencies.metrics.outcomes.labels(outcome.failure.code).inc()
+            dependencies.metrics.outcomes.counts[outcome.failure.code] += 1
             return
-        dependencies.metrics.completions.inc()
+        dependencies.metrics.outcomes.counts[result] += 1
         if node := dependencies.fleet.nodes.get(outcome.node_id or ""):
             node.link.defer(Confirm(self.info.request_id, outcome.attempt))
 

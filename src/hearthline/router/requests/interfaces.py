@@ -104,6 +104,10 @@ class RequestService(Protocol):
     def has_format_1(self) -> bool:
         """Whether routers of release 0.6.0 may share the journal."""
 
+    @property
+    def is_forwarding(self) -> bool:
+        """Whether a submission needs its `Route.digest` even without an idempotency key."""
+
     def authenticate(self, api_key: str) -> str:
         """Return the tenant of `api_key`."""
 

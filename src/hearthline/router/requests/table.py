@@ -132,7 +132,8 @@ class RequestTable:
         is_isolated = not self._dependencies.membership.is_session_certain
         without_reader = events.Tick(journal_time_s, may_have_reader=is_isolated)
         for request in list(self.by_id.values()):
-            request.handle_tick(now, with_reader if request.readers.waiters else without_reader)
+            if now >= request.tick_at:
+                request.handle_tick(now, with_reader if request.readers.waiters else without_reader)
 
     def _select_history(self, submission: Submission) -> bytes:
         """Most first turns are never continued, so their histories must not fill the journal."""
