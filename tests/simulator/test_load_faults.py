@@ -1,11 +1,12 @@
 """Faults under load: endless quarantine, herding, slow and hung homes, and orphaned calls."""
 
 import asyncio
+from collections import defaultdict
 
 import msgspec
 import pytest
 
-from hearthline.protocol.messages import Pull
+from hearthline.protocol.messages import IDLE_PING_INTERVAL_S, Pull
 from hearthline.testbed.history import FaultRecord
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
 from hearthline.testbed.scenario import Event, GpuClass, Links, Metro
@@ -33,21 +34,27 @@ def test_gray_home_gets_no_work_and_serves_again_after_it_heals(seed):
         events=(Event(4, "degrade_link", for_s=18),),
     )
     gray_id = cluster.plan.faults[0].target_id
-    pull_times = []
+    pull_times, reply_times = defaultdict(list), defaultdict(list)
 
     def observe_message(link, message):
-        if link.peer.name == gray_id and isinstance(message, Pull):
-            pull_times.append(cluster.runtime.get_wall_time())
+        is_pull = isinstance(message, Pull)
+        if link.peer.name == gray_id and (is_pull or getattr(message, "ping_id", 0)):
+            reply_times[link].append(cluster.runtime.get_wall_time())
+            if is_pull:
+                pull_times[link].append(cluster.runtime.get_wall_time())
 
     cluster.fabric.observers.append(observe_message)
     run = run_requests(cluster, create_steady_requests(30))
     assert_all_completed(run)
     start_times = [each.started_at for each in run.history.engine_runs if each.node_id == gray_id]
-    for wall_times in (pull_times, start_times):
-        times_s = [wall_time - run.history.started_at for wall_time in wall_times]
-        assert min(times_s) < 4
-        assert not any(4 + 2 < time_s < 22 for time_s in times_s)
-        assert max(times_s) > 22
+    gray_at, healed_at = run.history.started_at + 4, run.history.started_at + 22
+    assert min(start_times) < gray_at < healed_at < max(start_times)
+    assert not any(gray_at + 2 < time < healed_at for time in start_times)
+    for link, times in pull_times.items():
+        # A router learns of the fault from its first probe, at the latest from an idle link's ping.
+        probed_at = min(time for time in reply_times[link] if time > gray_at + 0.3)
+        assert probed_at < gray_at + IDLE_PING_INTERVAL_S + 1
+        assert not any(probed_at + 1 < time < healed_at for time in times)
 
 
 @pytest.mark.parametrize("events", [(), (Event(0, "kill", role="router", share=1, for_s=0.1),)])
