@@ -10,7 +10,7 @@ _CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
 _MAX_HEADER_COUNT = 100
 _find_used_headers = re.compile(
     rb"\r\n(?i:(authorization|content-length|content-encoding|transfer-encoding|expect|origin"
-    rb"|idempotency-key|hearthline-deadline-ms|x-stainless-retry-count"
+    rb"|connection|idempotency-key|hearthline-deadline-ms|x-stainless-retry-count"
     rb"|access-control-request-headers)):[ \t]*+([^\r]*+)"
 ).findall
 """For a head that httptools has accepted. Its callback for every header costs twice as much."""
@@ -37,12 +37,14 @@ class RequestHead:
         parser = validate_head(data)
         self.method, self.target, _ = data.split(None, 2)
         self.version = parser.get_http_version()
-        self.is_keep_alive = parser.should_keep_alive()
         headers: dict[bytes, bytes] = {}
         for name, value in _find_used_headers(data):
             headers[name.lower()] = value
         self.headers = headers
         """By lower-case name."""
+        # The parser has forgotten the `Connection` header of a request without a body.
+        should_close = b"close" in headers.get(b"connection", b"").lower()
+        self.is_keep_alive = parser.should_keep_alive() and not should_close
         is_chunked = b"transfer-encoding" in headers
         self.body_bytes = None if is_chunked else int(headers.get(b"content-length", 0))
         """None for a chunked body."""
