@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -103,6 +104,26 @@ async def test_concurrent_deletes_erase_their_own_text_from_a_pack(journal, stor
     assert len(await list_stored_texts(store)) == 10
     outcomes = [await journal.read_request(build_id(index), "acme") for index in range(100)]
     assert [outcome.is_deleted for outcome in outcomes] == [True] * 90 + [False] * 10
+
+
+async def test_rewrite_of_an_unpacked_outcome_does_not_wait_for_another(journal, store):
+    for index in range(2):
+        await finish_request(journal, build_work(build_id(index)))
+    first, second = [await journal.read_request(build_id(index), "acme") for index in range(2)]
+    is_stalled = asyncio.Event()
+
+    async def stall_first_write(transaction):
+        if transaction.puts and not is_stalled.is_set():
+            is_stalled.set()
+            await asyncio.Event().wait()
+        return await store.transact(transaction)
+
+    stalling_journal = create_journal(SimpleNamespace(transact=stall_first_write))
+    stalled_erasure = asyncio.create_task(stalling_journal.erase_outcome(first))
+    await is_stalled.wait()
+    await asyncio.wait_for(stalling_journal.erase_outcome(second), 20)
+    assert (await journal.read_request(build_id(1), "acme")).is_deleted
+    assert stalled_erasure.cancel()
 
 
 async def test_delete_does_not_restore_an_expired_pack(journal, store):

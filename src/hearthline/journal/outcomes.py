@@ -150,20 +150,31 @@ class OutcomeStore:
 
     async def _rewrite_outcome(self, info: RequestInfo, modify: _Modify) -> bool:
         """Commit the result of the idempotent `modify`. Return False if it is absent or erased."""
-        pending_key = keys.PENDING_USAGE + info.request_id.encode()
+        name = info.request_id.encode()
+        pending_key = keys.PENDING_USAGE + name
+        own_keys = [keys.TEXT + name, keys.OUTCOME + name, pending_key]
+        read = Transaction(reads=own_keys, is_bulk=True, tenant=info.tenant)
+        if (is_stored := await self._rewrite_holder(read, info, modify)) is not None:
+            return is_stored
         read = _select_outcome(info.request_id, info.tenant, [pending_key])
         async with self._pack_locks.setdefault(packs.get_pack_key(info.request_id), asyncio.Lock()):
-            for _ in range(_MAX_CONFLICT_COUNT):
-                result = await self._store.transact(read)
-                if not (stored := packs.find_outcome(result.entries, info.request_id)):
-                    return False
-                entry = result.find_entry(pending_key)
-                before = decode_entry(stored, Outcome) or build_corrupt_outcome(info)
-                after, puts = modify(before, decode_entry(entry, PendingUsage) if entry else None)
-                if after == before:
-                    return not before.is_deleted
-                if (await self._store.transact(_plan_rewrite(result, after, puts))).is_applied:
-                    return True
+            return bool(await self._rewrite_holder(read, info, modify))
+
+    async def _rewrite_holder(
+        self, read: Transaction, info: RequestInfo, modify: _Modify
+    ) -> bool | None:
+        """Act as `_rewrite_outcome`, but return None if `read` does not find the outcome."""
+        for _ in range(_MAX_CONFLICT_COUNT):
+            result = await self._store.transact(read)
+            if not (stored := packs.find_outcome(result.entries, info.request_id)):
+                return None
+            entry = result.find_entry(keys.PENDING_USAGE + info.request_id.encode())
+            before = decode_entry(stored, Outcome) or build_corrupt_outcome(info)
+            after, puts = modify(before, decode_entry(entry, PendingUsage) if entry else None)
+            if after == before:
+                return not before.is_deleted
+            if (await self._store.transact(_plan_rewrite(result, after, puts))).is_applied:
+                return True
         raise StoreUnavailableError(f"{_MAX_CONFLICT_COUNT} other rewrites of a pack came first")
 
 
