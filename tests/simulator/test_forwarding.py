@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from hearthline.journal.routing import ForwardingTable, Routing
 from hearthline.protocol.framing import encode_frame
+from hearthline.protocol.peer_messages import Invoke, Method
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.router.failures import ROUTER_BUSY
 from hearthline.testbed.history import Call, RequestRecord
@@ -230,12 +231,13 @@ def test_overloaded_fleet_of_many_metros_refuses_after_one_hop():
     assert max(call.ended_at - call.started_at for call in refusals) < 0.14
 
 
-def test_idle_entry_keeps_its_links():
-    metros = (Metro("entry", nodes=0), Metro("east", nodes=1))
+def test_idle_entries_keep_their_links_and_do_not_poll_each_other():
+    metros = (Metro("entry", nodes=0), Metro("other", nodes=0), Metro("east", nodes=1))
     cluster, counts = create_cluster(metros=metros, forwarding=True), Counter()
 
     def count_message(link, message):
-        counts[type(message).__name__] += 1
+        if isinstance(message, Invoke) and message.method is Method.FORWARDING:
+            counts[link] += 1
 
     async def observe_links():
         cluster.fabric.observers.append(count_message)
@@ -243,8 +245,8 @@ def test_idle_entry_keeps_its_links():
         cluster.fabric.observers.remove(count_message)
 
     run_requests(cluster, [], observe_links)
-    assert counts["Welcome"] == 0
-    assert counts["Reply"] > 20
+    assert len(counts) == 2
+    assert min(counts.values()) > 20
 
 
 def test_long_prompt_fits_the_initial_congestion_window():

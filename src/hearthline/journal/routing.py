@@ -110,16 +110,18 @@ class ForwardingTable(Stored, frozen=True):
         self, tenant: str, route: Route, settled_ids: Mapping[str, str]
     ) -> list[str]:
         """Return the metros, besides the current owner, that may hold the request's key."""
+        current_id = self.current_id
         owners = {
             owner
             for routing_id, routing in self.routings.items()
-            if settled_ids.get(owner := routing.rank_metros(tenant, route)[0], "") <= routing_id
+            if routing_id != current_id
+            and settled_ids.get(owner := routing.rank_metros(tenant, route)[0], "") <= routing_id
         }
-        if not self.oldest_id:
-            owners.update(metro for metro in self.list_metros() if metro not in settled_ids)
-        return sorted(
-            owners - {self.current.rank_metros(tenant, route)[0], *self.current.lost_metros}
-        )
+        for routing in () if self.oldest_id else self.routings.values():
+            owners |= routing.weights.keys() - settled_ids.keys()
+        if owners:
+            owners -= {self.current.rank_metros(tenant, route)[0], *self.current.lost_metros}
+        return sorted(owners)
 
 
 def hash_conversation(

@@ -145,20 +145,26 @@ class RemoteMetros:
 
     async def run(self) -> None:
         while True:
-            for routers in self._routers.values() if self._should_poll() else ():
+            for routers in self._routers.values() if self._is_forwarding() else ():
                 for router in routers.values():
-                    if not router.is_polled:
+                    if not router.is_polled and self._should_poll(router):
                         router.is_polled = True
                         self._runtime.spawn_task(self._poll_router(router))
             await asyncio.sleep(_POLL_INTERVAL_S / 4)
 
-    def _should_poll(self) -> bool:
+    def _is_forwarding(self) -> bool:
         routing = self._replica.routing
         is_used = self._runtime.get_time() - self.used_at < _IDLE_TIMEOUT_S
         return routing is not None and (is_used or not routing.weights.get(self._metro))
 
+    def _should_poll(self, router: RemoteRouter) -> bool:
+        """A router of an unused metro, such as another entry, is polled only after a failure."""
+        if self._replica.is_unused(router.metro) and (router.is_ready or router.status):
+            return False
+        return self._is_forwarding() and router in self._routers.get(router.metro, {}).values()
+
     async def _poll_router(self, router: RemoteRouter) -> None:
-        while self._should_poll() and router in self._routers.get(router.metro, {}).values():
+        while self._should_poll(router):
             with contextlib.suppress(PeerUnavailableError):
                 await self._update_status(router)
             await asyncio.sleep(self._runtime.add_jitter(_POLL_INTERVAL_S))

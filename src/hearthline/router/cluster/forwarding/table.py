@@ -60,6 +60,12 @@ class TableReplica:
             if routing_id > self.settled_ids.get(metro, ""):
                 self.settled_ids = self.settled_ids | {metro: routing_id}
 
+    def is_unused(self, metro: str) -> bool:
+        """Return whether `metro` has no weight, and no key of an earlier routing."""
+        if not self.table or (self.routing and self.routing.weights.get(metro)):
+            return False
+        return self.settled_ids.get(metro) == self.table.current_id
+
     async def commit_table(self) -> tuple[bytes, int]:
         """Return a condition that holds only while the journal's table is the present `table`."""
         while self.table != self._registry.current.forwarding.get(TABLE_ENTRY):
