@@ -30,11 +30,12 @@ async def test_pull_predicts_backlog_and_the_holds(home):
     assert home.router.reserve(400).first_token_ms == pytest.approx(410, abs=1)
     home.router.start_attempt(prompt_tokens=200)
     await sleep(0.05)
-    # The running prefill's stream gains 4.5 ms of pacing credit in each ms that it decodes.
-    pacing_ms = (410 + 60 - 1000 * parameters.INITIAL_PACING_CREDIT_S) / 4.5
-    assert home.router.reserve(50, **NO_DEADLINE).first_token_ms == pytest.approx(
-        160 + 410 + 60 + pacing_ms, abs=1
-    )
+    short_pull = home.router.reserve(50, **NO_DEADLINE)
+    assert short_pull.first_token_ms == pytest.approx(160 + 410 + 60, abs=1.5)
+    # A new stream gains 4.5 ms of pacing credit in each ms that it decodes.
+    pacing_ms = (1010 - 1000 * parameters.INITIAL_PACING_CREDIT_S) / 4.5
+    long_pull = home.router.reserve(1000, time_left_ms=600_000, target_ms=800)
+    assert long_pull.first_token_ms == pytest.approx(630 + 1010 + pacing_ms, abs=1.5)
 
 
 @pytest.mark.parametrize("time_left_ms", [-5, 0, 500])
@@ -186,10 +187,28 @@ async def test_unknown_gpu_is_a_protocol_error(home, gpu_index):
 @with_home()
 async def test_no_pull_can_make_an_earlier_hold_miss_its_deadline(home):
     hold = home.router.reserve(400)
-    assert isinstance(home.router.reserve(300, time_left_ms=500), Decline)
+    assert isinstance(decline := home.router.reserve(300, time_left_ms=500), Decline)
     assert isinstance(home.router.reserve(50, time_left_ms=500), Pull)
     home.router.deliver(Release(hold.handle))
-    assert isinstance(home.router.reserve(300, time_left_ms=500), Pull)
+    assert isinstance(home.router.get_messages(decline.handle)[-1], Pull)
+
+
+@pytest.mark.parametrize("hold_result", ["released", "granted", "kept"])
+@with_home()
+async def test_late_offer_is_deferred_while_only_a_hold_makes_it_late(home, hold_result):
+    hold = home.other_router.reserve(500)
+    reply = home.router.reserve(500, time_left_ms=3000, target_ms=800)
+    await sleep(0.1)
+    assert home.router.get_messages(reply.handle) == [reply]
+    assert reply.is_queued
+    if hold_result == "released":
+        home.other_router.deliver(Release(hold.handle))
+    elif hold_result == "granted":
+        home.other_router.grant(hold.handle)
+    else:
+        await sleep(0.2)
+    (pull,) = home.router.get_messages(reply.handle, Pull)
+    assert (pull.first_token_ms < 700) == (hold_result == "released")
 
 
 @with_home()

@@ -56,8 +56,8 @@ class Reservation:
     expires_at: float
     """The end of its time in the queue or, once it has pulled, of its hold."""
     pulled_at: float | None = None
-    is_behind_holds: bool = False
-    """Then it stays queued beyond `expires_at`, as a protocol 1 router expects."""
+    hold_wait_until: float = -math.inf
+    """Until then it stays queued, because a release of other holds would let it meet its target."""
 
 
 class SlotLedger:
@@ -104,7 +104,6 @@ class SlotLedger:
             return pull
         states = self.get_states(now)
         allowed_slots = states[gpu.index].allowed_slots
-        reservation.is_behind_holds = self._is_behind_holds(reservation, allowed_slots)
         is_queued = (allowed_slots > 0 or job.is_flex) and self._try_enqueue(reservation, now)
         return Decline(message.handle, is_queued, states)
 
@@ -113,16 +112,15 @@ class SlotLedger:
         if not self._queue:
             return []
         self._expire_holds(now)
-        allowed_slots = self.get_allowed_slots(now)
         replies: list[tuple[Link, Pull | Decline]] = []
         queue_lengths = [0] * len(self.gpus)
         for reservation in list(self._queue):
             (link, handle), index = reservation.route, reservation.gpu.index
-            if _can_wait(reservation, now) and (pull := self._try_pull(reservation, now)):
+            may_pull = _can_wait(reservation, now) or reservation.hold_wait_until > -math.inf
+            if may_pull and (pull := self._try_pull(reservation, now)):
                 self._queue.remove(reservation)
                 replies.append((link, pull))
                 continue
-            reservation.is_behind_holds = self._is_behind_holds(reservation, allowed_slots[index])
             if _can_wait(reservation, now) and queue_lengths[index] < MAX_QUEUE_LENGTH:
                 queue_lengths[index] += 1
             else:
@@ -134,8 +132,7 @@ class SlotLedger:
         """Return when a hold or a queued reservation expires, or infinity if none is queued."""
         if not self._queue:
             return math.inf
-        timed = [other for other in self._queue if not other.is_behind_holds]
-        return min((other.expires_at for other in (*self._holds, *timed)), default=math.inf)
+        return min(max(each.expires_at, each.hold_wait_until) for each in self._holds + self._queue)
 
     def consume_pull(self, link: Link, grant: Grant, now: float) -> Reservation:
         """Add the grant's job to its GPU, or raise `GrantRejectedError`. The pull is spent."""
@@ -191,16 +188,20 @@ class SlotLedger:
 
     def _try_pull(self, reservation: Reservation, now: float) -> Pull | None:
         gpu, job, message = reservation.gpu, reservation.job, reservation.message
+        reservation.hold_wait_until = self._compute_hold_wait_end(reservation, now)
         if not self._has_capacity(reservation, now):
             return None
         if message.max_backlog_ms is not None:
             backlog_s = gpu.scheduler.predict_backlog_s(now, includes_holds=True) + job.prefill_s
             if backlog_s > message.max_backlog_ms / 1000:
                 return None
-        first_token_s = 0.0 if job.is_flex else gpu.scheduler.admit_job(job, now)
+        first_token_s: float | None = 0.0
+        if not job.is_flex:
+            requires_target = math.isfinite(reservation.hold_wait_until)
+            first_token_s = gpu.scheduler.admit_job(job, now, requires_target=requires_target)
         if first_token_s is None:
             return None
-        reservation.pulled_at = now
+        reservation.pulled_at, reservation.hold_wait_until = now, -math.inf
         reservation.expires_at = now + min(max(message.hold_ms / 1000, MIN_HOLD_S), MAX_HOLD_S)
         self._reservations[reservation.route] = reservation
         self._holds.append(reservation)
@@ -276,13 +277,20 @@ class SlotLedger:
         self._reservations[reservation.route] = reservation
         return True
 
-    def _is_behind_holds(self, reservation: Reservation, allowed_slots: int) -> bool:
-        gpu = reservation.gpu
-        return (
-            reservation.route[0].version < 2
-            and gpu.count_slots()[0] < allowed_slots
-            and any(hold.gpu is gpu for hold in self._holds)
-        )
+    def _compute_hold_wait_end(self, reservation: Reservation, now: float) -> float:
+        """Return the value of `hold_wait_until`, which is -infinity if no release would help."""
+        gpu, job, message = reservation.gpu, reservation.job, reservation.message
+        if job.is_flex or not any(hold.gpu is gpu for hold in self._holds):
+            return -math.inf
+        if gpu.count_slots()[0] + message.kept_slots >= self.get_allowed_slots(now)[gpu.index]:
+            return -math.inf
+        if reservation.route[0].version < 2:
+            return math.inf  # Such a router sends no target.
+        backlog_s = gpu.scheduler.predict_backlog_s(now, includes_holds=False) + job.prefill_s
+        if message.max_backlog_ms is not None and backlog_s > message.max_backlog_ms / 1000:
+            return -math.inf
+        wait_until = min(job.target_at, job.deadline_at) - backlog_s
+        return wait_until if now < wait_until else -math.inf
 
     def _expire_holds(self, now: float) -> None:
         for hold in self._holds[:]:
@@ -343,7 +351,7 @@ def _check_deadline(
 
 def _can_wait(reservation: Reservation, now: float) -> bool:
     latest_start_at = reservation.job.deadline_at - reservation.job.prefill_s
-    return now < latest_start_at and (reservation.is_behind_holds or now < reservation.expires_at)
+    return now < latest_start_at and now < max(reservation.expires_at, reservation.hold_wait_until)
 
 
 def _clamp_count(count: int) -> int:

@@ -61,12 +61,12 @@ class PrefillScheduler:
                 backlog_s += self._predict_remaining_s(job, now)
         return backlog_s
 
-    def admit_job(self, job: Job, now: float) -> float | None:
+    def admit_job(self, job: Job, now: float, *, requires_target: bool = False) -> float | None:
         """Queue `job` at its first feasible due time, and return the time to its first token."""
         self._detect_cache_miss(now)
         job.due_at = min(job.target_at, job.deadline_at)
         wait_s = self._try_insert(job, parameters.SAFETY_FACTOR, now)
-        if wait_s is not None or job.due_at == job.deadline_at:
+        if wait_s is not None or requires_target or job.due_at == job.deadline_at:
             return wait_s
         job.due_at = job.deadline_at
         if any(map(Job.is_long, self.queue)):
@@ -202,7 +202,7 @@ class PrefillScheduler:
         jobs, running = self._order_jobs(jobs, now), self.running
         wait_s = self._cancel_s if running and jobs[0] is not running else 0.0
         credit_s, credit_rate = self._measure_credit(now)
-        stall_fraction, waits_s = self._get_stall_fraction(), {}
+        stall_fraction, waits_s, has_new_stream = self._get_stall_fraction(), {}, False
         for job in jobs:
             if job is running and job is jobs[0]:
                 prefill_s = self._predict_remaining_s(job, now)
@@ -211,12 +211,14 @@ class PrefillScheduler:
                 prefill_s = job.prefill_s
                 if job is running:
                     prefill_s = self.predict_prefill_s(job, self._estimate_kept_tokens(job, now))
+                # A short prefill leaves a new stream in debt, which later prefills then repay.
+                if has_new_stream and job.is_long():
+                    credit_s = min(credit_s, parameters.INITIAL_PACING_CREDIT_S)
                 credit_s -= prefill_s * stall_fraction
                 if credit_s < 0:
                     wait_s, credit_s = wait_s - credit_s / credit_rate, 0.0
             waits_s[job] = wait_s = wait_s + prefill_s
-            if not job.is_flex:
-                credit_s = min(credit_s, parameters.INITIAL_PACING_CREDIT_S)
+            has_new_stream |= not job.is_flex
         return waits_s
 
     def _measure_credit(self, now: float) -> tuple[float, float]:

@@ -5,9 +5,10 @@ can vary each in the simulator. Resource limits and protocol timeouts stand besi
 enforces them.
 """
 
-# The service level objective. It is an input, and is not tuned.
+# The service level objectives. They are inputs, and are not tuned.
 
 TARGET_FIRST_TOKEN_S = 0.8
+TARGET_BUSY_REPLY_S = 0.15
 
 # Cost of an offer, in units of one first token that misses the target.
 
@@ -15,8 +16,8 @@ PREDICTION_ERROR = 0.08
 """Scale of the logistic error of a predicted engine time, as a fraction of that time."""
 INFLOW_WEIGHT = 0.5
 """Weight of new tokens x the GPU's cache inflow / the square of the mean prefill rate."""
-MIN_INFLOW_FRACTION = 0.2
-"""A GPU's inflow is priced as at least this fraction of its prefill rate."""
+MIN_INFLOW_FRACTION = 0.3
+"""For a short prompt, a GPU's inflow counts as at least this fraction of its prefill rate."""
 OCCUPANCY_WEIGHT = 0.15
 """Weight of the square of the GPU's occupancy, including the request."""
 LATENCY_WEIGHT = 0.075
@@ -28,12 +29,12 @@ CUT_TIME_CONSTANT_S = 10.0
 PREEMPTION_WEIGHT = 0.25
 """Cost of interrupting flex work."""
 LOAD_TIME_CONSTANT_S = 60.0
-"""Time constant of a GPU's mean used slots and cache inflow."""
+"""Time constant of a GPU's mean used slots and cache inflow, and of a lowered slot limit."""
 
 # Search.
 
 SAMPLE_SIZE = 32
-"""GPUs that one round ranks."""
+"""The most GPUs that one round ranks."""
 PROBE_COUNT = 8
 """The most reservations that one round sends."""
 ROUND_FAILURE_PROBABILITY = 0.02
@@ -63,8 +64,6 @@ PROBE_TIMEOUT_S = 0.5
 
 TARGET_OCCUPANCY = 0.87
 """Fraction of the slots that admission divides among tenants by weighted max-min fairness."""
-RETRY_OCCUPANCY_FACTOR = 0.85
-"""Multiplies that fraction for a client's retry."""
 MAX_RESERVE_FRACTION = 0.15
 """A tenant with a fraction of the slots spares that fraction of the GPUs, up to this."""
 MAX_SLOT_RESERVE_FRACTION = 0.11

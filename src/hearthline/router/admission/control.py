@@ -14,7 +14,11 @@ from hearthline.protocol.messages import Priority
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.counters import MetroCounters
-from hearthline.router.admission.refusals import MAX_RETRY_AFTER_S, MIN_RETRY_AFTER_S
+from hearthline.router.admission.refusals import (
+    MAX_FAILURE_COUNT,
+    MAX_RETRY_AFTER_S,
+    MIN_RETRY_AFTER_S,
+)
 from hearthline.router.admission.saturation import CommitLag, WorkLimiter
 from hearthline.router.admission.tickets import (
     MIN_REQUEST_MEMORY_BYTES,
@@ -219,8 +223,10 @@ class AdmissionControl:
             return None
         if not self._can_start_work(tenant, compute_work(byte_count), now):
             return failures.ROUTER_BUSY
-        if holdings.search_throttle.is_throttled(demand, now):
+        failure_count = holdings.search_throttle.count_failures(demand, now)
+        if failure_count > MAX_FAILURE_COUNT:
             return failures.FLEET_BUSY
+        demand.is_tenant_overloaded |= failure_count > MAX_FAILURE_COUNT / 2
         demand.is_above_share = self._is_above_share(tenant, demand.model, pool, 1.0, now)
         if demand.is_above_share and not (demand.may_spill and _can_spill(pool, now)):
             self._full_models[tenant] = demand.model
@@ -239,7 +245,7 @@ class AdmissionControl:
         if self._holdings.refusals.is_overloaded(tenant, now):
             return False
         pool = self._fleet.get_pool(model := self._full_models.get(tenant, ""))
-        factor = parameters.RETRY_OCCUPANCY_FACTOR
+        factor = 1 - parameters.MAX_RESERVE_FRACTION
         return (
             not pool
             or (_can_spill(pool, now) and not self._has_fixed_metro(tenant))
@@ -285,5 +291,6 @@ class AdmissionControl:
 
 
 def _can_spill(pool: Pool, now: float) -> bool:
-    reserve_fraction = SPILL_RESERVE_FACTOR * parameters.MAX_SLOT_RESERVE_FRACTION
+    """The limit is below the nodes' slot reserve, near which most searches would fail."""
+    reserve_fraction = SPILL_RESERVE_FACTOR * parameters.MAX_RESERVE_FRACTION
     return pool.neighbours.get_occupancy(now) < 1 - reserve_fraction

@@ -10,7 +10,7 @@ MIN_RETRY_AFTER_S = 0.8
 MAX_RETRY_AFTER_S = 8.0
 """Both before a jitter of 50%."""
 
-_MAX_FAILURE_COUNT = 5
+MAX_FAILURE_COUNT = 5
 _RUN_GAP_S = 0.3
 """A run ends after this long without a refusal. It is less than any retry's delay."""
 
@@ -25,13 +25,14 @@ class SearchThrottle:
     def __init__(self) -> None:
         self._failure_counts = DecayingSums(1.0)
 
-    def is_throttled(self, demand: Demand, now: float) -> bool:
-        return self._failure_counts.get_value(_build_key(demand), now) > _MAX_FAILURE_COUNT
+    def count_failures(self, demand: Demand, now: float) -> float:
+        """Return about the last second's failed searches, less an allowance for successful ones."""
+        return self._failure_counts.get_value(_build_key(demand), now)
 
     def record_search(self, demand: Demand, now: float, *, is_placed: bool) -> None:
         count = self._failure_counts.get_value(key := _build_key(demand), now)
         if not is_placed:
-            self._failure_counts.add_amount(key, min(1.0, _MAX_FAILURE_COUNT + 1 - count), now)
+            self._failure_counts.add_amount(key, min(1.0, MAX_FAILURE_COUNT + 1 - count), now)
         elif count:
             self._failure_counts.add_amount(key, -min(count, parameters.FAILURES_PER_SUCCESS), now)
 

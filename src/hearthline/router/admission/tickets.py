@@ -34,6 +34,8 @@ class Holdings:
         self.flex_backlogs: dict[tuple[str, str], FlexBacklog] = {}
         """By tenant and model."""
         self.commit_turns = CommitTurns()
+        self.commit_delay_s = 0.0
+        """The moving average of the time from a new request's offer to its commit."""
         self.refusals = RefusalHistory()
         self.search_throttle = SearchThrottle()
 
@@ -47,6 +49,7 @@ class Ticket:
         "_has_slot",
         "_holdings",
         "_is_waiting",
+        "_offered_at",
         "_pool",
         "_shares",
         "_starting_work",
@@ -65,6 +68,7 @@ class Ticket:
         self._has_slot = self._is_waiting = True
         self._starting_work = 0
         self._flex_gpu_s = 0.0
+        self._offered_at: float | None = None
         if demand.priority is Priority.NEW:
             self._starting_work = compute_work(byte_count)
             holdings.starting_work.add_amount(demand.tenant, self._starting_work)
@@ -77,9 +81,16 @@ class Ticket:
         """Call `callback` when a flex request may commit its creation, which may be at once."""
         self._holdings.commit_turns.request_turn(self.demand.tenant, self, callback)
 
+    def expect_commit_before_grant(self) -> None:
+        self.demand.grant_delay_s = self._holdings.commit_delay_s
+
     def record_offer(self, offer: Reservation | None, now: float) -> None:
         """Note the result of a search. A slot in another metro is not part of this one's share."""
         self._holdings.search_throttle.record_search(self.demand, now, is_placed=bool(offer))
+        self._offered_at = now if offer else None
+        if not (offer or self.demand.is_tenant_overloaded or self.demand.is_above_share):
+            slot_limit = parameters.TARGET_OCCUPANCY * self._pool.local.slot_count
+            self._shares.record_failed_search(slot_limit, now)
         is_flex = self.demand.priority is Priority.FLEX
         if offer and offer.gpu.node.is_local != self._has_slot and not is_flex:
             self._has_slot = not self._has_slot
@@ -91,6 +102,14 @@ class Ticket:
     def record_commit(self) -> None:
         """Note that the request's creation is committed."""
         if self._starting_work:
+            if self._offered_at is not None:
+                holdings = self._holdings
+                delay_s = min(
+                    holdings.get_time() - self._offered_at, parameters.TARGET_COMMIT_LAG_S
+                )
+                holdings.commit_delay_s += parameters.LEARNING_RATE * (
+                    delay_s - holdings.commit_delay_s
+                )
             self._holdings.starting_work.add_amount(self.demand.tenant, -self._starting_work)
             self._starting_work = 0
         elif self.demand.priority is Priority.FLEX:

@@ -31,8 +31,10 @@ class CostModel:
         "_inflow_weight",
         "_metro_risk",
         "_reserve_fraction",
+        "_short_tokens",
         "cached_tokens",
         "demand",
+        "lag_s",
         "pool",
         "target_at",
     )
@@ -44,20 +46,25 @@ class CostModel:
         cached_tokens: Mapping[Gpu, int],
         reserve_fraction: float,
         metro_risk: float,
+        lag_s: float,
     ) -> None:
         """`metro_risk` is the risk of a cut that all local homes share, from 0 to 1."""
+        self.lag_s = lag_s
+        """The router's own delay of a node's reply."""
         self.pool = pool
         self.demand = demand
         self.cached_tokens = cached_tokens
         arrived_at = demand.started_at - demand.waited_s
-        self.target_at = arrived_at + TARGET_FIRST_TOKEN_S - parameters.DELIVERY_MARGIN_S
-        """When the first token should reach the router."""
+        margin_s = parameters.DELIVERY_MARGIN_S + lag_s + demand.grant_delay_s
+        self.target_at = arrived_at + TARGET_FIRST_TOKEN_S - margin_s
+        """When the first token should reach the router, if nothing delayed the grant."""
         # If every link is slow, all requests would otherwise compete for the few fastest GPUs.
         self.target_at += 2 * max(0.0, pool.reference.typical_rtt_s - GRAY_RTT_S)
         self._reserve_fraction = reserve_fraction
         self._metro_risk = metro_risk
         self._asked_gpus: set[Gpu] = set()
         self._inflow_weight = parameters.INFLOW_WEIGHT / pool.reference.mean_prefill_rate**2
+        self._short_tokens = TARGET_FIRST_TOKEN_S * pool.reference.mean_prefill_rate
         output_tokens = pool.estimate_output_tokens(demand.prompt.token_count)
         self._duration_weight = parameters.DURATION_WEIGHT * output_tokens
 
@@ -69,13 +76,18 @@ class CostModel:
         rtt_s, reputation = node.health.rtt_s, node.reputation
         slack_s = self.target_at - granted_at - rtt_s - engine_s
         occupancy = (used_slots + 1) / max(state.allowed_slots, used_slots + 1)
-        # The floor keeps a fast GPU for long prompts before any load has given it a price.
-        min_inflow = parameters.MIN_INFLOW_FRACTION * state.prefill_tokens_per_s
+        inflow = state.inflow_tokens_per_s
         cost = (
-            self._inflow_weight * new_tokens * max(state.inflow_tokens_per_s, min_inflow)
+            self._inflow_weight * new_tokens * inflow
             + parameters.OCCUPANCY_WEIGHT * occupancy * occupancy
             + parameters.LATENCY_WEIGHT * (TARGET_FIRST_TOKEN_S - slack_s)
         )
+        # The floor keeps a fast GPU for long prompts before any load has given it a price.
+        min_inflow = parameters.MIN_INFLOW_FRACTION * state.prefill_tokens_per_s
+        if inflow < min_inflow:
+            cost += (
+                self._inflow_weight * min(new_tokens, self._short_tokens) * (min_inflow - inflow)
+            )
         risk = self._metro_risk if node.is_local else 0.0
         if granted_at < reputation.expires_at:
             cost += reputation.get_penalty_s(granted_at)
@@ -116,11 +128,12 @@ class CostModel:
         Each pull holds a slot and delays other offers, so a round asks only as many as make a
         good offer likely. Each round demands more certainty.
         """
-        candidates = []
+        # A failed round suggests that the cheapest GPUs are contended, so the noise grows.
+        candidates, noise = [], round_number * parameters.RANK_NOISE
         for gpu in self._sample_gpus(round_number == 1, now, rng):
             if gpu not in excluded and (estimate := self._estimate_offer(gpu, now)):
                 cost, full_probability, failure_probability = estimate
-                rank = cost * (1 + parameters.RANK_NOISE * rng.random()) + full_probability
+                rank = cost * (1 + noise * rng.random()) + full_probability
                 if gpu in self.cached_tokens:
                     rank = 0.0
                 elif gpu in self._asked_gpus:
@@ -130,7 +143,7 @@ class CostModel:
         candidates.sort(key=_get_rank)
         costs: dict[Gpu, float] = {}
         probability, max_probability = 1.0, parameters.ROUND_FAILURE_PROBABILITY**round_number
-        hold_budget_s = parameters.PROBE_COUNT * parameters.HEALTHY_RTT_S
+        hold_budget_s = round_number**2 * parameters.PROBE_COUNT * parameters.HEALTHY_RTT_S
         for _, gpu, cost, failure_probability in candidates[: parameters.PROBE_COUNT]:
             costs[gpu] = cost
             probability *= failure_probability
@@ -152,7 +165,16 @@ class CostModel:
         for gpus in gpu_sets:
             # A tenant's first long prompt has no reserve yet, and must not block a small fleet's.
             min_rank = _compute_prompt_reserve(gpus, demand)
-            for gpu in (*self.cached_tokens, *gpus.sample_gpus(parameters.SAMPLE_SIZE, now, rng)):
+            sample_size = parameters.SAMPLE_SIZE
+            if is_first_round:
+                # Ranking is a search's main CPU cost, and most idle GPUs suit a short prompt.
+                difficulty = (
+                    gpus.occupancy**2
+                    + demand.prompt.token_count / self._short_tokens
+                    + self._metro_risk
+                )
+                sample_size = max(parameters.PROBE_COUNT, int(sample_size * min(1.0, difficulty)))
+            for gpu in (*self.cached_tokens, *gpus.sample_gpus(sample_size, now, rng)):
                 if (
                     gpu in gpus.slots_by_gpu
                     and gpu.info.context_tokens >= context_tokens
@@ -193,7 +215,10 @@ class CostModel:
         weight = math.exp((gpu.state_at - now) / parameters.REPORT_TIME_CONSTANT_S)
         used_slots: float = state.used_slots
         preempts_flex = state.flex_slots and not 0 < used_slots < open_slots - state.flex_slots
-        full_probability = weight if used_slots >= open_slots else 0.0
+        full_probability = 0.0
+        if used_slots >= open_slots:
+            # In a busy metro, a slot that has become free is soon taken again.
+            full_probability = max(weight, self.pool.reference.occupancy**2)
         if gpu.node.link.version > 1:
             used_slots = weight * used_slots + (1 - weight) * state.mean_used_slots
         engine_s = prefill_s + weight * max(
@@ -205,12 +230,15 @@ class CostModel:
             cost += parameters.PREEMPTION_WEIGHT
         # The longer its own prefill, the less of another's a request can wait for.
         utilization = state.inflow_tokens_per_s / state.prefill_tokens_per_s
-        busy_probability = min(1.0, 2 * max(utilization, parameters.MIN_INFLOW_FRACTION))
-        late_probability = busy_probability * engine_s / TARGET_FIRST_TOKEN_S
+        busy_probability = min(1.0, 2 * (utilization + parameters.MIN_INFLOW_FRACTION))
+        time_left_s = self.target_at - granted_at - health.rtt_s
+        late_probability = (
+            busy_probability * (engine_s / time_left_s) ** 2 if engine_s < time_left_s else 1.0
+        )
         return (
             cost,
             full_probability,
-            min(1.0, max((used_slots / open_slots) ** 2, late_probability)),
+            min(1.0, max((used_slots / open_slots) ** 2, full_probability, late_probability)),
         )
 
 

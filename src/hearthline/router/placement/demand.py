@@ -34,13 +34,15 @@ class Demand:
     is_above_share: bool = False
     """The tenant holds its fair share of this metro's slots, so only neighbours are asked."""
     is_tenant_overloaded: bool = False
-    """Admission is refusing this tenant, so a round without an offer ends the search."""
+    """This tenant is being refused, so a round without an offer ends the search."""
     min_context_tokens: int = 0
     """The least context that is worth trying, if an engine has already found its own too small."""
     waited_s: float = 0.0
     """The request's time in its socket before `started_at`, which the client counts too."""
     backlog_wait_s: float = 0.0
     """The part of `waited_s` that a stall of the router caused."""
+    grant_delay_s: float = 0.0
+    """The expected duration of a commit that must precede the grant."""
     excluded_node_ids: tuple[str, ...] = ()
     """Nodes that must not be offered, because they have refused the request."""
     may_spill: bool = True

@@ -107,8 +107,9 @@ class Placer:
             cached_tokens,
             min(parameters.MAX_RESERVE_FRACTION * relative_size, used_fraction),
             min(1.0, cut_count) * free_fraction**2,
+            fleet.loop_lag.standing_lag_s,
         )
-        return Search(self, costs, handle_result, fleet.loop_lag.standing_lag_s, queue_s)
+        return Search(self, costs, handle_result, queue_s)
 
     def _search_for_move(self, waiter: Waiter) -> None:
         """Accepted work prefers a late start to none, so each search accepts slower GPUs."""

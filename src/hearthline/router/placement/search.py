@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from hearthline.protocol import parameters
 from hearthline.protocol.messages import MAX_COUNT, Pull, Reserve
-from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
+from hearthline.protocol.parameters import TARGET_BUSY_REPLY_S, TARGET_FIRST_TOKEN_S
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.placement.cost import CostModel
 from hearthline.router.placement.reservations import HOLD_S, Reservation
@@ -49,26 +49,23 @@ class Search:
         environment: Environment,
         costs: CostModel,
         handle_result: ResultHandler,
-        lag_s: float,
         queue_s: float = 0.0,
     ) -> None:
-        """`lag_s` is the router's own delay of a reply. `queue_s` is the wait for a slot."""
+        """`queue_s` is the wait for a slot."""
         self._environment = environment
         self._costs = costs
-        self._demand = demand = costs.demand
+        self._demand = costs.demand
         self._handle_result: ResultHandler | None = handle_result
         self._queue_s = queue_s
         self._started_at = environment.get_time()
-        response_s = costs.pool.reference.typical_rtt_s + lag_s
+        response_s = costs.pool.reference.typical_rtt_s + costs.lag_s
         self._round_s = parameters.ROUND_RTT_COUNT * response_s + _SCHEDULING_DELAY_S
-        # Slow links or GPUs stretch a deadline, but never delay a refusal. A wait behind a stall of
-        # the router counts toward the refusal's time, and leaves at least one round.
-        search_s = min(
-            TARGET_FIRST_TOKEN_S, max(TARGET_FIRST_TOKEN_S - demand.backlog_wait_s, self._round_s)
-        )
-        self._refuse_at = min(demand.deadline_at, demand.started_at + search_s) + queue_s
-        self._round_count = self._sent_count = self._answered_count = 0
-        self._is_advance_scheduled = self._has_waited_for_queued = False
+        self._busy_at = self._demand.started_at + TARGET_BUSY_REPLY_S - _SCHEDULING_DELAY_S
+        """When a refusal is due if an overload is already known."""
+        self._refuse_at = self._compute_refusal_time() + queue_s
+        self._round_count = self._round_size = 0
+        self._is_advance_scheduled = self._has_waited_for_queued = self._is_round_extended = False
+        self._lowest_cost = math.inf
         self._contention = 0
         """This round's declines that are due to holds, which soon end, minus its other declines."""
         self._pending: dict[Gpu, Reservation] = {}
@@ -125,9 +122,19 @@ class Search:
             now = self._environment.get_time()
             self._contention += 1 if self._costs.has_ample_room(reservation.gpu, now) else -1
 
+    def _compute_refusal_time(self) -> float:
+        """Slow links or GPUs stretch a deadline, but never delay a refusal."""
+        demand, costs, round_s = self._demand, self._costs, self._round_s
+        # The router's stall before the search and its lag after it count, but leave one round.
+        search_s = max(TARGET_FIRST_TOKEN_S - demand.backlog_wait_s - 2 * costs.lag_s, round_s)
+        refuse_at = min(demand.deadline_at, demand.started_at + min(TARGET_FIRST_TOKEN_S, search_s))
+        if not demand.is_above_share:
+            return refuse_at
+        response_s = costs.pool.neighbours.typical_rtt_s + costs.lag_s + _SCHEDULING_DELAY_S
+        return min(refuse_at, max(self._busy_at, self._started_at + response_s))
+
     def _record_answer(self, reservation: Reservation, *, is_pending: bool) -> bool:
         """Return whether the search is still running."""
-        self._answered_count += not reservation.is_answered
         reservation.is_answered = True
         if not is_pending:
             self._pending.pop(reservation.gpu, None)
@@ -144,10 +151,13 @@ class Search:
             for reservation in self._pending.values():
                 if reservation.cost + delay_cost < offer.cost:
                     return True
-        if offer.cost < parameters.MIN_ROUND_SAVING:
+        # Another sample is unlikely to halve the lowest estimate so far.
+        if offer.cost - parameters.MIN_ROUND_SAVING < self._lowest_cost / 2:
             return False
         delay_cost = self._price_offer(offer, now + self._round_s) - offer.cost
         max_cost = offer.cost - delay_cost - parameters.MIN_ROUND_SAVING
+        if offer.pull and offer.pull.preempts_flex:
+            max_cost -= parameters.PREEMPTION_WEIGHT  # Flex work must not delay interactive work.
         return self._start_round(max_cost, now) or self._wait_for_queued(max_cost, now)
 
     def _wait_for_queued(self, max_cost: float, now: float) -> bool:
@@ -161,13 +171,27 @@ class Search:
         return True
 
     def _wait_for_any_offer(self, now: float) -> bool:
-        is_final = self._sent_count and self._demand.is_tenant_overloaded and self._contention <= 0
+        has_time = max(now, self._timeout_at) < self._refuse_at
+        unanswered_count = 0
+        for reservation in self._pending.values():
+            unanswered_count += not reservation.is_answered
+        is_unanswered = 2 * unanswered_count > self._round_size
+        if is_unanswered and has_time and not self._is_round_extended:
+            # Several late replies have a common cause, so another round would only add holds.
+            self._is_round_extended = True
+            extension_s = parameters.ROUND_RTT_COUNT * (now - self._started_at)
+            self._start_timer(min(now + extension_s, self._refuse_at), now)
+            return True
+        contention = self._contention
+        may_repeat = contention > 0 and now + self._round_s < self._busy_at
+        is_final = self._round_size and self._demand.is_tenant_overloaded and not may_repeat
         if not is_final and self._start_round(math.inf, now):
             return True
-        # Busy means load, so a refusal needs the answers of most nodes.
-        is_undecided = self._queue_s or 2 * self._answered_count < self._sent_count
-        if not (is_undecided and self._pending and max(now, self._timeout_at) < self._refuse_at):
+        # Busy means load, so a refusal needs the answers of most nodes, and the end of their holds.
+        is_undecided = self._queue_s or is_unanswered or (contention > 0 and not is_final)
+        if not (is_undecided and self._pending and has_time):
             return False
+        self._contention = contention
         self._start_timer(min(now + self._round_s + self._queue_s, self._refuse_at), now)
         return True
 
@@ -178,30 +202,26 @@ class Search:
         if not has_round or max_cost <= 0 or not has_time:
             return False
         excluded = {*self._pending, self._offer.gpu} if self._offer else self._pending
-        sent_count, rng = self._sent_count, self._environment.rng
+        pending_count, rng = len(self._pending), self._environment.rng
         self._round_count = min(self._round_count + 1, parameters.ROUND_COUNT)
         self._contention = 0
         costs = self._costs.choose_gpus(excluded, self._round_count, now, rng)
         for gpu, cost in costs.items():
             if cost < max_cost:
                 self._reserve_gpu(gpu, cost, now)
-        if self._sent_count == sent_count:
+        if len(self._pending) == pending_count:
             return not self._offer and self._start_round(max_cost, now)
-        round_s = self._round_s
-        if not self._answered_count:
-            # The links are slower than their estimates, and more rounds would only hold more slots.
-            round_s = max(round_s, 2 * parameters.ROUND_RTT_COUNT * (now - self._started_at))
-        self._start_timer(min(now + round_s, self._refuse_at), now)
+        self._round_size, self._is_round_extended = len(self._pending) - pending_count, False
+        self._start_timer(min(now + self._round_s, self._refuse_at), now)
         return True
 
     def _reserve_gpu(self, gpu: Gpu, cost: float, now: float) -> None:
         demand, costs = self._demand, self._costs
         reservation = self._pending[gpu] = Reservation(self, gpu, demand.deadline_at, now)
-        reservation.cost = cost
-        self._sent_count += 1
+        reservation.cost, self._lowest_cost = cost, min(cost, self._lowest_cost)
         link_delay_s = 2 * gpu.node.health.rtt_s
         time_left_s = demand.deadline_at - now - link_delay_s - parameters.DELIVERY_MARGIN_S
-        # Most holds are released within a round, so a slot that only they take is worth a wait.
+        # After a failed round, or for a cached prefix, the end of a stream is worth a wait.
         should_queue = self._round_count > 1 or gpu in costs.cached_tokens
         kept_slots, is_reserved = costs.compute_reserve(gpu)
         gpu.node.link.send(

@@ -7,6 +7,9 @@ import heapq
 import math
 from collections.abc import Callable, Mapping
 
+from hearthline.protocol import parameters
+from hearthline.router.decay import DecayingSum
+
 MAX_SHARED_TENANT_COUNT = 128
 """A router names its largest tenants to the others. The rest count only in its total."""
 
@@ -29,6 +32,17 @@ class SlotShares:
         self._levels: list[tuple[float, float, str]] = []
         """Slots per unit of weight, weight and name of each large tenant, in descending order."""
         self._levels_at = -math.inf
+        self._withheld_fraction = DecayingSum(parameters.LOAD_TIME_CONSTANT_S)
+
+    def record_failed_search(self, slot_limit: float, now: float) -> None:
+        """Lower the slot limit of a nearly full metro, whose free slots have proved unusable.
+
+        Its largest tenants are then refused at once, instead of any tenant after a whole search.
+        """
+        max_fraction = parameters.MAX_RESERVE_FRACTION
+        if self.get_total() > (1 - max_fraction) * slot_limit:
+            room = max_fraction - self._withheld_fraction.get_value(now)
+            self._withheld_fraction.add_amount(2 * parameters.LEARNING_RATE * room, now)
 
     def get_total(self) -> float:
         return self.local_total + self.remote_scale * self._remote_total
@@ -66,7 +80,7 @@ class SlotShares:
         That is so if the slots are all taken even when no tenant counts with more than `tenant`
         would then have, per unit of weight.
         """
-        overrun = self.get_total() - slot_limit
+        overrun = self.get_total() - slot_limit * (1 - self._withheld_fraction.get_value(now))
         if overrun < 0:
             return False
         if now >= self._levels_at + _OVERLOAD_LEVELS_LIFETIME_S:

@@ -200,6 +200,7 @@ class OwnedRequest:
     def _start_search(self, effect: events.StartSearch, now: float) -> None:
         demand = self._ticket.demand
         if self.state.is_keyed and not self.state.revision:
+            self._ticket.expect_commit_before_grant()
             self._bucket_read = self._dependencies.journal.prefetch_bucket(
                 self.info.idempotency_hash
             )
