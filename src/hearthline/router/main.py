@@ -29,7 +29,7 @@ from hearthline.router.placement.placer import Placer
 from hearthline.runtime import Runtime
 
 _HTTP_SHUTDOWN_TIMEOUT_S = 1.5
-_API_ACCEPT_LIMIT = 64
+_API_ACCEPT_LIMIT = 256
 """Connections in each iteration of the loop, so that a flood of them cannot stall it."""
 
 _logger = logging.getLogger(__name__)
