@@ -103,7 +103,7 @@ class Endpoint:
         self._ssl_context = ssl_context
         self._header_format = (
             f"POST {path_prefix}%b HTTP/1.1\r\nHost: {self._parts.netloc}\r\n"
-            "Content-Length: %d\r\n\r\n%b"
+            "Content-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
         ).encode()
         self._idle_connections: list[_Connection] = []
         self._dial: asyncio.Task[str | None] | None = None
