@@ -44,7 +44,7 @@ def test_retention_is_independent_of_a_routers_clock(offset_s, skewed_index, is_
         assert await fetch_result(cluster, router_ids[2], request_id) == "completed"
         assert await submit_with_key() == request_id
         await asyncio.sleep(RETENTION_S)
-        assert await fetch_result(cluster, router_ids[2], request_id) != "completed"
+        assert await fetch_result(cluster, router_ids[2], request_id) == "request_expired"
         assert await submit_with_key() not in (request_id, None)
 
     run_script(cluster, check_retention)

@@ -17,6 +17,7 @@ from .common import (
     is_flex,
 )
 
+LOSS_CODES = ("request_not_found", "request_expired")
 DUPLICATE_S, FORWARDING_S, MAX_ATTEMPTS = 10, 1, 5
 UNSTORED_MINIMUM_S, UNSTORED_MAXIMUM_S, EXPIRY_DELAY_S = 60, 80, 70
 
@@ -238,7 +239,7 @@ def check_restored_request(verdicts, evidence, request):
             continue
         label, rows = get_label(request), evidence.usage[request.get_id()]
         if any(call.status == 200 and call.replied_at < fault.start for call in calls):
-            is_kept = all(call.status != 404 for call in request.list_calls())
+            is_kept = all(call.error_code not in LOSS_CODES for call in request.list_calls())
             verdicts.check_rule("P1 survives a restore", is_kept, label)
         bill_count = sum(not row["is_adjustment"] for row in rows)
         verdicts.check_rule("billed at most once", bill_count <= 1, label, rows)

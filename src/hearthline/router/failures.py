@@ -12,7 +12,9 @@ _RETRY_AFTER_S = 0.8
 INVALID_API_KEY = Failure(401, "invalid_api_key", "The API key is unknown or was revoked.")
 NOT_FOUND = Failure(404, "request_not_found", "No request of this tenant has this ID.")
 DELETED = Failure(410, "request_deleted", "The request was deleted.")
-EXPIRED = Failure(410, "request_expired", "The request is past the retention period.")
+EXPIRED = Failure(
+    410, "request_expired", "The request is past the retention period, or was lost in a restore."
+)
 PENDING = Failure(409, "request_pending", "The request is not finished. Fetch it again.")
 KEY_REUSED = Failure(
     422, "idempotency_key_reused", "The Idempotency-Key was already used with another body."

@@ -79,7 +79,7 @@ class Resolver:
                 return await self._query_other_metro(origin.metro, query, sink)
             if is_new_call and not self._membership.is_registry_current:
                 raise RequestError(failures.JOURNAL_UNAVAILABLE)
-            answer = await self._query_own_metro(query, sink, origin.created_at)
+            answer = await self._query_own_metro(query, sink)
             if answer.info.tenant != query.tenant:
                 raise RequestError(failures.NOT_FOUND)
             if answer.outcome:
@@ -140,14 +140,14 @@ class Resolver:
             tombstone = await self._journal.read_outcome(query.request_id, query.tenant)
             raise RequestError(failures.DELETED if tombstone else failures.EXPIRED)
 
-    async def _query_own_metro(self, query: Query, sink: Sink | None, created_at: float) -> Answer:
+    async def _query_own_metro(self, query: Query, sink: Sink | None) -> Answer:
         get_time, timeout_at = self._runtime.get_time, self._get_timeout_at(query)
         is_open_ended = query.operation in _READ_OPERATIONS and query.wait_s is None
         stalled_at = get_time()
         while not self._readiness.is_stopping:
             tried_at, failure = get_time(), failures.OWNER_UNREACHABLE
             try:
-                found = await self._read_request(query, created_at)
+                found = await self._read_request(query)
             except StoreUnavailableError:
                 # A response that has begun cannot be retried by a stock client.
                 if not is_open_ended:
@@ -179,12 +179,11 @@ class Resolver:
             await self._wait_before_retry(timeout_at)
         raise RequestError(failures.DRAINING)
 
-    async def _read_request(self, query: Query, created_at: float) -> VersionedRecord | Outcome:
+    async def _read_request(self, query: Query) -> VersionedRecord | Outcome:
         """Memory is not enough: another router may have taken over, served or deleted it."""
         if found := await self._journal.read_request(query.request_id, query.tenant):
             return found
-        is_expired = self._runtime.get_wall_time() - created_at > self.retention_s
-        raise RequestError(failures.EXPIRED if is_expired else failures.NOT_FOUND)
+        raise RequestError(failures.EXPIRED)  # A client learns an ID only after its commit.
 
     async def _query_owner(
         self, current: VersionedRecord, query: Query, sink: Sink | None
