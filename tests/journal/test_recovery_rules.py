@@ -147,7 +147,8 @@ def test_disk_of_release_0_6_rejoins_given_a_leader_and_otherwise_restarts():
     decision = decide_action(a, [], legacy_names={"b", "c"}, serving_names={"b"})
     assert decision == rules.Rejoin("b", "it has no history", should_archive=False)
     assert "upgrade b, c" in decide_action(a, [], legacy_names={"b", "c"}).reason
-    assert decide_action(a, [b], legacy_names={"c"}) == rules.Announce(needs_gate=True)
+    assert isinstance(decide_action(a, [b], legacy_names={"c"}), rules.Wait)  # For an election.
+    assert decide_action(a, [b], legacy_names={"c"}, uptime_s=5) == rules.Announce(needs_gate=True)
     assert receive_from(a, receive_from(b, a.add_incarnation(draw_entropy()))).stale_reason
 
 

@@ -179,9 +179,10 @@ def _decide_announcement(state: ReplicaState, view: View, has_leader: bool) -> W
     machines = state.router_machines.union(*(r.router_machines for r in view.reports.values()))
     silent = sorted(machines - view.router_machines)
     is_replica_silent = present_count + len(view.legacy_names) < view.replica_count
-    if (silent or is_replica_silent) and view.uptime_s < WITNESS_TIMEOUT_S:
-        return Wait("comparing this disk with every replica and router")
+    # A replica of release 0.6.0 never passes a gate, so an election gets the same time.
     needs_gate = not has_leader and present_count < view.replica_count
+    if (silent or is_replica_silent or needs_gate) and view.uptime_s < WITNESS_TIMEOUT_S:
+        return Wait("comparing this disk with every replica and router")
     is_overdue = view.router_machines and view.uptime_s >= ROUTER_QUORUM_TIMEOUT_S
     if needs_gate and 2 * len(silent) > len(machines) and not is_overdue:
         reason = f"a start needs every replica, or the routers on {', '.join(silent)}"
