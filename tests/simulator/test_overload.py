@@ -68,8 +68,7 @@ def test_sustained_overload_keeps_goodput_deadlines_and_fair_shares(figures, mon
     peak_per_s = simulate_overload()["sustained"]["goodput_per_s"]
     sustained = figures["sustained"]
     assert sustained["goodput_per_s"] >= 0.92 * peak_per_s >= 90
-    # A tenant within its share is refused only after three round trips, of up to 80 ms here.
-    assert max(sustained["busy_p99_ms"], figures["onset"]["busy_p99_ms"]) <= 300
+    assert max(sustained["busy_p99_ms"], figures["onset"]["busy_p99_ms"]) <= 150
     assert sustained["accepted_on_time_share"] >= 0.99
     assert sustained["within_share_on_time_share"] >= 0.99
     assert figures["recovery_s"] <= 2

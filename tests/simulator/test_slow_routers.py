@@ -108,6 +108,29 @@ def test_request_that_waited_in_its_socket_past_its_deadline_is_not_started(
     assert (len(run.history.engine_runs), run.leaks) == (0 if expected_code else 1, {})
 
 
+@pytest.mark.parametrize("waited_s", [0.25, 0.5])
+def test_wait_behind_a_stall_counts_toward_the_time_of_a_busy_reply(monkeypatch, waited_s):
+    """No home answers, so the search ends only at its time limit."""
+    submit = RouterService.submit
+    monkeypatch.setattr(
+        RouterService, "submit", lambda self, each: submit(self, replace(each, waited_s=waited_s))
+    )
+    event = Event(1.4, "degrade_link", share=1, for_s=3, rtt_ms=2000, loss=0)
+    cluster = create_cluster(metros=(Metro(METRO, nodes=4, routers=1),), events=(event,))
+    (program,) = cluster.routers.values()
+
+    async def stall_router():
+        await asyncio.sleep(1)
+        program.pause()
+        await asyncio.sleep(0.6)
+        program.resume()
+
+    request = create_request(0, 1000 * (1.6 - waited_s), prompt_tokens=50)
+    call = run_requests(cluster, [request], stall_router).history.requests[0].calls[0]
+    assert call.error_code == "fleet_busy"
+    assert 0.7 < call.ended_at - call.started_at < 0.81
+
+
 def submit_keyed_requests(cluster, *delays_s):
     """Submit one request after each delay, all with one key, and return their records."""
     router_id, records = next(iter(cluster.routers)), []
