@@ -98,15 +98,19 @@ class RegistryClient:
 
     async def update(self, modify: Callable[[Registry], object]) -> None:
         """Commit the effect of the idempotent `modify`, atomically up to one page of entries."""
+        is_repeat = False
         for _ in range(_MAX_CONFLICT_COUNT):
             async with self._lock:
                 await self._read_changes()
-                entries = self.cache.plan_changes(modify, self._runtime.get_wall_time())
+                wall_time = self._runtime.get_wall_time()
+                entries = self.cache.plan_changes(modify, wall_time, is_repeat=is_repeat)
                 self._check_size(entries)
                 # The effect may be in the copy already, but must be stored before it is confirmed.
                 entries = entries or self._list_unwritten()
-                if not entries or (await self._write(entries) and _select_page(entries) == entries):
+                is_stored = not entries or await self._write(entries)
+                if is_stored and _select_page(entries) == entries:
                     return
+                is_repeat |= is_stored
             await asyncio.sleep(self._runtime.add_jitter(_CONFLICT_BACKOFF_S))
         raise StoreUnavailableError(f"{_MAX_CONFLICT_COUNT} other registry changes came first")
 

@@ -25,6 +25,8 @@ INITIAL_VERSION = 0
 """Of an entry that no command has changed since it came from a router's file or from format 1."""
 
 _KEY_INDEX_SIZE = 1 << 12
+_SETTING_KINDS = ("tenants", "drained_homes", "models")
+"""An operator can change an entry of these kinds back to an earlier value."""
 
 VALUE_TYPES: dict[str, Any] = {
     field.name: bool if typing.get_origin(field.type) is set else typing.get_args(field.type)[1]
@@ -186,19 +188,24 @@ class RegistryCache:
         self.digests[index] ^= self.shards[index].pop(format_entry_id(kind, name)).compute_digest()
 
     def plan_changes(
-        self, modify: Callable[[Registry], object], wall_time: float
+        self, modify: Callable[[Registry], object], wall_time: float, *, is_repeat: bool
     ) -> list[RegistryEntry]:
         """Return the entries that `modify` would write. It runs on a copy-on-write view.
 
         A version always rises. Its wall time only orders changes that did not see each other.
+        Unless `is_repeat`, a setting that is assigned its present value is written too, because
+        another metro may have an earlier change that this copy lacks.
         """
         tables: dict[str, Any] = {
-            kind: set(table) if isinstance(table, set) else _Overlay(table)
+            kind: _SetCopy(table) if isinstance(table, set) else _Overlay(table)
             for kind, table in msgspec.structs.asdict(self.registry).items()
         }
         modify(draft := _Draft(**tables, key_index=self._key_index))
+        values = {(k, name): value for k, name, value in list_differences(self.registry, draft)}
+        for kind in () if is_repeat else _SETTING_KINDS:
+            values |= {(kind, name): value for name, value in tables[kind].changes.items()}
         entries = []
-        for kind, name, value in list_differences(self.registry, draft):
+        for (kind, name), value in values.items():
             known = self.get_entry(kind, name)
             version = max(known.version + 1 if known else 1, int(1000 * wall_time))
             entries.append(RegistryEntry.create(kind, name, version, value))
@@ -221,6 +228,22 @@ class _Draft(Registry):
     def list_candidate_keys(self, key_id_or_tenant: str) -> Iterable[str]:
         hashes = dict.fromkeys(_select_hashes(self.key_index, key_id_or_tenant))
         return [key_hash for key_hash in hashes if key_hash in self.api_keys]
+
+
+class _SetCopy(set[str]):
+    """Also keeps the calls of `add` and `discard` in `changes`, as `_Overlay` does."""
+
+    def __init__(self, base: set[str]) -> None:
+        super().__init__(base)
+        self.changes: dict[str, object] = {}
+
+    def add(self, name: str) -> None:
+        super().add(name)
+        self.changes[name] = True
+
+    def discard(self, name: object) -> None:
+        super().discard(name)
+        self.changes[str(name)] = None
 
 
 class _Overlay(MutableMapping[str, object]):
