@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 from collections import Counter
 
 import pytest
@@ -225,10 +226,17 @@ def test_overloaded_fleet_of_many_metros_refuses_after_one_hop():
         replace(request, row=replace(request.row, tenant=f"tenant-{index % 40}"))
         for index, request in enumerate(create_requests(600, interval_ms=4, output_tokens=300))
     ]
+    hop_counts = Counter()
+
+    def count_hop(link, message):
+        if isinstance(message, Invoke):
+            hop_counts.update(re.findall(rb'"fake_label":"(\w+)"', message.payload))
+
+    cluster.fabric.observers.append(count_hop)
     records = run_requests(cluster, requests).history.requests[400:]
     refusals = [record.calls[0] for record in records if record.calls[0].http_status == 429]
     assert len(refusals) > 100
-    assert max(call.ended_at - call.started_at for call in refusals) < 0.14
+    assert max(hop_counts[record.label.encode()] for record in records) == 1
 
 
 def test_idle_entries_keep_their_links_and_do_not_poll_each_other():
