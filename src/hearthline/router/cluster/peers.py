@@ -146,11 +146,11 @@ class _CallerLink:
 
 @dataclass(frozen=True, slots=True)
 class _RelaySink:
-    callee: "_CalleeLink"
+    link: Link
     handle: int
 
     def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
-        self.callee.send_relay(Relay(self.handle, attempt, sequence, list(events)))
+        self.link.send(Relay(self.handle, attempt, sequence, list(events)))
 
 
 class _CalleeLink:
@@ -170,17 +170,6 @@ class _CalleeLink:
         self._handlers = handlers
         self._tasks: dict[int, asyncio.Task[None]] = {}
         self._silent_tick_count = 0
-        self._unsent_relay: Relay | None = None
-
-    def send_relay(self, relay: Relay) -> None:
-        """The relays of one loop iteration share a write. A first token does not wait for it."""
-        earlier, self._unsent_relay = self._unsent_relay, relay
-        if earlier:
-            self.link.defer(earlier)
-        if not relay.sequence or len(self._tasks) == 1:
-            self._flush_relays()
-        elif not earlier:
-            asyncio.get_running_loop().call_soon(self._flush_relays)
 
     def handle_tick(self) -> None:
         self._silent_tick_count += 1
@@ -212,11 +201,6 @@ class _CalleeLink:
         while self._tasks:
             self._tasks.popitem()[1].cancel()
 
-    def _flush_relays(self) -> None:
-        if relay := self._unsent_relay:
-            self._unsent_relay = None
-            self.link.send(relay)
-
     async def _serve_invoke(self, invoke: Invoke) -> None:
         answer: bytes | None = None
         try:
@@ -234,7 +218,7 @@ class _CalleeLink:
         failure: Failure | None = None
         try:
             query = msgspec.msgpack.decode(call.query, type=Query)
-            sink = _RelaySink(self, call.handle)
+            sink = _RelaySink(self.link, call.handle)
             answer = msgspec.msgpack.encode(
                 await self._answer_query(query, sink, self.link.peer.metro)
             )
@@ -244,7 +228,6 @@ class _CalleeLink:
             pass
         finally:
             if self._tasks.pop(call.handle, None):
-                self._flush_relays()
                 self.link.send(Reply(call.handle, answer, failure))
 
 
