@@ -7,10 +7,12 @@ from msgspec.structs import replace
 
 from hearthline.journal import keys
 from hearthline.journal.requests import RequestJournal
+from hearthline.router.failures import FLEET_BUSY, ROUTER_STALLED
 from hearthline.router.fleet.loop_lag import LoopLag
 from hearthline.router.fleet.node_link import NodeLink
 from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.events import Offered
+from hearthline.router.requests.table import RequestTable
 from hearthline.router.service import RouterService
 from hearthline.testbed.scenario import Journal, Metro
 from hearthline.testbed.simulator.scheduler import Process
@@ -199,15 +201,20 @@ def add_backlog_wait(monkeypatch, waited_s):
     monkeypatch.setattr(LoopLag, "get_backlog_age_s", lambda *_: waited_s)
 
 
-@pytest.mark.parametrize("waited_s", [0.5, 0.9])
-def test_wait_behind_a_stall_shortens_the_key_lookup_before_a_refusal(monkeypatch, waited_s):
-    add_backlog_wait(monkeypatch, waited_s)
-    monkeypatch.setattr(LoopLag, "get_stall_s", lambda *_: 1.0)
+@pytest.mark.parametrize(
+    ("failure", "expected_code", "max_duration_s"),
+    [(FLEET_BUSY, "journal_unavailable", 0.35), (ROUTER_STALLED, "router_stalled", 0.05)],
+)
+def test_stall_shortens_the_key_lookup_before_a_refusal(
+    monkeypatch, failure, expected_code, max_duration_s
+):
+    add_backlog_wait(monkeypatch, 0.5)
+    monkeypatch.setattr(RequestTable, "submit_request", lambda *_: failure)
     monkeypatch.setattr(RequestJournal, "read_claim", lambda *_: asyncio.sleep(2))
     _, (record,) = run_submissions(create_cluster(), "key", 0)
     (call,) = record.calls
-    assert call.error_code == "router_stalled"
-    assert call.ended_at - call.started_at < max(0, 0.8 - waited_s) + 0.05
+    assert call.error_code == expected_code
+    assert call.ended_at - call.started_at < max_duration_s
 
 
 @pytest.mark.parametrize("waited_s", [0.5, 0.6])

@@ -28,7 +28,6 @@ _LEAD_S = 0.3
 _MIN_TIMEOUT_S = 0.1
 """Only a stall of the router leaves a lookup less time than this."""
 _ROUTER_FAILURES = (
-    failures.ROUTER_STALLED,
     failures.NOT_READY,
     failures.DRAINING,
     failures.JOURNAL_SLOW,
@@ -83,8 +82,12 @@ class KeyLookup:
         self, failure: Failure, refused_id: str | None
     ) -> IdempotencyClaim | Failure:
         """Return another request's claim of the key, or the failure to report."""
-        if failure in (failures.JOURNAL_UNAVAILABLE, failures.KEY_RELEASED):
-            return failure
+        if failure in (
+            failures.JOURNAL_UNAVAILABLE,
+            failures.KEY_RELEASED,
+            failures.ROUTER_STALLED,
+        ):
+            return failure  # Another router finds the claim sooner.
         if failure is failures.KEY_EXPIRED:
             self.cancel()  # The creation has found a claim that an earlier read may have missed.
         task, is_busy = self._start_read(), failure.status == HTTPStatus.TOO_MANY_REQUESTS
