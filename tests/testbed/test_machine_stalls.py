@@ -31,6 +31,7 @@ def report_late_refusal_in_warm_up(stalls, **fields):
         (Stall("steal", 10, 0.6), False, True),
         (Stall("disk", 8, 3.0), False, True),
         (Stall("saturation", 11, 1.0), True, True),
+        (Stall("saturation", 8, 4.0), False, True),
     ],
 )
 def test_validity_depends_on_the_stall_and_not_on_the_violation(stall, is_valid, is_concurrent):

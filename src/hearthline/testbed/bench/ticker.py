@@ -52,6 +52,7 @@ def _watch_disk() -> None:
 def _watch_load(cores: set[int]) -> None:
     """A core that is shared in short slices delays no timer for long, but slows every process."""
     before, started_at = psutil.cpu_times(percpu=True), time.time()
+    idle_at = started_at
     while True:
         time.sleep(_LOAD_INTERVAL_S)
         after, now = psutil.cpu_times(percpu=True), time.time()
@@ -61,7 +62,9 @@ def _watch_load(cores: set[int]) -> None:
             after[c].idle + after[c].iowait - before[c].idle - before[c].iowait for c in cores
         )
         if idle_s <= (1 - SATURATED_LOAD) * len(cores) * (now - started_at):
-            _write_stall("saturation", started_at, now - started_at)
+            _write_stall("saturation", idle_at, now - idle_at)
+        else:
+            idle_at = now
         before, started_at = after, now
 
 

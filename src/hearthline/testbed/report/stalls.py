@@ -12,6 +12,7 @@ _LIMITS: dict[StallSource, tuple[float, str]] = {
     "timer": (SLACK_S, "an idle process woke {:g} s late"),
     "load_generator": (SLACK_S, "the load generator sent a request {:g} s late"),
     "steal": (0.5, "the hypervisor withheld a core for {:g} s of one second"),
+    "saturation": (3.5, "all cores were busy for {:g} s"),
     "disk": (1.0, "a synchronous write of one byte took {:g} s"),
 }
 _MARGIN_S = 1.0
@@ -36,7 +37,7 @@ class Stalls:
 
     def list_invalid_reasons(self) -> Iterator[str]:
         for stall in _select_longest(self._stalls):
-            if stall.source in _LIMITS and stall.duration_s > _LIMITS[stall.source][0]:
+            if stall.duration_s > _LIMITS[stall.source][0]:
                 limit_s, description = _LIMITS[stall.source]
                 yield (
                     f"{description.format(stall.duration_s)}{_format_machine(stall.machine)} at "
