@@ -11,7 +11,8 @@ _IGNORED_WRITE_COUNT = 4
 """The oldest pending writes, which may be slow only because they are large."""
 _RATE_TIME_CONSTANT_S = 1.0
 _UPDATE_INTERVAL_S = 0.05
-_NEGLIGIBLE_LAG_RATIO = 0.1
+_MIN_LAG_RATIO = 0.6
+"""Bounds the limit's growth, which otherwise overshoots before the lag shows it."""
 _MAX_STEP_S = 0.25
 
 
@@ -67,6 +68,8 @@ class WorkLimiter:
         """Admitted by its headers. Bodies may never arrive, so every update forgets it."""
         self._is_active = False
         self._limit = math.inf
+        self._peak_work = 0
+        """Since the last update. Commits come in batches, so the present work may be far less."""
         self._get_lag_ratio = get_lag_ratio
         self._levels = DecayingSums(_RATE_TIME_CONSTANT_S)
         """Each tenant's rate of work per unit of weight."""
@@ -77,8 +80,10 @@ class WorkLimiter:
 
     def is_limited(self, tenant: str, weight: float, starting_work: int, now: float) -> bool:
         """`starting_work` is that of all tenants."""
+        if starting_work > self._peak_work:
+            self._peak_work = starting_work
         if now >= self._updated_at + _UPDATE_INTERVAL_S:
-            self._update_limit(starting_work, now)
+            self._update_limit(now)
         if not self._is_active:
             return False
         load = (starting_work + self.unparsed_work) / self._limit
@@ -89,17 +94,17 @@ class WorkLimiter:
         fraction = work / self._total_rate.add_amount(work, now)
         self._mean_level += fraction * (level - self._mean_level)
 
-    def _update_limit(self, starting_work: int, now: float) -> None:
+    def _update_limit(self, now: float) -> None:
         step_s, self._updated_at = min(now - self._updated_at, _MAX_STEP_S), now
-        error = -math.log(max(self._get_lag_ratio(now), _NEGLIGIBLE_LAG_RATIO))
+        error = -math.log(max(self._get_lag_ratio(now), _MIN_LAG_RATIO))
         limit = self._limit
         if error < 0:
             # A slight lag refuses nothing at first. At twice the target, the work stops growing.
-            limit = min(limit, starting_work * max(1.0, 2 * math.exp(error)))
+            limit = min(limit, self._peak_work * max(1.0, 2 * math.exp(error)))
         limit *= math.exp(parameters.LAG_GAIN_PER_S * error * step_s)
         self.is_lagging = error < 0 or limit <= parameters.MAX_STARTING_WORK
         self._limit = max(limit, parameters.MIN_STARTING_WORK) if self.is_lagging else math.inf
         # Little work does not saturate a core, so refusing some would not reduce the lag.
         is_busy = self._total_rate.get_value(now) > parameters.MIN_WORK_RATE
         self._is_active = self.is_lagging and is_busy
-        self.unparsed_work = 0
+        self.unparsed_work = self._peak_work = 0
