@@ -115,6 +115,15 @@ def test_small_tenant_passes_while_a_burst_exceeds_the_limit():
     assert limiter.is_limited("burst", 1, 225, 1.2)
 
 
+def test_slight_lag_refuses_nothing_of_unequal_tenants():
+    rng, tenants = random.Random(1), [f"t{rank}" for rank in range(1, 21)]
+    limiter = WorkLimiter(lambda now: 1.1 if 3 < now < 3.15 else 0.2)
+    for step in range(2000):
+        (tenant,) = rng.choices(tenants, [1 / rank for rank in range(1, 21)])
+        assert not limiter.is_limited(tenant, 1, 40, step / 400)
+        limiter.record_work(tenant, 1, 1, step / 400)
+
+
 def test_lag_limits_no_tenant_of_a_router_with_little_work():
     limiter = WorkLimiter(lambda now: 100.0)
     for step in range(500):

@@ -84,10 +84,11 @@ class WorkLimiter:
             self._peak_work = starting_work
         if now >= self._updated_at + _UPDATE_INTERVAL_S:
             self._update_limit(now)
-        if not self._is_active:
+        work = starting_work + self.unparsed_work
+        if not self._is_active or work < parameters.MIN_STARTING_WORK:
             return False
-        load = (starting_work + self.unparsed_work) / self._limit
-        return load * (self._levels.get_value(tenant, now) + 1 / weight) >= self._mean_level
+        level = self._levels.get_value(tenant, now) + 1 / weight
+        return work * level >= self._limit * self._mean_level
 
     def record_work(self, tenant: str, work: float, weight: float, now: float) -> None:
         level = self._levels.add_amount(tenant, work / weight, now)
@@ -100,7 +101,7 @@ class WorkLimiter:
         limit = self._limit
         if error < 0:
             # A slight lag refuses nothing at first. At twice the target, the work stops growing.
-            limit = min(limit, self._peak_work * max(1.0, 2 * math.exp(error)))
+            limit = min(limit, self._peak_work * max(1.0, 2 * math.exp(error)) ** 2)
         limit *= math.exp(parameters.LAG_GAIN_PER_S * error * step_s)
         self.is_lagging = error < 0 or limit <= parameters.MAX_STARTING_WORK
         self._limit = max(limit, parameters.MIN_STARTING_WORK) if self.is_lagging else math.inf
