@@ -70,7 +70,7 @@ async def test_stream_follows_the_routers_period_without_delaying_a_reader(
             home.engine.calls[0].emit_text()
         frames = home.router.get_messages(handle, Events)
         frame_times_ms += [time_ms] * (len(frames) - len(frame_times_ms))
-        assert frames[-1].token_count >= min(tokens_per_s, 20) * (time_ms - 60) / 1000
+        assert frames[-1].token_count >= min(tokens_per_s, 20) * (time_ms - interval_ms / 4) / 1000
     phases_ms = {time_ms % interval_ms for time_ms in frame_times_ms if time_ms > 6000}
     assert (phases_ms == {140}) == (tokens_per_s > 20)
 

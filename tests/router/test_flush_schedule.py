@@ -16,6 +16,6 @@ def test_frames_of_a_bounded_group_arrive_together_on_any_link():
 
 def test_interval_grows_only_while_the_router_lags():
     schedule = FlushSchedule(loop_lag := LoopLag())
-    for loop_lag.standing_lag_s, expected_ms in ((0.001, 250), (0.02, 500), (0.001, 250)):
+    for loop_lag.standing_lag_s, expected_ms in ((0.001, 250), (0.02, 750), (0.001, 250)):
         intervals_ms = [schedule.assign_stream(0.02, 0.0)[0] for _ in range(5 * GROUP_SIZE)]
         assert intervals_ms[-1] == expected_ms

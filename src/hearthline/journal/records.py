@@ -27,6 +27,13 @@ _COMPRESSED_FLAG = 0x80
 _MIN_COMPRESSED_BYTES = 512
 """Without compression, one router's serial batches fall behind below 300 requests/s."""
 _compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
+_MAX_SMALL_BYTES = 32 << 10
+_small_compressor = zstandard.ZstdCompressor(
+    compression_params=zstandard.ZstdCompressionParameters(
+        compression_level=1, write_checksum=1, hash_log=11
+    )
+)
+"""Its hash table has 8 KiB instead of up to 128, for about 2% larger values."""
 _decompressor = zstandard.ZstdDecompressor()
 _T = TypeVar("_T")
 
@@ -244,7 +251,8 @@ def encode_value(value: object, version: int = 1) -> bytes:
     payload = msgspec.msgpack.encode(value)
     if len(payload) < _MIN_COMPRESSED_BYTES:
         return bytes([version]) + payload
-    return bytes([version | _COMPRESSED_FLAG]) + _compressor.compress(payload)
+    compressor = _small_compressor if len(payload) <= _MAX_SMALL_BYTES else _compressor
+    return bytes([version | _COMPRESSED_FLAG]) + compressor.compress(payload)
 
 
 def decode_value(data: bytes, value_type: type[_T]) -> _T:

@@ -36,6 +36,7 @@ class Application:
             "/v1/models/(.+)": {b"GET": self._retrieve_model, b"HEAD": self._retrieve_model},
         }
         self._routes = [(re.compile(pattern), handlers) for pattern, handlers in routes.items()]
+        self._literal_routes = {path.encode(): routes[path] for path in routes if "(" not in path}
 
     async def serve_request(self, request: Request) -> None:
         """Write the whole response within a bounded time, and then free the call's resources."""
@@ -62,6 +63,8 @@ class Application:
     def _find_handler(self, request: Request) -> Handler:
         """Also set the request's `query` and `path_parameter`."""
         head = request.call.head
+        if handler := self._literal_routes.get(head.target, {}).get(head.method):
+            return handler
         if head.method == b"OPTIONS" and b"origin" in head.headers:
             return self._answer_preflight
         try:

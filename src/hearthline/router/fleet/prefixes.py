@@ -1,6 +1,5 @@
 """Which GPU last computed each prompt prefix. It is a hint: a wrong entry costs one probe."""
 
-from collections import OrderedDict
 from collections.abc import Iterable
 from typing import TypeAlias
 
@@ -16,14 +15,15 @@ class PrefixIndex:
 
     def __init__(self) -> None:
         self.holders: dict[int, GpuKey] = {}
-        self._fingerprints_by_gpu: dict[GpuKey, OrderedDict[int, None]] = {}
+        self._fingerprints_by_gpu: dict[GpuKey, dict[int, None]] = {}
 
     def record_prefixes(self, gpu_key: GpuKey, fingerprints: Iterable[int]) -> None:
         if (entries := self._fingerprints_by_gpu.get(gpu_key)) is None:
-            entries = self._fingerprints_by_gpu[gpu_key] = OrderedDict()
+            entries = self._fingerprints_by_gpu[gpu_key] = {}
         for fingerprint in fingerprints:
             if previous_key := self.holders.get(fingerprint):
                 del self._fingerprints_by_gpu[previous_key][fingerprint]
             self.holders[fingerprint], entries[fingerprint] = gpu_key, None
         while len(entries) > MAX_PREFIXES_PER_GPU:
-            del self.holders[entries.popitem(last=False)[0]]
+            oldest = next(iter(entries))
+            del self.holders[oldest], entries[oldest]

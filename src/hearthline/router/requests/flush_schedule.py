@@ -7,7 +7,7 @@ So consecutive grants form a group, whose frames arrive together. See journal/io
 from hearthline.router.fleet.loop_lag import LoopLag
 
 MIN_INTERVAL_S = 0.25
-MAX_INTERVAL_S = 0.5
+MAX_INTERVAL_S = 0.75
 GROUP_SIZE = 64
 """One frame from each stream of a group occupies the event loop for a few milliseconds."""
 
