@@ -6,12 +6,11 @@ from collections.abc import Callable
 from typing import NamedTuple, Protocol
 
 from hearthline.protocol.link import Link, Message
+from hearthline.protocol.messages import FLUSH_STEP_COUNT
 
 NON_STREAMING_DELAY_S = 1.0
 MAX_STREAM_DELAY_S = 0.2
 _MAX_DELAY_RATIO = 4
-_MIN_PERIOD_FRACTION = 0.2
-"""A saturated router's longer period also delays the streams that are not ahead of a reader."""
 _READER_TOKENS_PER_S = 20
 """Several times a person's reading speed."""
 
@@ -49,18 +48,16 @@ class Coalescer:
     ) -> tuple[float, bool]:
         """Return the time of the next flush, and whether it is one of `period`.
 
-        Output waits for at most half of the time that a reader needs for the unread tokens.
+        Output waits no longer than a reader needs for the unread tokens.
         """
-        allowed_s = (first_token_at + token_count / _READER_TOKENS_PER_S - now) / 2
-        min_delay_s, max_delay_s = self._min_delay_s, self._max_delay_s
-        if period.interval_s and max_delay_s == MAX_STREAM_DELAY_S:
-            min_delay_s = max(min_delay_s, _MIN_PERIOD_FRACTION * period.interval_s)
-            earliest_at = now + min_delay_s
-            due_at = earliest_at + (period.start_at - earliest_at) % period.interval_s
-            if due_at - now <= allowed_s:
-                return due_at, True
-            max_delay_s = period.interval_s
-        return now + max(min_delay_s, min(allowed_s, max_delay_s)), False
+        lead_s = first_token_at + token_count / _READER_TOKENS_PER_S - now
+        if not period.interval_s or self._max_delay_s < MAX_STREAM_DELAY_S:
+            return now + max(self._min_delay_s, min(lead_s / 2, self._max_delay_s)), False
+        step_s = period.interval_s / FLUSH_STEP_COUNT
+        earliest_at = now + max(self._min_delay_s, step_s)
+        latest_at = max(earliest_at, now + lead_s)
+        period_end_at = earliest_at + (period.start_at - earliest_at) % period.interval_s
+        return min(period_end_at, latest_at - (latest_at - period.start_at) % step_s), True
 
     def schedule_flush(self, attempt: Flushable, due_at: float, *, is_exact: bool = False) -> None:
         self._windows[attempt] = due_at, due_at if is_exact else due_at - self._min_delay_s

@@ -28,6 +28,8 @@ MIN_PREFIX_TOKENS = 128
 """A shorter prefix saves too little prefill time to influence placement."""
 MAX_CACHED_FINGERPRINTS = 1024
 PROTOCOL_1_CACHED_FINGERPRINTS = 8
+FLUSH_STEP_COUNT = 5
+"""Output that cannot wait for `Grant.flush_interval_ms` is sent at one of this many equal steps."""
 
 LINK_TIMEOUT_S = 5.0
 """Either end closes a link on which it has received nothing for this long."""

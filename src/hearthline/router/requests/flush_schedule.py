@@ -4,16 +4,19 @@ A frame costs the router much less directly after another, while its code is in 
 So consecutive grants form a group, whose frames arrive together. See journal/io-stack.md.
 """
 
+from hearthline.protocol.messages import FLUSH_STEP_COUNT
 from hearthline.router.fleet.loop_lag import LoopLag
 
-MIN_INTERVAL_S = 0.25
-MAX_INTERVAL_S = 0.75
+MIN_INTERVAL_MS = 250
+MAX_INTERVAL_FACTOR = 3
 GROUP_SIZE = 64
 """One frame from each stream of a group occupies the event loop for a few milliseconds."""
 
 _MAX_GROUP_AGE_S = 2.0
-_BUSY_LAG_S = 0.003
-"""Above this mean lag of the event loop, the interval grows in proportion to it."""
+_STEP_S = MIN_INTERVAL_MS / FLUSH_STEP_COUNT / 1000
+"""Groups start at multiples of this, so that their steps coincide."""
+_BUSY_LAG_S = 0.004
+"""Each multiple of this in the event loop's mean lag adds `MIN_INTERVAL_MS` to the interval."""
 
 
 class FlushSchedule:
@@ -26,9 +29,9 @@ class FlushSchedule:
         """Return `flush_interval_ms` and `flush_offset_ms` for a grant that is sent at `now`."""
         self._mean_lag_s += (self._loop_lag.standing_lag_s - self._mean_lag_s) / GROUP_SIZE
         if not self._remaining_count or now > self._group_started_at + _MAX_GROUP_AGE_S:
-            interval_s = MIN_INTERVAL_S * max(1.0, self._mean_lag_s / _BUSY_LAG_S)
-            self._interval_ms = round(1000 * min(interval_s, MAX_INTERVAL_S))
-            self._remaining_count, self._group_started_at = GROUP_SIZE, now
+            factor = min(1 + int(self._mean_lag_s / _BUSY_LAG_S), MAX_INTERVAL_FACTOR)
+            self._interval_ms = factor * MIN_INTERVAL_MS
+            self._remaining_count, self._group_started_at = GROUP_SIZE, now - now % _STEP_S
         self._remaining_count -= 1
         offset_ms = round(1000 * (self._group_started_at - now - rtt_s))
         return self._interval_ms, offset_ms % self._interval_ms
