@@ -37,6 +37,8 @@ class Runtime:
     get_wall_time: Callable[[], float] = time.time
     generate_secret: Callable[[int], bytes] = secrets.token_bytes
     rng: random.Random = field(default_factory=random.Random)
+    get_cpu_time: Callable[[], float] = float
+    """Constant unless the process measures its own load."""
     _tasks: dict[asyncio.Task[Any], None] = field(default_factory=dict)
 
     def spawn_task(self, coroutine: Coroutine[Any, Any, _T]) -> asyncio.Task[_T]:

@@ -16,7 +16,7 @@ MAX_TRANSACTION_BYTES = 8 << 20
 
 BATCH_DELAY_S = 0.025
 """The `max_delay_s` of a transaction that no first token waits for. See journal/store.md."""
-MAX_BATCH_DELAY_FACTOR = 4
+MAX_BATCH_DELAY_FACTOR = 3
 """Multiplies `BATCH_DELAY_S` for a write whose delay a long prefill or generation hides."""
 
 ABSENT = 0

@@ -110,7 +110,7 @@ class Router:
             commit_lag,
             HedgeBudget(),
             Blame(fleet, admission),
-            FlushSchedule(fleet.loop_lag),
+            FlushSchedule(runtime.get_cpu_time),
             self.metrics,
             functools.partial(transfer_request, runtime, membership, self.peers),
         )

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import signal
 import ssl
+import time
 from collections.abc import Callable
 
 from aiohttp import web
@@ -39,7 +40,7 @@ async def serve_router(
     read_config: Callable[[], RouterConfig], create_placer: type[Placer] = Placer
 ) -> None:
     """Serve until a signal. SIGTERM drains first, and SIGHUP calls `read_config` again."""
-    config, runtime = read_config(), Runtime()
+    config, runtime = read_config(), Runtime(get_cpu_time=time.thread_time)
     stop_signals = watch_stop_signals()
     server_logger.addFilter(is_safe_to_log)
     async with contextlib.AsyncExitStack() as stack:

@@ -1,37 +1,41 @@
-"""When nodes send the output of streams that are ahead of their readers.
+"""When nodes send the output of streams.
 
 A frame costs the router much less directly after another, while its code is in the CPU's caches.
-So consecutive grants form a group, whose frames arrive together. See journal/io-stack.md.
+So consecutive grants form a group, whose frames arrive together. See journal/router-cpu.md.
 """
 
+import bisect
+import math
+from collections.abc import Callable
+
 from hearthline.protocol.messages import FLUSH_STEP_COUNT
-from hearthline.router.fleet.loop_lag import LoopLag
 
 MIN_INTERVAL_MS = 250
-MAX_INTERVAL_FACTOR = 3
 GROUP_SIZE = 64
 """One frame from each stream of a group occupies the event loop for a few milliseconds."""
 
-_MAX_GROUP_AGE_S = 2.0
 _STEP_S = MIN_INTERVAL_MS / FLUSH_STEP_COUNT / 1000
-"""Groups start at multiples of this, so that their steps coincide."""
-_BUSY_LAG_S = 0.004
-"""Each multiple of this in the event loop's mean lag adds `MIN_INTERVAL_MS` to the interval."""
+"""Periods start at multiples of this, so that the steps of all groups coincide."""
+_MAX_GROUP_AGE_S = 2.0
+_BUSY_CORE_FRACTIONS = (0.7, 0.8)
+"""Above each of these, the interval grows by `MIN_INTERVAL_MS`, which postpones refusals."""
 
 
 class FlushSchedule:
-    def __init__(self, loop_lag: LoopLag) -> None:
-        self._loop_lag = loop_lag
-        self._mean_lag_s = self._group_started_at = 0.0
+    def __init__(self, get_cpu_time: Callable[[], float]) -> None:
+        self._get_cpu_time = get_cpu_time
+        self._started_at, self._started_cpu_s = -math.inf, 0.0
+        """Of the current group."""
         self._interval_ms = self._remaining_count = 0
 
     def assign_stream(self, rtt_s: float, now: float) -> tuple[int, int]:
         """Return `flush_interval_ms` and `flush_offset_ms` for a grant that is sent at `now`."""
-        self._mean_lag_s += (self._loop_lag.standing_lag_s - self._mean_lag_s) / GROUP_SIZE
-        if not self._remaining_count or now > self._group_started_at + _MAX_GROUP_AGE_S:
-            factor = min(1 + int(self._mean_lag_s / _BUSY_LAG_S), MAX_INTERVAL_FACTOR)
-            self._interval_ms = factor * MIN_INTERVAL_MS
-            self._remaining_count, self._group_started_at = GROUP_SIZE, now - now % _STEP_S
+        age_s = now - self._started_at
+        if age_s > (_MAX_GROUP_AGE_S if self._remaining_count > 0 else _STEP_S):
+            cpu_s = self._get_cpu_time()
+            level = bisect.bisect(_BUSY_CORE_FRACTIONS, (cpu_s - self._started_cpu_s) / age_s)
+            self._interval_ms, self._remaining_count = (1 + level) * MIN_INTERVAL_MS, GROUP_SIZE
+            self._started_at, self._started_cpu_s = now, cpu_s
         self._remaining_count -= 1
-        offset_ms = round(1000 * (self._group_started_at - now - rtt_s))
-        return self._interval_ms, offset_ms % self._interval_ms
+        offset_s = self._started_at - self._started_at % _STEP_S - now - rtt_s
+        return self._interval_ms, round(1000 * offset_s) % self._interval_ms
