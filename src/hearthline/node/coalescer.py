@@ -46,9 +46,10 @@ class Coalescer:
     def plan_stream_flush(
         self, token_count: int, first_token_at: float, period: FlushPeriod, now: float
     ) -> tuple[float, bool]:
-        """Return the time of the next flush, and whether it is one of `period`.
+        """Return the time of the next flush, and whether it is a step of `period`.
 
-        Output waits no longer than a reader needs for the unread tokens.
+        Beyond `min_delay_s` or one step, output waits only while a reader has unread tokens.
+        A `min_delay_s` below the default overrides `period`.
         """
         lead_s = first_token_at + token_count / _READER_TOKENS_PER_S - now
         if not period.interval_s or self._max_delay_s < MAX_STREAM_DELAY_S:

@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import FirstTokenTiming, Mode, Outcome, UsageRecord, Work
+from hearthline.journal.records import Mode, Outcome, UsageRecord, Work
 from hearthline.journal.requests import Finalized, OwnershipLostError, VersionedRecord
 from hearthline.journal.store import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR
 from hearthline.protocol.errors import Failure, RequestError
@@ -31,7 +31,12 @@ from hearthline.router.requests.first_grant import (
     plan_first_grant,
 )
 from hearthline.router.requests.interfaces import Cursor
-from hearthline.router.requests.outcomes import Progress, settle_request, was_refused
+from hearthline.router.requests.outcomes import (
+    Progress,
+    measure_first_token,
+    settle_request,
+    was_refused,
+)
 from hearthline.router.requests.readers import Readers, Stream, find_cursor_conflict
 from hearthline.router.requests.stalls import ProgressStatus
 from hearthline.router.requests.state import LINK_CLOSED, Phase, RequestState
@@ -365,7 +370,7 @@ class OwnedRequest:
         )
 
     def _commit_outcome(self, effect: events.CommitOutcome, now: float) -> None:
-        dependencies, state = self._dependencies, self.state
+        dependencies, state, demand = self._dependencies, self.state, self._ticket.demand
         self._release_capacity(now)
         if self._attempt:
             self._progress = self._attempt.measure_progress()
@@ -381,7 +386,7 @@ class OwnedRequest:
             dependencies.runtime.get_wall_time(),
             has_reader=has_reader,
             has_known_client=self._has_known_client,
-            timing=self._measure_first_token(),
+            timing=measure_first_token(demand, self._first_event, self._acknowledged_at),
         )
         self._usage = settlement.deferred_usage or settlement.usage
         send = functools.partial(
@@ -394,19 +399,6 @@ class OwnedRequest:
             should_release_key=was_refused(settlement.outcome),
         )
         self._start_write(send, self._handle_outcome)
-
-    def _measure_first_token(self) -> FirstTokenTiming | None:
-        if not self._first_event or self._acknowledged_at is None:
-            return None
-        demand, (granted_at, arrived_at, rtt_s) = self._ticket.demand, self._first_event
-        network_s = min(rtt_s, arrived_at - granted_at)
-        return FirstTokenTiming(
-            round(1000 * demand.waited_s),
-            round(1000 * (granted_at - demand.started_at)),
-            round(1000 * network_s),
-            round(1000 * (arrived_at - granted_at - network_s)),
-            round(1000 * max(0.0, self._acknowledged_at - arrived_at)),
-        )
 
     def _handle_outcome(self, finalized: Finalized) -> None:
         self._outcome = finalized.outcome

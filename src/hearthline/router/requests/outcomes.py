@@ -18,6 +18,7 @@ from hearthline.journal.records import (
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import TokenCounts, encode_usage
 from hearthline.router import failures
+from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.events import Completed
 
 _TEMPLATE_TOKENS = 1024
@@ -59,6 +60,23 @@ _decode_limits = msgspec.json.Decoder(_Limits).decode
 def was_refused(outcome: Outcome) -> bool:
     """Return whether `outcome` only settles a record whose client got a refusal."""
     return outcome.failure is not None and outcome.failure.code == failures.NEVER_ACKNOWLEDGED.code
+
+
+def measure_first_token(
+    demand: Demand, first_event: tuple[float, float, float] | None, acknowledged_at: float | None
+) -> FirstTokenTiming | None:
+    """`first_event` has the times of the grant and of its arrival, and the round-trip time."""
+    if not first_event or acknowledged_at is None:
+        return None
+    granted_at, arrived_at, rtt_s = first_event
+    network_s = min(rtt_s, arrived_at - granted_at)
+    return FirstTokenTiming(
+        round(1000 * demand.waited_s),
+        round(1000 * (granted_at - demand.started_at)),
+        round(1000 * network_s),
+        round(1000 * (arrived_at - granted_at - network_s)),
+        round(1000 * max(0.0, acknowledged_at - arrived_at)),
+    )
 
 
 def settle_request(
