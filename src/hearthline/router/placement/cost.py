@@ -28,6 +28,7 @@ class CostModel:
     __slots__ = (
         "_asked_gpus",
         "_duration_weight",
+        "_flex_weight",
         "_inflow_weight",
         "_metro_risk",
         "_reserve_fraction",
@@ -62,6 +63,7 @@ class CostModel:
         self.target_at += 2 * max(0.0, pool.reference.typical_rtt_s - GRAY_RTT_S)
         self._reserve_fraction = reserve_fraction
         self._metro_risk = metro_risk
+        self._flex_weight = 0.0
         self._asked_gpus: set[Gpu] = set()
         self._inflow_weight = parameters.INFLOW_WEIGHT / pool.reference.mean_prefill_rate**2
         self._short_tokens = TARGET_FIRST_TOKEN_S * pool.reference.mean_prefill_rate
@@ -88,6 +90,9 @@ class CostModel:
             cost += (
                 self._inflow_weight * min(new_tokens, self._short_tokens) * (min_inflow - inflow)
             )
+        if self._flex_weight:
+            # Flex work gets a GPU only when its last interactive request has ended.
+            cost += self._flex_weight / (1 + used_slots) ** 2
         risk = self._metro_risk if node.is_local else 0.0
         if granted_at < reputation.expires_at:
             cost += reputation.get_penalty_s(granted_at)
@@ -130,7 +135,10 @@ class CostModel:
         """
         # A failed round suggests that the cheapest GPUs are contended, so the noise grows.
         candidates, noise = [], round_number * parameters.RANK_NOISE
-        for gpu in self._sample_gpus(round_number == 1, now, rng):
+        sample = self._sample_gpus(round_number == 1, now, rng)
+        if round_number == 1 and (flex_gpus := [gpu for gpu in sample if gpu.state.flex_slots]):
+            self._flex_weight = 2 * parameters.PREEMPTION_WEIGHT * len(flex_gpus) / len(sample)
+        for gpu in sample:
             if gpu not in excluded and (estimate := self._estimate_offer(gpu, now)):
                 cost, full_probability, failure_probability = estimate
                 rank = cost * (1 + noise * rng.random()) + full_probability
