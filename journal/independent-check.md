@@ -1,34 +1,83 @@
 # The independent check
 
-The whole check last ran at commit 29c19d4, with a new seed: 37 runs, with 51,426 requests in 231,122 calls and 1,048 faults.
-It found no lost or changed outcome, splice, breach of a power lease, stalled recovery, late start or billed refusal, apart from
-the [documented limits](#limits-that-remain). A 38th run starves the routers, and **243 of its 975 refusals came late**.
-
 ## Problem
 
-The testbed's load generator and checker were written with the system, and may share its blind spots.
-So the promises were checked again from outside, by a model that wrote none of the code, with a recorder
-and a checker that import nothing from it. They are kept out of the repository, so that they stay
-independent.
+The testbed's load generator and checker were written with the system, and may share its blind spots. So the promises are checked
+again from outside, by a model that wrote none of the code under test, with a recorder and a checker that import nothing from it.
+Since release 0.7 they are `scripts/check-promises`. The sections from [Method](#method) on describe earlier checkers, which are not in the repository.
 
-## What is promised
+## The check of release 0.7
 
-| Source | Promise |
+One model wrote the checker. A second reviewed its rules, added the directed scenarios, read the code that had had no second reader,
+and wrote the fixes below. Those fixes have tests that failed first, but no other reader.
+
+### Promises, conditions and scenarios
+
+Every rule applies to every scenario. The last column names those that provoke the condition.
+
+| Promise | Condition | Why it remains | Scenario |
+|---|---|---|---|
+| P1: one outcome | A router and a majority of intact disks | Consensus needs a majority | `outages`, `site-power`, `disks`, `routers`, `sqlite` |
+| | A restore or a forced recovery loses the last writes | They may have been only on the lost disks | `restores` |
+| | A non-streaming call has no ID before its outcome | Its status must describe the outcome | `routers`, `stalls` |
+| Moved work is not dropped | 5 attempts; 2 or 3 crashes; 30 s without a reader; 1 hour | Unbounded retries would let one request crash every engine | `moves`, `crashes`, `graceful-stops`; the hour only in the simulator |
+| P2: the same completion | Until its expiry or erasure, which no clock or outage hastens | Storage is finite | `outages`, `clocks` |
+| No duplicate generation | An engine that ignores a cancel | Only a signal stops it, with all its other streams | `ignored-cancels` |
+| | Up to 10 s on an unreachable home; a forwarded request whose owner is silent | **A choice**, see below | `moves`, `forwarding-routers`, `forwarding-metros` |
+| P3: the lease | A watchdog; configured watts; 0.5 s after a thaw | A frozen machine runs no code | `homes`, `managed-engines`, `ignored-cancels`, `old-homes` |
+| P4: busy, not queued | A router gets its core; a lossy link or slow journal makes a request late | No reply can precede the delay | `stalls`, `forwarding-stalls`, `slow-paths`, `overload` |
+| A key runs once | In an overload, a repeat can get 429 | A lookup for every refusal would let a flood load the journal | `overload`, `forwarding-weights` |
+| Refusals are free | A broken call, or a repeat whose reply fails, may be billed | No commit is atomic with a reply | `stalls`, `random` (which also kills exports) |
+| P5: no crashing | Requests sent together each get a first try | Nothing is known of them before | `crashes` |
+| P5: no starving | Some requests are late or refused | Shares are estimated from recent traffic | `floods`, `full-journal`, `overload`, `forwarding-overload` |
+| P5: no reading | Timing, on an engine that ignores the salt | **A choice** for llama-server, see below | `graceful-stops`, with a salted engine only |
+
+Three conditions are avoidable, and remain:
+
+- **Concurrent attempts.** A router could wait until an unreachable home must have stopped. Every such move would then pause for 10 s more,
+  to save GPU time that nobody sees or pays for. The longest overlap measured was 5.2 s.
+- **llama-server's shared cache.** Slots saved and restored for each tenant would close it. That is not built. Ollama has no such interface.
+- **A forced recovery** discards log entries that the survivor holds but does not know to be committed. Release 0.6.0 kept them by editing etcd's log, the mechanism
+  that lost writes elsewhere. No design keeps entries that only the lost disks held. The test runs under load again, and may lose only each writer's last write.
+
+The project's own tests alone cover audits, hostile homes, `forwarding set --lost`, five crashes on homes of 0.6.0, and the upgrade from format 1.
+`slow-paths` drops packets but adds no delay. etcd 3.6 is untested, because neither Debian nor conda-forge had it.
+
+### Rules that were weaker than the promises
+
+| Rule | Gap | Now |
+|---|---|---|
+| Time limits | A miss passed if any router had waited as long for a core | The run is inconclusive. Without forwarding, only the called router counts for a refusal or a start |
+| One attempt at a time | Any fault of the home allowed 10 s of overlap, even a reclaim. No output lasted 10 s | Only a partition or a pause does, and outputs last 25 s |
+| A failure has a cause | Any cancel that a client first saw after 30 s passed, and any two faults of engines explained `engine_crashed` | The outcome's own time and the request's own engines count |
+| P4 | Only 429 was timed, so a late refusal could pass as 503. A rejected grant exempted a request | Each 503, broken stream and move needs a fault. Without one, the first token is timed |
+| A forwarder may resend | Every reply after 0.6 s was exempt, so most non-streaming calls were | It needs a fault of a server |
+| No starvation | A quarter of the others' requests could get 429, and any number 503 | 5% may be late or refused |
+| A refusal is not billed | One unanswered call explained every estimated bill, even a refused connection | The prompt's size must match |
+
+The earlier corrections for closed streams, adoptions and overtaken prefills were right. The testbed's checker does not match a keyed refusal to engine
+runs after an ambiguous try. That is right too: the earlier try may run under the same label, and a second concurrent run is still reported.
+
+Three of the new rules changed after they failed:
+
+| Reported | Why it changed |
 |---|---|
-| P1 | An acknowledged request has one outcome, through any router and across restarts |
-| P2 | A stream is one attempt, without gaps. Replays and fetches are identical. A clean end is committed |
-| P3 | A home stays within its slots, and within a lower budget after 3 s, even with a hung agent |
-| P4 | A busy reply is prompt and starts no work. Accepted work is not queued past its deadline |
-| Moves | Work on a lost home is neither dropped nor duplicated |
-| API | One key is one request. A cancel is final, a delete gives 410, and tenants are isolated. Codes, headers and limits are as documented |
-| Operations | One usage record for each outcome. Replicas recover from empty and old disks. `up` keeps keys and outcomes and leaves no process. Logs are JSON and hold no prompt |
-| Billing | A refusal is not billed. A completion that a client received is billed exactly once |
-| Stalls | A request whose grant a router's stall made late is refused, and a retry with its key runs it once |
-| Retention | An outcome expires with 410, and never early. Erased text does not return |
-| Deadlines | A client's deadline never changes. Only slow links or GPUs stretch a default one. A burst that fits is accepted |
-| Routers | Attempts are adopted within 4 s and not regenerated. A rolling restart loses no stream |
-| Upgrade | Data of the previous release opens whole. Old and new routers, agents and replicas work together |
-| Testbed | `bench`, `simulate` and `scripts/demo` have the documented flags, files and report |
+| Streams that broke without a fault | One disk fault also kills the routers |
+| A call with no answer for 20 s | It did not stream, and its work was waiting for power |
+| A cancel billed for 89 tokens of at most 40 | A home of 0.6.0 reports no counts, so the router estimates four bytes a token, as documented. Fake tokens have 15 to 17 |
+
+### Findings
+
+| Finding | Found by | Cause |
+|---|---|---|
+| After a change of weights, keys got 503 until a router restarted | The rule for 503s, on an earlier record that had passed | An owner without clients never polled, so one failed lookup excluded a router forever |
+| One router could make every disk of a journal stale | Reading | It kept the histories of a newer journal, as on a machine that moves to another metro |
+| A revoked replica kept receiving every write | Reading | A revocation did not replace the secret of etcd's peer port |
+| Any prompt could use llama-server's cache | Reading | Empty parts, unrendered tools or a refused request counted as the tenant's own prefix |
+| Another user's engine was withheld after each boot | Reading | The watchdog cannot see that user's descriptors, and took the process for a reused ID |
+| `pid_path` could name a process that is not the engine | Reading | A fresh ID was never checked for a port. Another user's still is not |
+| An expired request gave 404 instead of 410 | `clocks` | The choice compared the ID's time with a wall clock. The test accepted any error |
+| No router was a witness, between two commits | `floods`, which could not start | A new HTTP client omitted the content type |
 
 ## Method
 

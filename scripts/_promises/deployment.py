@@ -91,6 +91,7 @@ class Deployment(ServiceManager):
         self.routers = [router for metro in metros for router in metro.routers]
         self.homes = record.homes = [home for metro in metros for home in metro.homes]
         record.is_forwarding = not metros[0].homes
+        record.old_homes = metros[0].homes[: metros[0].old_home_count]
         record.ignores_cancels = metros[0].ignores_cancels
         record.retention_s = metros[0].journal_settings.get("retention_s", record.retention_s)
 
@@ -117,7 +118,7 @@ class Deployment(ServiceManager):
         self.get_service(name).environment = environment
 
     async def deploy_metros(self):
-        if any(metro.old_home_count for metro in self.metros):
+        if self.record.old_homes:
             self._extract_previous_release()
         await self.run_command("credentials create-authority authority")
         token_hash = await self.run_command("credentials create-admin-token admin-token")
@@ -253,7 +254,7 @@ class Deployment(ServiceManager):
             "engine_user": "root",
             "engines": [common | gpu],
         }
-        if home in metro.homes[: metro.old_home_count]:
+        if home in self.record.old_homes:
             del config["engine_user"], config["engines"][0]["active_watts"]
             for name in (watchdog, home):
                 self.get_service(name).environment = {"PYTHONPATH": "previous-release/src"}

@@ -93,6 +93,7 @@ class Fault(msgspec.Struct):
 
 class Record(msgspec.Struct):
     homes: list[str] = []
+    old_homes: list[str] = []
     is_forwarding: bool = False
     ignores_cancels: bool = False
     retention_s: float = 3600

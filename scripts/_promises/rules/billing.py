@@ -9,7 +9,7 @@ from _promises.record import CLOSED_BY_CLIENT
 
 from .common import CALL_PROCESSES, READER_TIMEOUT_S, TRANSIT_S, get_label
 
-COALESCE_S = 0.2
+COALESCE_S, FAKE_TOKEN_BYTES = 0.2, 17
 
 
 def check_bill(verdicts, evidence, request):
@@ -35,10 +35,13 @@ def check_bill(verdicts, evidence, request):
         }
         verdicts.check_rule("bill names the home", {row["node_id"] for row in rows} == homes, label)
     else:
+        # A home of 0.6.0 counts tokens only at the end. The router estimates four bytes for each.
+        is_estimated = rows[0]["is_estimated"] and rows[0]["node_id"] in evidence.record.old_homes
+        token_limit = request.output_tokens * (FAKE_TOKEN_BYTES / 4 if is_estimated else 1)
         is_billable = request.get_outcome() in ("", "completed", "request_cancelled")
         verdicts.check_rule(
             "bill within output",
-            totals[1] <= request.output_tokens if is_billable else not any(totals),
+            totals[1] <= token_limit if is_billable else not any(totals),
             label,
             totals,
         )
