@@ -33,7 +33,7 @@ async def port(api_server):
     listener = await loop.create_server(api_server.create_connection, "127.0.0.1", 0)
     yield listener.sockets[0].getsockname()[1]
     listener.close()
-    for connection in api_server.accounts.list_connections():
+    for connection in list(api_server.accounts.connections):
         connection.abort()
     await asyncio.sleep(0)
 

@@ -102,7 +102,7 @@ async def test_pipelined_calls_are_answered_in_order_however_they_are_split(send
             await asyncio.sleep(0)
         assert [await read_status(reader) for _ in chosen] == [status for _, status in chosen]
         writer.close()
-    await wait_until(lambda: api_server.accounts.connection_count == 0)
+    await wait_until(lambda: not api_server.accounts.connections)
     assert api_server.accounts.held_bytes == 0
 
 
@@ -122,7 +122,7 @@ async def test_mutated_bytes_raise_nothing_and_leak_nothing(send_bytes, api_serv
         reader, writer = await send_bytes(data)
         writer.write_eof()
         await reader.read()
-    await wait_until(lambda: api_server.accounts.connection_count == 0)
+    await wait_until(lambda: not api_server.accounts.connections)
     assert (api_server.accounts.held_bytes, caplog.text) == (0, "")
 
 
@@ -147,9 +147,20 @@ async def test_connection_limit_closes_only_those_of_the_largest_account(send_by
     assert await read_status(reader) == 200
     silent = [await send_bytes(b"") for _ in range(MAX_CONNECTION_COUNT + 20)]
     assert await silent[0][0].read() == b""
-    assert api_server.accounts.connection_count <= MAX_CONNECTION_COUNT
+    assert len(api_server.accounts.connections) <= MAX_CONNECTION_COUNT
     writer.write(encode_post())
     assert await read_status(reader) == 200
+
+
+def test_only_unused_accounts_are_removed_beyond_their_limit(monkeypatch):
+    monkeypatch.setattr(accounts, "MAX_ACCOUNT_COUNT", 10)
+    table = accounts.Accounts(lambda: 0.0, 100, 100)
+    before = {tenant: table.get_account(tenant) for tenant in ("connected", "charged", "unused")}
+    before["connected"].connections[object()] = None
+    before["charged"].bodies.charge_time(1.0, 0.0)
+    for index in range(30):
+        table.get_account(f"t{index}")
+    assert [table.get_account(tenant) is before[tenant] for tenant in before] == [True, True, False]
 
 
 async def test_stalled_uploads_leave_memory_for_another_tenant(send_bytes, api_server, http):

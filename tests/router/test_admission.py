@@ -124,10 +124,20 @@ def test_slight_lag_refuses_nothing_of_unequal_tenants():
         limiter.record_work(tenant, 1, 1, step / 400)
 
 
+def test_burst_of_many_tenants_is_bounded_before_any_lag():
+    limiter, starting_work = WorkLimiter(lambda now: 0.0), 0
+    for index in range(1000):
+        if not limiter.is_limited(tenant := f"t{index % 20}", 1, starting_work, 0.0):
+            limiter.record_work(tenant, 1, 1, 0.0)
+            starting_work += 1
+    assert starting_work == parameters.MAX_STARTING_WORK // 2 + 1
+    assert not limiter.is_limited("light", 1, starting_work, 0.0)
+
+
 def test_lag_limits_no_tenant_of_a_router_with_little_work():
     limiter = WorkLimiter(lambda now: 100.0)
     for step in range(500):
-        assert not limiter.is_limited("tenant", 1, 225, step / 50)
+        assert not limiter.is_limited("tenant", 1, 200, step / 50)
         limiter.record_work("tenant", 1, 1, step / 50)
 
 

@@ -85,10 +85,15 @@ class WorkLimiter:
         if now >= self._updated_at + _UPDATE_INTERVAL_S:
             self._update_limit(now)
         work = starting_work + self.unparsed_work
-        if not self._is_active or work < parameters.MIN_STARTING_WORK:
+        limit = (
+            self._limit if self._is_active and work >= parameters.MIN_STARTING_WORK else math.inf
+        )
+        # Before any lag shows, many tenants together may start little more than one alone.
+        if 2 * starting_work > parameters.MAX_STARTING_WORK:
+            limit = min(limit, parameters.MAX_STARTING_WORK / 2)
+        elif limit == math.inf:
             return False
-        level = self._levels.get_value(tenant, now) + 1 / weight
-        return work * level >= self._limit * self._mean_level
+        return work * (self._levels.get_value(tenant, now) + 1 / weight) >= limit * self._mean_level
 
     def record_work(self, tenant: str, work: float, weight: float, now: float) -> None:
         level = self._levels.add_amount(tenant, work / weight, now)

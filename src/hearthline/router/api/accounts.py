@@ -14,6 +14,8 @@ MAX_CONCURRENT_QUERIES = 16
 
 MAX_STARTING_CREATIONS = 64
 """Of one tenant, between the check of their headers and the parsing of their bodies."""
+MAX_ACCOUNT_COUNT = 20_000
+"""Beyond this many, unused accounts are removed."""
 
 _TIMER_INTERVAL_S = 0.004
 _EVICTION_BATCH_SIZE = 32
@@ -150,18 +152,20 @@ class Accounts:
     def __init__(
         self, get_time: Callable[[], float], max_connection_count: int, max_held_bytes: int
     ) -> None:
-        self.connection_count = 0
+        self.connections: dict[Connection, None] = {}
         self.held_bytes = 0
         self._get_time = get_time
         self._max_connection_count = max_connection_count
         self._max_held_bytes = max_held_bytes
-        self._accounts: dict[str, Account] = {}
+        self._accounts = OrderedDict[str, Account]()
         self._backlogged_refusals: set[CpuBudget] = set()
         self._backlogged_queries: set[CpuBudget] = set()
 
     def get_account(self, tenant: str) -> Account:
         account = self._accounts.get(tenant)
         if account is None:
+            if len(self._accounts) >= MAX_ACCOUNT_COUNT:
+                self._remove_oldest_accounts()
             account = self._accounts[tenant] = Account(
                 CpuBudget(self._get_time, self._backlogged_refusals, burst_s=0.1),
                 CpuBudget(self._get_time, self._backlogged_queries, burst_s=1.0),
@@ -179,24 +183,21 @@ class Accounts:
         account.held_bytes += byte_count
         self.held_bytes += byte_count
 
-    def add_connection(self) -> None:
+    def add_connection(self, new_connection: Connection) -> None:
         """At the limit, close connections of the tenant that has the most, idle ones first."""
-        if self.connection_count >= self._max_connection_count:
+        if len(self.connections) >= self._max_connection_count:
             largest = max((account.connections for account in self._accounts.values()), key=len)
             idle = (connection for connection in largest if not connection.is_serving)
             batch_size = min(_EVICTION_BATCH_SIZE, 1 + len(largest) // 8)
             evicted = list(itertools.islice(idle, batch_size))
             for connection in evicted or list(itertools.islice(reversed(largest), batch_size)):
                 connection.abort()
-        self.connection_count += 1
+        self.connections[new_connection] = None
 
-    def list_connections(self) -> list[Connection]:
-        return [item for account in self._accounts.values() for item in account.connections]
-
-    def remove_unused_accounts(self, now: float) -> None:
-        self._accounts = {
-            tenant: account
-            for tenant, account in self._accounts.items()
-            if account.connections
-            or max(account.queries.available_at, account.bodies.available_at) > now
-        }
+    def _remove_oldest_accounts(self) -> None:
+        """Examine two for each new account, because a sweep of them all would stall the loop."""
+        for _ in range(2):
+            tenant, account = self._accounts.popitem(last=False)
+            available_at = max(account.queries.available_at, account.bodies.available_at)
+            if account.connections or available_at > self._get_time():
+                self._accounts[tenant] = account

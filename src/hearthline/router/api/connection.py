@@ -117,7 +117,7 @@ class ClientConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._gate.accounts.add_connection()
+        self._gate.accounts.add_connection(self)
         self._account = self._gate.accounts.get_account(ANONYMOUS)
         self._account.connections[self] = None
         self.timeout_at = self._gate.get_time() + INPUT_TIMEOUT_S
@@ -427,4 +427,4 @@ class ClientConnection(asyncio.Protocol):
         if self.call:
             self._release_call(self.call)
         del self._account.connections[self]
-        self._gate.accounts.connection_count -= 1
+        del self._gate.accounts.connections[self]

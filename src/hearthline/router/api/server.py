@@ -57,12 +57,11 @@ class ApiServer:
         return ClientConnection(self._gate, self._application.serve_request)
 
     def _list_connections(self) -> list[ClientConnection]:
-        return cast(list[ClientConnection], self.accounts.list_connections())
+        return cast(list[ClientConnection], list(self.accounts.connections))
 
     def _sweep_connections(self) -> None:
         loop, now = asyncio.get_running_loop(), self._gate.get_time()
         self._sweep_timer = loop.call_later(SWEEP_INTERVAL_S, self._sweep_connections)
-        for connection in self.accounts.list_connections():
+        for connection in self._list_connections():
             if connection.timeout_at <= now:
                 connection.handle_timeout()
-        self.accounts.remove_unused_accounts(now)
