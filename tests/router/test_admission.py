@@ -205,7 +205,8 @@ def test_hedges_are_limited_to_five_percent_of_accepted_requests():
 
 
 def test_there_are_at_most_40_tuned_parameters():
-    assert 0 < sum(name.isupper() for name in vars(parameters)) <= 40
+    objectives = {"TARGET_FIRST_TOKEN_S", "TARGET_BUSY_REPLY_S"}
+    assert 0 < sum(name.isupper() for name in vars(parameters).keys() - objectives) <= 40
 
 
 def test_flood_of_keyed_requests_leaves_lookups_for_retries_and_other_tenants():

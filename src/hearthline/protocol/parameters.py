@@ -63,11 +63,15 @@ PROBE_TIMEOUT_S = 0.5
 # Fairness.
 
 TARGET_OCCUPANCY = 0.87
-"""Fraction of the slots that admission divides among tenants by weighted max-min fairness."""
+"""Fraction of a small metro's slots that admission divides by weighted max-min fairness."""
+FAILED_SEARCH_GAIN = 0.1
+"""A failed search lowers that limit by this part of the way to `MAX_RESERVE_FRACTION` below it."""
 MAX_RESERVE_FRACTION = 0.15
 """A tenant with a fraction of the slots spares that fraction of the GPUs, up to this."""
 MAX_SLOT_RESERVE_FRACTION = 0.11
 """The same limit for the slots that it leaves free. Keep it below 1 - `TARGET_OCCUPANCY`."""
+SMALL_METRO_SLOT_COUNT = 1600
+"""Above this, that limit and 1 - `TARGET_OCCUPANCY` shrink with the square root of the slots."""
 RESERVED_BACKLOG_S = 0.2
 """The most prefill backlog that a tenant may cause on a GPU in its reserve."""
 FAILURES_PER_SUCCESS = 0.25

@@ -30,6 +30,7 @@ from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.cost import SPILL_RESERVE_FACTOR
 from hearthline.router.placement.demand import Demand, compute_deadline_s, get_flex_deadline_s
+from hearthline.router.placement.shares import compute_slot_limit
 
 _CERTAIN_OVERFLOW_RATIO = 2
 """A prompt estimated at this many contexts is refused at once. Below it, an engine decides."""
@@ -236,7 +237,7 @@ class AdmissionControl:
     def _is_above_share(
         self, tenant: str, model: str, pool: Pool, factor: float, now: float
     ) -> bool:
-        slot_limit = factor * parameters.TARGET_OCCUPANCY * pool.local.slot_count
+        slot_limit = factor * compute_slot_limit(pool.local.slot_count)
         shares = self._counters.shares_by_model[model]
         return shares.is_above_share(tenant, slot_limit, self._get_weight, now)
 

@@ -11,7 +11,7 @@ from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.flex import estimate_gpu_s
 from hearthline.router.placement.reservations import Reservation
-from hearthline.router.placement.shares import SlotShares
+from hearthline.router.placement.shares import SlotShares, compute_slot_limit
 
 # One tenant can take half of each limit.
 MAX_MEMORY_BYTES = 1000 << 20
@@ -89,8 +89,7 @@ class Ticket:
         self._holdings.search_throttle.record_search(self.demand, now, is_placed=bool(offer))
         self._offered_at = now if offer else None
         if not (offer or self.demand.is_tenant_overloaded or self.demand.is_above_share):
-            slot_limit = parameters.TARGET_OCCUPANCY * self._pool.local.slot_count
-            self._shares.record_failed_search(slot_limit, now)
+            self._shares.record_failed_search(compute_slot_limit(self._pool.local.slot_count), now)
         is_flex = self.demand.priority is Priority.FLEX
         if offer and offer.gpu.node.is_local != self._has_slot and not is_flex:
             self._has_slot = not self._has_slot

@@ -14,6 +14,7 @@ from hearthline.router.fleet.link_health import GRAY_RTT_S
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.fleet.pools import GpuSet, Pool, predict_prefill_s
 from hearthline.router.placement.demand import Demand
+from hearthline.router.placement.shares import compute_headroom_scale
 
 SPILL_RESERVE_FACTOR = 2
 """Work leaves this multiple of the largest reserves in another metro, whose tenants come first."""
@@ -33,6 +34,7 @@ class CostModel:
         "_metro_risk",
         "_reserve_fraction",
         "_short_tokens",
+        "_slot_reserve_fraction",
         "cached_tokens",
         "demand",
         "lag_s",
@@ -62,6 +64,10 @@ class CostModel:
         # If every link is slow, all requests would otherwise compete for the few fastest GPUs.
         self.target_at += 2 * max(0.0, pool.reference.typical_rtt_s - GRAY_RTT_S)
         self._reserve_fraction = reserve_fraction
+        scale = compute_headroom_scale(pool.local.slot_count)
+        self._slot_reserve_fraction = min(
+            reserve_fraction, scale * parameters.MAX_SLOT_RESERVE_FRACTION
+        )
         self._metro_risk = metro_risk
         self._flex_weight = 0.0
         self._asked_gpus: set[Gpu] = set()
@@ -109,7 +115,7 @@ class CostModel:
     def compute_reserve(self, gpu: Gpu) -> tuple[int, bool]:
         """Return the slots to leave free on `gpu`, and whether its prefill time is reserved."""
         gpu_fraction = self._reserve_fraction
-        slot_fraction = min(gpu_fraction, parameters.MAX_SLOT_RESERVE_FRACTION)
+        slot_fraction = self._slot_reserve_fraction
         if not gpu.node.is_local:
             gpu_fraction = SPILL_RESERVE_FACTOR * parameters.MAX_RESERVE_FRACTION
             slot_fraction = SPILL_RESERVE_FACTOR * parameters.MAX_SLOT_RESERVE_FRACTION

@@ -17,6 +17,16 @@ _LEVELS_LIFETIME_S = 0.2
 _OVERLOAD_LEVELS_LIFETIME_S = 0.02
 
 
+def compute_headroom_scale(slot_count: int) -> float:
+    """Return the factor on the fractions of free slots. Load varies by its square root."""
+    return min(1.0, math.sqrt(parameters.SMALL_METRO_SLOT_COUNT / max(1, slot_count)))
+
+
+def compute_slot_limit(slot_count: int) -> float:
+    """Return the slots that admission divides among the tenants."""
+    return slot_count * (1 - (1 - parameters.TARGET_OCCUPANCY) * compute_headroom_scale(slot_count))
+
+
 class SlotShares:
     """No method's work grows with the number of tenants that hold a single slot."""
 
@@ -42,7 +52,7 @@ class SlotShares:
         max_fraction = parameters.MAX_RESERVE_FRACTION
         if self.get_total() > (1 - max_fraction) * slot_limit:
             room = max_fraction - self._withheld_fraction.get_value(now)
-            self._withheld_fraction.add_amount(2 * parameters.LEARNING_RATE * room, now)
+            self._withheld_fraction.add_amount(parameters.FAILED_SEARCH_GAIN * room, now)
 
     def get_total(self) -> float:
         return self.local_total + self.remote_scale * self._remote_total
