@@ -218,10 +218,11 @@ class CostModel:
         rtt_s = max(health.last_sample_s, now - health.probe_sent_at)
         granted_at = now + 2 * rtt_s - health.rtt_s
         kept_slots, is_reserved = self.compute_reserve(gpu)
+        safety_factor = parameters.SAFETY_FACTOR if gpu.node.link.version > 1 else 1.0
         open_slots = state.allowed_slots - kept_slots
         if (
             open_slots < 1
-            or now + 2 * health.rtt_s + prefill_s > demand.deadline_at
+            or now + 2 * health.rtt_s + safety_factor * prefill_s > demand.deadline_at
             or (is_reserved and prefill_s > parameters.RESERVED_BACKLOG_S)
         ):
             return None
