@@ -239,6 +239,31 @@ def test_overloaded_fleet_of_many_metros_refuses_after_one_hop():
     assert max(hop_counts[record.label.encode()] for record in records) == 1
 
 
+@pytest.mark.parametrize(
+    ("journal_rtt_s", "retry_count", "expected_status"),
+    [(0, 0, 200), (0.09, 0, 429), (0.09, 1, 200)],
+)
+def test_overloaded_owner_waits_for_a_slow_key_lookup_only_for_a_retry(
+    journal_rtt_s, retry_count, expected_status
+):
+    cluster, (request, *others), repeats = create_fleet(), create_requests(61), []
+    others = [replace(each, row=replace(each.row, tenant="other")) for each in others]
+
+    async def repeat_request():
+        await submit_keyed(cluster, [request])
+        for simulated in cluster.routers.values():
+            simulated.router.requests.submit_request = lambda *_: ROUTER_BUSY
+        await submit_keyed(cluster, others)
+        for metro in cluster.plan.metros.values():
+            cluster.hosts[await cluster.find_leader(metro.name)].rtt_s = journal_rtt_s
+        repeats.extend(await submit_keyed(cluster, [replace(request, retry_count=retry_count)]))
+
+    assert len(run_requests(cluster, [], repeat_request).audit.traces) == 1
+    (call,) = repeats[0].calls
+    assert call.http_status == expected_status
+    assert expected_status == 200 or call.ended_at - call.started_at < 0.15
+
+
 def test_idle_entries_keep_their_links_and_do_not_poll_each_other():
     metros = (Metro("entry", nodes=0), Metro("other", nodes=0), Metro("east", nodes=1))
     cluster, counts = create_cluster(metros=metros, forwarding=True), Counter()

@@ -143,7 +143,11 @@ class RouterService:
                 return _Handle(self, request.info, request.info, request)
             failure = self._readiness.classify_refusal(failure)
             refused_id = request.info.request_id if isinstance(request, OwnedRequest) else None
-            found = await lookup.resolve_refusal(failure, refused_id) if lookup else failure
+            is_shed = failure.code == failures.FLEET_BUSY.code and not refused_id
+            if lookup and is_shed and self._lookup_budget.is_overloaded and not submission.is_retry:
+                found = await lookup.resolve_overload(failure)
+            else:
+                found = await lookup.resolve_refusal(failure, refused_id) if lookup else failure
         except asyncio.CancelledError:
             if isinstance(request, OwnedRequest):
                 request.abandon()

@@ -215,6 +215,7 @@ class Endpoints(abc.ABC):
             route=Route(digest, parsed.metro),
             history=parsed.history,
             is_drain_exempt=request.connection.is_reused,
+            is_retry=request.call.head.is_retry,
             is_flex=parsed.options.service_tier == "flex",
             is_stored=parsed.options.store is not False,
         )

@@ -165,7 +165,7 @@ class Gate:
         failure = self.service.check_headers(
             call.tenant,
             call.head.body_bytes or 0,
-            is_retry=headers.get(b"x-stainless-retry-count", b"0") != b"0",
+            is_retry=call.head.is_retry,
             is_keyed=call.subject is not None,
         )
         call.is_counted = failure is not None

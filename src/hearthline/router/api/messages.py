@@ -31,7 +31,15 @@ def validate_head(data: bytes) -> httptools.HttpRequestParser:
 class RequestHead:
     """The request line and the headers that the API uses. Raises as `validate_head` does."""
 
-    __slots__ = ("body_bytes", "headers", "is_keep_alive", "method", "target", "version")
+    __slots__ = (
+        "body_bytes",
+        "headers",
+        "is_keep_alive",
+        "is_retry",
+        "method",
+        "target",
+        "version",
+    )
 
     def __init__(self, data: bytes) -> None:
         parser = validate_head(data)
@@ -48,6 +56,7 @@ class RequestHead:
         is_chunked = b"transfer-encoding" in headers
         self.body_bytes = None if is_chunked else int(headers.get(b"content-length", 0))
         """None for a chunked body."""
+        self.is_retry = headers.get(b"x-stainless-retry-count", b"0") != b"0"
 
 
 class ChunkedDecoder:

@@ -9,10 +9,10 @@ from hearthline.journal.records import IdempotencyClaim
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import Failure
-from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
+from hearthline.protocol.parameters import TARGET_BUSY_REPLY_S, TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.rate_limits import TokenBucket
-from hearthline.router.decay import DecayingSums
+from hearthline.router.decay import DecayingSum, DecayingSums
 from hearthline.runtime import Runtime
 
 MAX_LOOKUPS_PER_S = 50
@@ -27,6 +27,10 @@ _LEAD_S = 0.3
 """A lookup starts this long before a busy reply is due, even if the search is still running."""
 _MIN_TIMEOUT_S = 0.1
 """Only a stall of the router leaves a lookup less time than this."""
+_OVERLOAD_RATE_PER_S = 5
+"""With more refusals of keyed requests, few of those not marked as retries can be repeats."""
+_OVERLOAD_TIMEOUT_S = TARGET_BUSY_REPLY_S - 0.02
+"""From a request's arrival. The remainder is for the reply."""
 _ROUTER_FAILURES = (
     failures.NOT_READY,
     failures.DRAINING,
@@ -45,6 +49,11 @@ class LookupBudget:
         self._budget = TokenBucket()
         self._reading_budget = TokenBucket()
         self._refusal_rates = DecayingSums(1.0)
+        self._lookup_rate = DecayingSum(1.0)
+
+    @property
+    def is_overloaded(self) -> bool:
+        return self._lookup_rate.get_value(self._get_time()) > _OVERLOAD_RATE_PER_S
 
     def take_reading_budget(self, tenant: str, byte_count: int, *, is_retry: bool) -> bool:
         now = self._get_time()
@@ -54,6 +63,7 @@ class LookupBudget:
         return self._reading_budget.take_token(1, 5, now, cost_s)
 
     def take_budget(self) -> bool:
+        self._lookup_rate.add_amount(1, self._get_time())
         return self._budget.take_token(MAX_LOOKUPS_PER_S, _LOOKUP_BURST, self._get_time())
 
 
@@ -67,6 +77,7 @@ class KeyLookup:
         self._journal = journal
         self._idempotency_hash = idempotency_hash
         self._refuse_at = received_at + TARGET_FIRST_TOKEN_S
+        self._received_at = received_at
         self._started_at = math.inf
         self._task: asyncio.Task[IdempotencyClaim | Failure | None] | None = None
         delay_s = self._refuse_at - _LEAD_S - runtime.get_time()
@@ -104,6 +115,15 @@ class KeyLookup:
             return failure
         had_time = self._refuse_at - self._started_at >= _MIN_TIMEOUT_S
         return failures.JOURNAL_UNAVAILABLE if had_time else failures.ROUTER_STALLED
+
+    async def resolve_overload(self, failure: Failure) -> IdempotencyClaim | Failure:
+        """Return the key's claim if it is found before a busy reply is due, or else `failure`."""
+        timeout_s = self._received_at + _OVERLOAD_TIMEOUT_S - self._get_time()
+        if timeout_s <= 0:
+            return failure
+        await asyncio.wait([task := self._start_read()], timeout=timeout_s)
+        found = task.result() if task.done() else None
+        return found if isinstance(found, IdempotencyClaim) else failure
 
     def _start_read(self) -> asyncio.Task[IdempotencyClaim | Failure | None]:
         if not self._task:

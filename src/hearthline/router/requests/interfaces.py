@@ -46,6 +46,8 @@ class Submission(msgspec.Struct, frozen=True):
     """For `Outcome.history`."""
     is_drain_exempt: bool = False
     """It came on a connection that this router had offered to keep alive before its drain."""
+    is_retry: bool = False
+    """The client has said that it sent the request before."""
 
 
 class Cursor(msgspec.Struct):

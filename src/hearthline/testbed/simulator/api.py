@@ -68,6 +68,7 @@ class _Handler:
             idempotency_key=key,
             body_hash=hashlib.sha256(body).digest() if key else b"",
             is_flex=request.is_flex,
+            is_retry=is_retry,
             route=Route(hash_conversation(tenant, MODEL, None, fields["messages"])),
         )
         handle = await self._service.submit(submission)

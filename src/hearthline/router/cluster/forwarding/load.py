@@ -95,4 +95,5 @@ class ForwardingThrottle:
 
 def _build_key(metro: str, submission: Submission) -> str:
     size_class = submission.prompt.token_count.bit_length()
-    return f"{metro}/{submission.tenant}/{submission.model}/{size_class}/{submission.is_flex}"
+    kind = size_class, submission.is_flex, submission.is_retry
+    return f"{metro}/{submission.tenant}/{submission.model}/{kind}"
