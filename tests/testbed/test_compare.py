@@ -25,19 +25,24 @@ def run_compare(tmp_path):
     }
     columns = {"Clean": "clean_800_share", "After": "after_reclaim.clean_800_share"}
     (tmp_path / "scenario.toml").write_text(tomli_w.dumps(scenario))
+    variant = case | {"name": "variant", "load_factors": {}}
     (tmp_path / "suite.toml").write_text(
-        tomli_w.dumps({"seeds": [1], "columns": {"all": columns}, "cases": [case]})
+        tomli_w.dumps({"seeds": [1], "columns": {"all": columns}, "cases": [case, variant]})
     )
     arguments = [tmp_path / "suite.toml", tmp_path / "r.jsonl", "--page", tmp_path / "r.md"]
     return lambda *flags: CliRunner().invoke(main, ["compare", *map(str, arguments), *flags])
 
 
 def test_each_call_makes_only_the_missing_runs(run_compare, tmp_path):
-    outputs = [run_compare("--simulate", *flags).stdout for flags in (["--max-runs=1"], [], [])]
+    outputs = [
+        run_compare("--simulate", "--commit=abc1234", *flags).stdout
+        for flags in (["--max-runs=1"], [], [])
+    ]
     assert [output.count("\n") for output in outputs] == [1, 1, 0]
     assert "".join(outputs) == (tmp_path / "r.jsonl").read_text()
     assert [result.load_factor for result in read_results(tmp_path / "r.jsonl")] == [1, 2]
-    assert "| sparrow, simulated | 2x | 1 |" in (tmp_path / "r.md").read_text()
+    assert "|sparrow, simulated|2x|1|" in (tmp_path / "r.md").read_text()
+    assert "Commits: abc1234 (sparrow, simulated)." in (tmp_path / "r.md").read_text()
     assert (tmp_path / "r.png").read_bytes().startswith(b"\x89PNG")
 
 
@@ -49,9 +54,20 @@ def test_page_has_the_median_of_valid_runs_and_the_violations_of_all(run_compare
         )
     assert run_compare("--max-runs=0").exit_code == 0
     page = (tmp_path / "r.md").read_text()
-    assert "| p | 1x | 3 | 99.30% (99.10% to 99.90%) | 98.00% | 4 P4 |" in page
-    assert "| p | Below 1x |" in page
+    assert "\n|p|1x|3|99.30% (99.10% to 99.90%)|98.00%|4 P4|" in page
+    assert "|p|Below 1x|" in page
     assert "with seed 3, because lag." in page
+
+
+def test_cases_with_one_title_share_a_table(run_compare, tmp_path):
+    for name, share in ("variant", 0.5), ("c", 0.995):
+        append_result(
+            tmp_path / "r.jsonl", Result(name, "p", 1, 1, "m", {"clean_800_share": share})
+        )
+    assert run_compare("--max-runs=0").exit_code == 0
+    page = (tmp_path / "r.md").read_text()
+    assert "|c|p|1x|1|99.50%||0|\n|variant|p|1x|1|50.00%||0|" in page
+    assert "|p|At least 1x|" in page
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import click
+import msgspec
 
 from hearthline.config import ConfigError
 from hearthline.testbed.compare.results import (
@@ -58,6 +59,7 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
 @click.option(
     "--simulate", "is_simulated", is_flag=True, help="Use the simulator, which skips the proxies."
 )
+@click.option("--commit", default="", help="The measured commit, to record with each run.")
 def command(
     suite_path: Path,
     results_path: Path,
@@ -65,6 +67,7 @@ def command(
     max_runs: int | None,
     job_count: int,
     is_simulated: bool,
+    commit: str,
     **selection: Any,
 ) -> None:
     """Make the runs of SUITE that the file RESULTS lacks, and append and print a line for each.
@@ -89,8 +92,9 @@ def command(
             click.echo(result, err=True)
             has_failed = True
         else:
-            click.echo(format_result(result))
-            append_result(results_path, result)
+            labelled_result = msgspec.structs.replace(result, commit=commit)
+            click.echo(format_result(labelled_result))
+            append_result(results_path, labelled_result)
     if page_path:
         from hearthline.testbed.compare.page import write_page
 

@@ -3,7 +3,7 @@
 import itertools
 import statistics
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from matplotlib.figure import Figure
@@ -24,9 +24,11 @@ def write_page(suite: Suite, results: Sequence[Result], path: Path) -> None:
     by_case = group_by(results, lambda result: result.case)
     paragraphs = ["# Results", suite.introduction.strip()]
     try:
-        for case in (case for case in suite.cases if by_case[case.name]):
-            paragraphs += [f"## {case.title}", case.description.strip()]
-            if case is suite.cases[0] and (curves := _compute_curves(by_case[case.name])):
+        measured_cases = (case for case in suite.cases if by_case[case.name])
+        for title, cases in group_by(measured_cases, lambda case: case.title).items():
+            descriptions = filter(None, (case.description.strip() for case in cases))
+            paragraphs += [f"## {title}", "\n".join(descriptions)]
+            if cases[0] is suite.cases[0] and (curves := _compute_curves(by_case[cases[0].name])):
                 plot_path = path.with_suffix(".png")
                 _draw_plot(curves).savefig(plot_path, dpi=110, metadata={"Software": None})
                 capacities = (
@@ -34,7 +36,9 @@ def write_page(suite: Suite, results: Sequence[Result], path: Path) -> None:
                 )
                 paragraphs.append(_format_table(("Router", "SLO capacity"), capacities))
                 paragraphs.append(f"![Clean streams against load]({plot_path.name})")
-            paragraphs += _format_case(suite.columns[case.columns], by_case[case.name])
+            section = {case.name: by_case[case.name] for case in cases}
+            paragraphs.append(_format_figures(suite.columns[cases[0].columns], section))
+            paragraphs.append(_format_notes(list(itertools.chain(*section.values()))))
         path.write_text("\n\n".join(filter(None, paragraphs)) + "\n", "utf-8")
     except OSError as error:
         raise ConfigError(f"cannot write the page: {error}") from error
@@ -75,25 +79,35 @@ def _compute_curves(results: Iterable[Result]) -> dict[str, dict[float, float]]:
     return curves
 
 
-def _format_case(columns: Mapping[str, str], results: Sequence[Result]) -> Iterator[str]:
-    rows = []
-    for (system, load_factor), runs in _group_rows(results).items():
-        valid = [run for run in runs if not run.invalid_reasons]
-        cells = (_format_cell(key, valid) for key in columns.values())
-        violations = sum((Counter(run.violation_counts) for run in runs), Counter[str]())
-        listed = ", ".join(f"{count:,} {kind}" for kind, count in sorted(violations.items()))
-        rows.append((system, f"{load_factor:g}x", str(len(valid)), *cells, listed or "0"))
-    yield _format_table(("Router", "Load", "Runs", *columns, "Violations"), rows)
-    notes = [f"Seeds: {', '.join(map(str, sorted({result.seed for result in results})))}."]
-    if machines := sorted({result.machine for result in results if result.machine}):
-        notes.append(f"Machines: {'; '.join(machines)}.")
+def _format_figures(columns: Mapping[str, str], by_case: Mapping[str, Sequence[Result]]) -> str:
+    rows = [("Case", "Router", "Load", "Runs", *columns, "Violations")]
+    for name, results in by_case.items():
+        for (system, load_factor), runs in _group_rows(results).items():
+            valid = [run for run in runs if not run.invalid_reasons]
+            cells = (_format_cell(key, valid) for key in columns.values())
+            violations = sum((Counter(run.violation_counts) for run in runs), Counter[str]())
+            listed = ", ".join(f"{count:,} {kind}" for kind, count in sorted(violations.items()))
+            rows.append((name, system, f"{load_factor:g}x", str(len(valid)), *cells, listed or "0"))
+    headings, *body = rows if len(by_case) > 1 else [row[1:] for row in rows]
+    return _format_table(headings, body)
+
+
+def _format_notes(results: Sequence[Result]) -> str:
+    """Name the commits and the seeds of `results`, and each invalid run."""
+    by_commit = group_by((run for run in results if run.commit), lambda run: run.commit)
+    commits = ", ".join(
+        f"{commit} ({', '.join(sorted({run.system for run in runs}))})"
+        for commit, runs in by_commit.items()
+    )
+    notes = [f"Commits: {commits}."] if commits else []
+    notes.append(f"Seeds: {', '.join(map(str, sorted({run.seed for run in results})))}.")
     notes += (
-        f"Left out: {run.system} at {run.load_factor:g}x with seed {run.seed}, "
+        f"Left out: {run.case}, {run.system} at {run.load_factor:g}x with seed {run.seed}, "
         f"because {run.invalid_reasons[0]}."
         for run in results
         if run.invalid_reasons
     )
-    yield "\n".join(notes)
+    return "\n".join(notes)
 
 
 def _format_cell(key: str, runs: Sequence[Result]) -> str:
@@ -109,8 +123,7 @@ def _format_cell(key: str, runs: Sequence[Result]) -> str:
 
 def _format_table(headings: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
     lines = [
-        f"| {' | '.join(cell.replace('|', '&#124;') for cell in row)} |"
-        for row in (headings, *rows)
+        f"|{'|'.join(cell.replace('|', '&#124;') for cell in row)}|" for row in (headings, *rows)
     ]
     return "\n".join([lines[0], "|---" * len(headings) + "|", *lines[1:]])
 

@@ -24,6 +24,7 @@ class Result(msgspec.Struct, frozen=True, omit_defaults=True):
     figures: dict[str, int | float]
     violation_counts: dict[str, int] = {}
     invalid_reasons: list[str] = []
+    commit: str = ""
 
     @property
     def key(self) -> ResultKey:

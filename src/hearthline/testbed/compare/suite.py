@@ -13,10 +13,11 @@ from hearthline.testbed.scenario import Positive, ShortName, load_scenario
 
 
 class Case(Config, frozen=True):
-    """One section of the results page."""
+    """One scenario with its runs."""
 
     name: ShortName
     title: str
+    """Cases with the same title share a table, which has the first one's `columns`."""
     scenario: Path
     load_factors: dict[str, tuple[Positive, ...]]
     """By policy."""
