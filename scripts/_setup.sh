@@ -22,14 +22,22 @@ create_virtual_environment() {
   fail "Hearthline needs Python 3.11 or later on PATH."
 }
 
+# uv takes a tenth of pip's time, but ignores pip's settings. Fails if those name another index.
+install_with_uv() {
+  [[ $(.venv/bin/python -m pip config list) != *.index-url=* ]] &&
+    .venv/bin/python -m pip install --quiet --disable-pip-version-check uv==0.14.1 &&
+    .venv/bin/uv pip install --quiet --python .venv "$@"
+}
+
 # Installs this project and the pinned packages of requirements file $1 in .venv, unless that
-# was done already for the same files. Further arguments go to pip.
+# was done already for the same files.
 install_python_packages() {
   local stamp=".venv/installed-$1" checksum
   checksum=$(cat pyproject.toml requirements*.txt <(pwd) | cksum)
   [[ -f $stamp && $(<"$stamp") == "$checksum" ]] && return
   [[ -x .venv/bin/pip ]] || create_virtual_environment
   echo "Installing the packages of $1 in .venv"
-  .venv/bin/python -m pip install --quiet --disable-pip-version-check -r "$1" -e . "${@:2}"
+  install_with_uv -r "$1" -e . ||
+    .venv/bin/python -m pip install --quiet --disable-pip-version-check --no-compile -r "$1" -e .
   echo "$checksum" >"$stamp"
 }

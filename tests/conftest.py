@@ -60,6 +60,15 @@ def minimal_trust_store(tmp_path_factory):
         yield
 
 
+@pytest.fixture(scope="session", autouse=True)
+def go_runtime_settings():
+    """A lightly loaded etcd spends a fifth of its CPU time waking threads and collecting."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("GOMAXPROCS", "1")
+        patch.setenv("GOGC", "400")
+        yield
+
+
 @pytest.fixture
 def create_cluster(tmp_path):
     """A function like `start_cluster`, for a test that injects faults or changes the settings."""

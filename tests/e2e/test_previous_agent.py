@@ -40,7 +40,7 @@ def write_previous_config(cluster, engine_url):
 
 
 def test_replies_through_a_previous_agent_are_rebuilt(tmp_path):
-    program = extract_previous_release(tmp_path / "release")
+    program = extract_previous_release()
     with (
         serve_scripted_engine() as engine,
         start_cluster(tmp_path / "state", node_count=1, router_count=1) as cluster,

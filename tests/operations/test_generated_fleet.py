@@ -86,7 +86,7 @@ def are_routers_ready(fleet):
 @pytest.fixture(scope="module")
 def fleet(tmp_path_factory):
     with GeneratedFleet(tmp_path_factory.mktemp("fleet")) as fleet:
-        previous = fleet.previous_release = extract_previous_release(fleet.directory / "release")
+        previous = fleet.previous_release = extract_previous_release()
         arguments = "credentials", "create-authority", fleet.directory / "authority"
         fleet.start_process("authority", *previous, *arguments)
         machines = fleet.machines = {

@@ -124,7 +124,7 @@ def is_ready(router):
 @pytest.mark.parametrize("journal", ["sqlite"])
 def test_stopped_journal_opens_whole(tmp_path, journal):
     directory = tmp_path / "state"
-    with run_cluster(extract_previous_release(tmp_path), directory, journal):
+    with run_cluster(extract_previous_release(), directory, journal):
         customer = Customer(directory)
         customer.revoke_new_key()
         with customer.generate_load():
@@ -139,7 +139,7 @@ def test_stopped_journal_opens_whole(tmp_path, journal):
 
 @pytest.mark.parametrize("journal", ["etcd"])
 def test_rolling_upgrade_of_routers_loses_nothing(tmp_path, journal):
-    directory, previous_command = tmp_path / "state", extract_previous_release(tmp_path)
+    directory, previous_command = tmp_path / "state", extract_previous_release()
     with run_cluster(previous_command, directory, journal, 2), contextlib.ExitStack() as stack:
         customer = Customer(directory)
         with customer.generate_load():

@@ -33,7 +33,7 @@ async def group(tmp_path):
 
     with contextlib.closing(ReplicaGroup(tmp_path, 3, has_tls=True)) as group:
         if os.environ.get("HEARTHLINE_TEST_PREVIOUS_RELEASE"):
-            group.commands = dict.fromkeys(group.names, extract_previous_release(tmp_path / "old"))
+            group.commands = dict.fromkeys(group.names, extract_previous_release())
         await group.bootstrap()
         await commit_puts(group, marker, 1)
         application = web.Application()

@@ -13,6 +13,7 @@ import pytest
 
 from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.journal.witness.messages import Phase
+from tests.support.commands import HEARTHLINE
 from tests.support.journal import WITNESS_DELAY_S, assert_recovered
 from tests.support.replica_campaign import CampaignSettings, run_campaign
 from tests.support.waiting import wait_for_result
@@ -76,6 +77,7 @@ async def test_bare_majority_serves_after_the_router_has_restarted(
     if not has_router_disk:
         shutil.rmtree(group.directory / "witnesses")
     load.resume(await group.open_store(router_id="router"))
+    group.commands = dict.fromkeys(started_names, HEARTHLINE)  # The limit includes their imports.
     started_at = time.monotonic()
     group.start(*started_names)
     await load.wait_for_writes(1)

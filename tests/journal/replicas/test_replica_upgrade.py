@@ -14,7 +14,7 @@ from tests.support.waiting import wait_for_result
 async def test_upgrade_loses_nothing_and_then_a_bare_majority_recovers(tmp_path, has_tls, steps):
     async with contextlib.AsyncExitStack() as stack:
         group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3, has_tls)))
-        group.commands = dict.fromkeys(group.names, extract_previous_release(tmp_path / "old"))
+        group.commands = dict.fromkeys(group.names, extract_previous_release())
         await group.bootstrap()
         load = WriteLoad(await group.open_store(router_id="router"), writer_count=1)
         stack.push_async_callback(load.close)
