@@ -105,6 +105,7 @@ class AdmissionControl:
         deadline_ms: int | None,
         waited_s: float,
         is_rate_counted: bool = False,
+        is_retry: bool = False,
         is_flex: bool,
     ) -> Ticket | Failure:
         # The bodies whose headers one iteration of the event loop has read are parsed together.
@@ -142,6 +143,9 @@ class AdmissionControl:
         if is_flex:
             if failure := self._check_flex_load(pool, demand, byte_count, now):
                 return replace(failure, retry_after_ms=self._draw_delay_ms(MAX_RETRY_AFTER_S))
+        elif is_retry and not self._has_room_for_retry(tenant, now):
+            # A forwarded or a keyed retry has not been refused from its headers.
+            return self._add_retry_delay(failures.RETRY_REFUSED, tenant, now)
         elif failure := self._check_interactive_load(pool, demand, byte_count, now):
             self._paused_until[tenant] = now + parameters.TARGET_LOOP_LAG_S
             return self._refuse_request(failure, tenant, now)

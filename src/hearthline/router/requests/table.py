@@ -67,6 +67,7 @@ class RequestTable:
             deadline_ms=submission.deadline_ms,
             waited_s=submission.waited_s,
             is_rate_counted=submission.is_rate_counted,
+            is_retry=submission.is_retry,
             is_flex=submission.is_flex,
         )
         if isinstance(ticket, Failure):
