@@ -117,7 +117,7 @@ def test_small_tenant_passes_while_a_burst_exceeds_the_limit():
 
 def test_slight_lag_refuses_nothing_of_unequal_tenants():
     rng, tenants = random.Random(1), [f"t{rank}" for rank in range(1, 21)]
-    limiter = WorkLimiter(lambda now: 1.1 if 3 < now < 3.15 else 0.2)
+    limiter = WorkLimiter(lambda now: 1.5 if 3 < now < 3.15 else 0.2)
     for step in range(2000):
         (tenant,) = rng.choices(tenants, [1 / rank for rank in range(1, 21)])
         assert not limiter.is_limited(tenant, 1, 40, step / 400)

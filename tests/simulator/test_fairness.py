@@ -88,11 +88,14 @@ def test_weights_divide_the_slots_of_an_overloaded_fleet():
     assert 2 < figures["large"]["slot_share"] / figures["small"]["slot_share"] < 3.5
 
 
-def test_retries_take_no_slots_from_first_attempts():
+@pytest.mark.parametrize("entries", [(), (Metro("entry", nodes=0, traffic_share=1),)])
+def test_retries_take_no_slots_from_first_attempts(entries):
     tenant = Tenant("tenant", requests_per_s=40, prompt_tokens=100, output_tokens=(100, 300))
+    changes = {"metros": (Metro(METRO, nodes=12, routers=2), *entries), "forwarding": bool(entries)}
+    clients = Clients(idempotency_key_share=0.5 if entries else 0)
     without_retries, with_retries = (
-        simulate_tenants(tenant, clients=Clients(max_retries=count))["tenant"]["clean_800_share"]
-        for count in (0, 2)
+        simulate_tenants(tenant, clients=each, **changes)["tenant"]["clean_800_share"]
+        for each in (replace(clients, max_retries=0), replace(clients, max_retries=2))
     )
     assert without_retries - 0.02 < with_retries < 0.9
 

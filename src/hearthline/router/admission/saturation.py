@@ -13,6 +13,8 @@ _RATE_TIME_CONSTANT_S = 1.0
 _UPDATE_INTERVAL_S = 0.05
 _MIN_LAG_RATIO = 0.6
 """Bounds the limit's growth, which otherwise overshoots before the lag shows it."""
+_ONSET_LAG_RATIO = 5 / 3
+"""A limit begins only beyond this, because a nearly saturated core often passes its target."""
 _MAX_STEP_S = 0.25
 
 
@@ -63,7 +65,7 @@ class WorkLimiter:
     def __init__(self, get_lag_ratio: Callable[[float], float]) -> None:
         """`get_lag_ratio` returns the lag at a time, divided by its target."""
         self.is_lagging = False
-        """From the first lag above the target until the limit is out of reach again."""
+        """From a lag above `_ONSET_LAG_RATIO` until the limit is out of reach again."""
         self.unparsed_work = 0
         """Admitted by its headers. Bodies may never arrive, so every update forgets it."""
         self._is_active = False
@@ -102,7 +104,9 @@ class WorkLimiter:
 
     def _update_limit(self, now: float) -> None:
         step_s, self._updated_at = min(now - self._updated_at, _MAX_STEP_S), now
-        error = -math.log(max(self._get_lag_ratio(now), _MIN_LAG_RATIO))
+        lag_ratio = self._get_lag_ratio(now)
+        is_counted = self.is_lagging or lag_ratio > _ONSET_LAG_RATIO
+        error = -math.log(max(is_counted * lag_ratio, _MIN_LAG_RATIO))
         limit = self._limit
         if error < 0:
             # A slight lag refuses nothing at first. At twice the target, the work stops growing.
