@@ -4,7 +4,7 @@
 without backoff made most of another tenant's requests fail. Every refusal cost aiohttp's tasks and objects.
 
 **Decision.** A protocol object in front of aiohttp parses the headers with httptools, refuses with prepared bytes,
-and passes on only admitted calls with complete bodies. Replacing aiohttp would have meant rewriting every handler, and a middleware
+and passes on only admitted calls with complete bodies. aiohttp was [removed later](router-cpu.md). A middleware
 runs after most of the cost is spent. Each figure below is one run of `scripts/isolation-benchmark`, on real processes and a
 32-core machine with a load average of 30 to 60.
 

@@ -203,13 +203,6 @@ The only comparison on `reference.toml` at 2x (commit ea714b5, seeds 8801 to 880
 generator's p99 lag was 91 to 175 ms. Within 800 ms were 78, 77 and 75%, against 66, 86 and 83% for release 0.4.0, with 8, 290 and 30
 violations of P4 against 1, 0 and 39. So a regression on a saturated machine, from slices or from the earlier shedding, is not excluded.
 
-## What would reach the goals
-
-Half of a router's time is the event loop, TLS and the kernel, for a number of frames that the 50 ms
-limit fixes. Of the rest, aiohttp has about 9% of the samples. A server of our own on httptools would
-save most of that, and was not built because we would have to maintain it. A longer `coalesce_ms`
-removes frames in proportion. Otherwise the remedy is more routers, which share nothing but the journal.
-
 [starvation.md](starvation.md) covers a restarted router's handshakes, and the pauses for huge pages.
 
 ## Removing aiofastnet and the sliced reader
@@ -229,4 +222,4 @@ that case was not run with slices. The accept loop stays: uvloop accepts one con
 
 The request's task went, and a stream has about a third of its former frames. We expected 0.7 of release 0.6.0's CPU, and measured about 0.9.
 A stream still runs about 380 distinct functions, because rebuilding requests and replies, limits for each tenant, fingerprints and the cost model took the place of the tasks.
-The profile is flat: writes to clients 10%, the cost model 7%, the request's driver 4%. Not tried: a longer coalescing limit, longer journal batches, and a Python built with PGO.
+The profile is flat: writes to clients 10%, the cost model 7%, the request's driver 4%. [router-cpu.md](router-cpu.md) continues from here, and reverses the choice of aiohttp.

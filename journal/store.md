@@ -43,7 +43,7 @@ We expected the remaining cost to be in tasks and timers, and planned a version 
 But the bare client, which has neither, costs as much as the whole store at 60 requests/s. The cost is
 per round trip, so the only real lever is to make fewer.
 
-Hence `Transaction.max_delay_s`. Outcomes and heartbeats wait up to 25 ms. A create waits up to a
+Hence `Transaction.max_delay_s`. Heartbeats wait up to 25 ms, and outcomes a tenth of their request's duration, from 25 to 75 ms. A create waits up to a
 quarter of the predicted first-token time, because it hides behind the prefill, and not at all if it
 has an idempotency key, because then the grant waits for it. The delay counts from the previous
 batch, so an idle router adds none. Alone, this cut the replicas' CPU per request from 14.2-14.9 ms

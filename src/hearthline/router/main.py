@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 from aiohttp.log import server_logger
 
 from hearthline.config import ConfigError
@@ -21,7 +22,6 @@ from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.admin.enrolment import create_enrolment_application
 from hearthline.router.admin.views import Views
-from hearthline.router.api.errors import is_safe_to_log
 from hearthline.router.api.server import ApiServer
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
@@ -42,7 +42,7 @@ async def serve_router(
     """Serve until a signal. SIGTERM drains first, and SIGHUP calls `read_config` again."""
     config, runtime = read_config(), Runtime(get_cpu_time=time.thread_time)
     stop_signals = watch_stop_signals()
-    server_logger.addFilter(is_safe_to_log)
+    server_logger.addFilter(_is_safe_to_log)
     async with contextlib.AsyncExitStack() as stack:
         try:
             identity = Identity(Role.ROUTER, config.router_id, config.metro)
@@ -173,3 +173,9 @@ async def _serve_http(
     stack.push_async_callback(runner.cleanup)
     stack.callback(listener.close)
     return listener
+
+
+def _is_safe_to_log(record: logging.LogRecord) -> bool:
+    """An HTTP parser's error quotes the client's bytes, which may hold a key or a prompt."""
+    error = record.exc_info[1] if record.exc_info else None
+    return not isinstance(error, HttpProcessingError | web.RequestPayloadError)

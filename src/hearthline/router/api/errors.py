@@ -1,11 +1,8 @@
 """Failures in OpenAI's error format, with the headers that control the SDKs' retries."""
 
-import logging
 from typing import Any
 
 import msgspec
-from aiohttp import web
-from aiohttp.http import HttpProcessingError
 
 from hearthline.protocol.errors import Failure
 from hearthline.router import failures
@@ -71,9 +68,3 @@ def build_error_headers(failure: Failure, *, may_retry: bool = True) -> dict[str
     if failure.status == 401:
         headers["WWW-Authenticate"] = "Bearer"
     return headers
-
-
-def is_safe_to_log(record: logging.LogRecord) -> bool:
-    """An HTTP parser's error quotes the client's bytes, which may hold a key or a prompt."""
-    error = record.exc_info[1] if record.exc_info else None
-    return not isinstance(error, HttpProcessingError | web.RequestPayloadError)
