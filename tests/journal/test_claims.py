@@ -70,14 +70,18 @@ async def test_claims_of_one_bucket_expire_separately(journal, store):
 
 async def test_key_that_enters_its_bucket_after_the_prefetch_is_a_duplicate(journal, store):
     bucket_read = journal.prefetch_bucket(build_hash(0))
-    assert await bucket_read == ABSENT
+    assert not (await bucket_read).entries
     await finish_request(journal, build_work("r1", build_hash(0)))
     await batch_usage(store)
     with pytest.raises(DuplicateKeyError):
         await journal.create_request(
             build_work("r2", build_hash(0)), RECORD, b"", bucket_read=bucket_read
         )
-    assert await journal.prefetch_bucket(build_hash(0)) is None
+    unfinished_read = journal.prefetch_bucket(build_hash(0))
+    with pytest.raises(DuplicateKeyError):
+        await journal.create_request(
+            build_work("r3", build_hash(0)), RECORD, b"", bucket_read=unfinished_read
+        )
 
 
 async def test_create_requires_the_callers_conditions(journal, store):

@@ -8,8 +8,8 @@ from hearthline.journal.store import Result, Store, Transaction
 
 _T = TypeVar("_T")
 
-Operation: TypeAlias = Generator[Transaction, Result, _T]
-"""Yields each transaction, and receives its result or its exception."""
+Operation: TypeAlias = Generator[Transaction | asyncio.Future[Result], Result, _T]
+"""Yields each transaction, or the future of a started one, and gets its result or exception."""
 
 
 def start_operation(store: Store, operation: Operation[_T]) -> asyncio.Future[_T]:
@@ -27,9 +27,10 @@ class _Driver(Generic[_T]):
         self._store = store
         self._operation = operation
 
-    def submit_transaction(self, transaction: Transaction) -> None:
-        reply = asyncio.ensure_future(self._store.transact(transaction))
-        reply.add_done_callback(self._handle_reply)
+    def submit_transaction(self, step: Transaction | asyncio.Future[Result]) -> None:
+        if isinstance(step, Transaction):
+            step = asyncio.ensure_future(self._store.transact(step))
+        step.add_done_callback(self._handle_reply)
 
     def _handle_reply(self, reply: asyncio.Future[Result]) -> None:
         if reply.cancelled():

@@ -100,27 +100,22 @@ class RequestJournal(OutcomeStore):
         body_hash: bytes,
         max_delay_s: float = 0.0,
         conditions: Sequence[tuple[bytes, int]] = (),
-        bucket_read: asyncio.Future[int | None] | None = None,
+        bucket_read: asyncio.Future[Result] | None = None,
     ) -> asyncio.Future[VersionedRecord]:
         """Commit a new request, and claim its idempotency key if it has one.
 
         `conditions` are further pairs of a key and its required revision, or `ABSENT`.
-        `bucket_read` is from `prefetch_bucket`, and saves a round trip if it has finished.
+        `bucket_read` is from `prefetch_bucket`. The write checks that it is still current.
         """
-        revision = bucket_read.result() if bucket_read and bucket_read.done() else None
-        operation = self._create_request(work, record, body_hash, max_delay_s, conditions, revision)
+        operation = self._create_request(
+            work, record, body_hash, max_delay_s, conditions, bucket_read
+        )
         return start_operation(self._store, operation)
 
-    def prefetch_bucket(self, idempotency_hash: bytes) -> asyncio.Future[int | None]:
-        """Return a revision at which the key's bucket lacked it, or None if none is known."""
-
-        def read_revision() -> Operation[int | None]:
-            try:
-                return (yield from self._read_bucket_revision(idempotency_hash))
-            except (StoreUnavailableError, DuplicateKeyError):
-                return None
-
-        return start_operation(self._store, read_revision())
+    def prefetch_bucket(self, idempotency_hash: bytes) -> asyncio.Future[Result]:
+        """Start the read that must precede the creation of a request with this idempotency key."""
+        read = Transaction(reads=[claims.get_bucket_key(idempotency_hash)])
+        return asyncio.ensure_future(self._store.transact(read))
 
     def update_record(
         self, current: VersionedRecord, record: Record, *, is_forced: bool = False
@@ -224,7 +219,7 @@ class RequestJournal(OutcomeStore):
         body_hash: bytes,
         max_delay_s: float,
         other_conditions: Sequence[tuple[bytes, int]],
-        bucket_revision: int | None,
+        bucket_read: asyncio.Future[Result] | None,
     ) -> Operation[VersionedRecord]:
         info, value, work_value = work.info, encode_value(record), encode_value(work)
         name, key_hash = info.request_id.encode(), info.idempotency_hash
@@ -240,9 +235,12 @@ class RequestJournal(OutcomeStore):
             bucket_key = claims.get_bucket_key(key_hash)
             puts.append((claim_key, encode_value(IdempotencyClaim(info.request_id, body_hash))))
             reads += claim_key, bucket_key
-            if bucket_revision is None:
-                bucket_revision = yield from self._read_bucket_revision(key_hash)
-            expected |= {claim_key: ABSENT, bucket_key: bucket_revision}
+            try:
+                result = yield bucket_read or self.prefetch_bucket(key_hash)
+            except StoreUnavailableError as error:
+                error.__traceback__ = None  # It would keep this frame, with the prompt.
+                raise QueueTimeoutError(f"the request was not sent: {error}") from None
+            expected |= {claim_key: ABSENT, bucket_key: self._check_key(result, key_hash)}
         while True:
             conditions = list(expected.items())
             result = yield Transaction(
@@ -262,14 +260,6 @@ class RequestJournal(OutcomeStore):
                 expected[pack_key] = PRESENT
             if conditions == list(expected.items()):
                 raise OwnershipLostError
-
-    def _read_bucket_revision(self, idempotency_hash: bytes) -> Operation[int]:
-        try:
-            result = yield Transaction(reads=[claims.get_bucket_key(idempotency_hash)])
-        except StoreUnavailableError as error:
-            error.__traceback__ = None  # It would keep the caller's frame, with the prompt.
-            raise QueueTimeoutError(f"the request was not sent: {error}") from None
-        return self._check_key(result, idempotency_hash)
 
     def _check_key(self, result: Result, idempotency_hash: bytes) -> int:
         """Return the revision of the key's bucket, or raise `DuplicateKeyError`."""

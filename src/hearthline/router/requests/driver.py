@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from hearthline.journal.records import Mode, Outcome, UsageRecord, Work
 from hearthline.journal.requests import Finalized, OwnershipLostError, VersionedRecord
-from hearthline.journal.store import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR
+from hearthline.journal.store import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR, Result
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Adopt, Confirm, Grant, Priority
 from hearthline.router import failures
@@ -84,7 +84,7 @@ class OwnedRequest:
         self._ticket = ticket
         self._body_hash = body_hash
         self._conditions = conditions
-        self._bucket_read: asyncio.Future[int | None] | None = None
+        self._bucket_read: asyncio.Future[Result] | None = None
         self._pending_events: list[events.RequestEvent] = []
         self._search: Cancellable | None = None
         self._search_restart_at = math.inf
@@ -340,7 +340,6 @@ class OwnedRequest:
             self._conditions,
             self._bucket_read,
         )
-        self._bucket_read = None
         self._start_write(send, self._handle_record)
 
     def _update_record(self, effect: events.UpdateRecord, now: float) -> None:
@@ -464,6 +463,8 @@ class OwnedRequest:
         self._release_capacity(now)
         if self._write:
             self._write.stop()
+        if self._bucket_read:
+            self._bucket_read.cancel()
         self._write = self._attempt = None
         self._ticket.release(self._progress.token_count)
         if self.readers.waiters:
