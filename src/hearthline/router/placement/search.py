@@ -176,12 +176,13 @@ class Search:
         for reservation in self._pending.values():
             unanswered_count += not reservation.is_answered
         is_unanswered = 2 * unanswered_count > self._round_size
-        if is_unanswered and has_time and not self._is_round_extended:
-            # Several late replies have a common cause, so another round would only add holds.
+        if is_unanswered and not self._is_round_extended:
+            # Several late replies have a common cause, so another round now would only add holds.
             self._is_round_extended = True
-            extension_s = parameters.ROUND_RTT_COUNT * (now - self._started_at)
-            self._start_timer(min(now + extension_s, self._refuse_at), now)
-            return True
+            timeout_at = now + parameters.ROUND_RTT_COUNT * (now - self._started_at)
+            if timeout_at + self._round_s < self._refuse_at:
+                self._start_timer(timeout_at, now)
+                return True
         contention = self._contention
         may_repeat = contention > 0 and now + self._round_s < self._busy_at
         is_final = self._round_size and self._demand.is_tenant_overloaded and not may_repeat
