@@ -101,5 +101,37 @@ The first run with 150 routers was still not ready after four minutes. For the d
 one, which is 22,350 links, and the routers alone used 22 cores. Now only five routers of a metro poll unasked.
 
 The next run, with seed 7201, was valid: 97.55% of 1,304 requests within 800 ms, against the 99.85% that 0.6.0 published for that seed.
-Every request before the burst was in time. The cause is not traced. In the simulator, the late requests of a burst are long prompts
-that wait behind shorter ones on a fast GPU, which the deleted burst mode used to prevent.
+Every request before the burst was in time.
+
+The plain simulator hides this: it had under one late request in a burst. An uncommitted patch that delays each home's packets by an
+exponential 25 ms during the burst gave eight. Traces of those searches showed four causes, and none needs a burst mode:
+
+- Losing holds filled the prefill queues, so idle GPUs declined or offered a late start.
+- A round timed out before its replies arrived, and the next one tripled the holds.
+- Short prompts all ranked one GPU class first.
+- Pacing for streams that had not yet started added up to 70 ms to a prediction.
+
+The table has the late requests in six bursts of 200 on 200 homes, with that delay, as a mean of two seeds. Differences under 5 are ties, or under 3 below 10.
+
+| Change, alone | Late | Reservations | Kept |
+|---|---|---|---|
+| None | 19 | 4.6 | |
+| The node queues a reservation that only holds make late | 11 | 4.5 | Yes |
+| An unanswered round waits 2.5 times as long | 16.5 | 3.3 | Yes |
+| A sample of 16 instead of 32 | 13.5 | 4.4 | As 8 to 32, by prompt length and load |
+| A floor on the inflow price of 0.4 instead of 0.2 | 10 | 6.5 | As 0.3 |
+| A pacing credit of 0.5 s instead of 0.1 s | 10.5 | 4.5 | As no predicted pacing of a short prefill for future streams |
+| Three times the ranking noise | 15 | 4.4 | In later rounds |
+| Short prompts sample GPUs uniformly | 28.5 | 4.7 | No: even more choose one class |
+| An offer's cost counts others' holds at 40% | 22.5 | 4.5 | No |
+| Pending reservations count toward the next round's | 28 | 4.0 | No |
+| The first reply's delay counts in the cost | 19.5 | 4.6 | No |
+
+With all that was kept, and a longer delay of 30 ms, four other seeds had 2.75 late and 2.9 reservations.
+
+**Costs and failures.**
+
+- The higher floor took the mean first token of conversations from 1.22 to 1.40 s, and long follow-ups from 67 to 59% (100 homes, two seeds). It now applies only to the tokens
+  that a mean GPU prefills in 800 ms: 1.19 s and 70%, and p99 falls from 5.86 to 5.56 s. With 400 ms, long prompts crowded the fastest class: 7.5 late.
+- A light tenant's p99 per token beside a flood of 1,500-token prompts rose from 49 to 54 ms (30 homes), probably through the pacing change.
+- An occupancy cost of 0 for every idle GPU gained nothing clear, and gave an idle fleet's requests to its slowest decoders.

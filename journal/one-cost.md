@@ -46,7 +46,11 @@ long follow-ups. `scripts/check-parameters CASE --set NAME=VALUE` repeats a row.
 - **One miss as the price of interrupting flex work.** Beside documents, chat had 99.05%, against 99.34% at 0.5 and 99.74% at 0.25. Flex
   had 57 to 58% of the GPU time at all three, and under 0.1% of that was wasted.
 - **Every link gray.** About 35% were refused in the steady state, since all requests missed the target and competed for the fastest GPUs.
-  Shifting the target by the excess round trip left about 12%. Release 0.6.0 refused under 1%, with three modes for it.
+  Shifting the target by the excess round trip left about 12%. Release 0.6.0 refused under 1%, with three modes for it. On the reference
+  workload it was 3.8% (two seeds). The [changes for bursts](herding.md#release-070) left 2.3%, more reservations in the second round 1.3%, and starting that round while
+  its replies can still arrive 0.4%. The share within 800 ms fell from 54 to 49%. A larger shift of the target took it to 39%.
+- **Tuning for a hop and a slow journal.** At 1.67x behind entries, with commits of 45 ms, 99.24% were clean (120 homes, three seeds). Nearly all misses had about 4,100
+  tokens. Other weights, sample sizes and time constants gave 99.17 to 99.34%.
 - **Limiting reservations by free slots per search** gained nothing in a flood on 12 real homes.
 - **Granting a late offer while cheaper reservations were queued behind holds.** In a simulated burst of 40 on 60 homes, a long prompt was
   late in 6 of 60 seeds. Waiting one more round for them left 1.

@@ -42,6 +42,22 @@ replies, so they set the p99. A shorter search refuses requests that the third r
 | Two rounds | 177 ms | 98.0% |
 | A timeout of 149 ms | 149 ms | 97.7% |
 
+Those searches failed because the fleet was really full: gray homes' slots count toward the limit, and tenants above their shares drain slowly. So each
+failed search of a tenant within its share now lowers the slot limit, which recovers with a time constant of 60 s.
+
+| At 3x | Without | With |
+|---|---|---|
+| 60 homes, two seeds: failed searches; goodput | 41; 101.1/s | 25; 99.3/s |
+| Two metros behind entries, one seed, also trusting a full GPU's report for longer: busy p99; goodput | 385 ms; 205/s | 116 ms; 201/s |
+| 60 homes, with all changes for bursts too: seeds of nine with a busy p99 above 150 ms | 6 | 0 |
+| The same: tenants within their share, on time after the onset | 99.2% | 98.9% |
+
+A timeout of 140 ms for every search in a full metro removed nearly all remaining slow replies, but cost 3% of the goodput and over a point for tenants within their share in the onset.
+It applies only to a tenant above its share, which asks only neighbours.
+
+**Free slots as a square root.** Above 1,600 slots, the free 13% and the slot reserve shrink with the square root of the slots. On 400 homes (one seed), a
+shortened reference at 2x went from 96.9 to 97.4%, and the light tenant of `heavy-tenants.toml` had 99.7%. A limit of 89% on 60 homes took the onset's busy p99 from 93 to 278 ms.
+
 ## Retries
 
 No `Retry-After` helps in a lasting overload: each admitted retry is late already, and takes the slot of a first attempt.
