@@ -13,8 +13,8 @@ routing to the other side before it answers "absent". The registry's replication
 **A metro settles at once if it holds no key.** Otherwise a new fleet would ask 29 metros for each keyed request for hours, and one
 metro's outage would stop all keyed traffic.
 
-**Busy replies suppress only the second choice.** Skipping the first choice too would send a tenant's conversations away from their
-caches after one refused long prompt. The price is that overflow pays two hops. The alternative was not measured.
+**A busy metro is skipped only as a second choice.** Skipping the first choice too would send conversations away from their caches.
+That alternative was not measured.
 
 **The first read confirms the ID.** It needs no message of its own, and overlaps the prefill.
 
@@ -33,17 +33,64 @@ Removing the condition on the table's revision makes `test_forwarding.py` find a
 
 ## The hop's cost
 
-`one-url.toml` against the same metros with their own traffic, seed 9101, one run each:
+The first real runs of `one-url.toml` gave 99.40% against 99.79% with own URLs; the hypervisor withheld 146 and 9 core-seconds.
+Simulated, the gap was 99.64% against 99.78%, and most added misses were prompts of about 4,090 tokens, which have the least slack.
 
-| Clean share | One URL | Own URLs |
+| Change | Before | After |
 |---|---|---|
-| Real processes, 1x | 99.40% | 99.79% |
-| Simulated, 1x | 99.70% | 99.82% |
-| Simulated, 1.7x, worst phase | 99.03% | 99.45% |
-| Simulated conversations at 60/s | 64.3% | 65.5% |
+| Compress calls from 12 KB. Those prompts just exceed TCP's initial window, which the simulator does not model. Median time to the acknowledgement; real, 50 ms hop, 75 prompts each, busy cores | 135 ms | 87 ms |
+| Count a call as activity when it is sent. Only calls that a tick saw pending had counted. Redials of two idle routers in 30 s, simulated | 3 | 0 |
+| Do not poll other entries. Links of an entry router in `fleet.toml`; each cost an idle real router 0.4 ms/s | 190 to 214 | 150 |
+| **Rejected** (commit e1767e9): one write for the relays of a loop iteration. Entry CPU per request; real, alternating, 60 requests/s on one link | 3.22, 3.23, 3.21 ms | 2.72, 3.33, 3.62 ms |
 
-The hypervisor withheld 146 core-seconds during the first real run and 9 during the second, so their difference overstates the hop by
-an unknown amount. Router CPU per request rose from 11.0 to 14.1 ms. The simulations predate the last changes of placement.
+In a profile of an entry, 63% of the samples were in the event loop itself and 10% in writes to clients. Decoding and rendering chunks had 2%,
+so relaying them undecoded was not built.
+
+## Overload
+
+An entry first remembered busy replies for 1 s, by tenant and metro. Among 30 metros it nearly always found one for a second hop, and
+requests without a key displaced those with one. Now each reply says whether its router is refusing work, and only the next-ranked metro is considered.
+
+Simulated, seed 1: `fleet.toml` with a fifteenth of each metro's homes, at 3x.
+
+| | Goodput/s | Clean: all, keyed | Busy p50, p99 |
+|---|---|---|---|
+| Remembered busy replies | 1,237 | 69.4%, 62.9% | 65, 281 ms |
+| Reported by the owner | 1,279 | 72.3%, 71.9% | 52, 227 ms |
+| And the owner's search ends sooner in an overload | 1,244 | 70.3%, 69.8% | 49, 112 ms |
+
+The last version had 99.60% at 1x, 99.10% at 1.67x with no refusal in any small or reclaimed metro, and a goodput of 1,210/s at 2.2x.
+Just at saturation, the few refusals follow full searches and second hops: their p99 was 577 ms at 2.2x.
+
+Rehearsals on separate machines found what the simulator lacks. The gain of these changes was not measured separately.
+
+| Finding | Change |
+|---|---|
+| A router with 28% stolen CPU kept its full share, and 2% of all requests got 503 | Routers are weighted by their reported answer time, and a busy router's refusal is repeated at one that is not busy. With the better of two choices, all entries would send twice its share to the same router |
+| 96% of the busy replies above 150 ms had a key, and waited for its lookup | While a router refuses more than five keyed requests a second, a first attempt waits until 130 ms after its arrival. A marked retry waits as before |
+
+An entry refuses without a hop only while one metro refuses over ten more of a tenant's similar requests a second than it accepts.
+A throttle by tenant alone could refuse from the headers, but one full metro or model would then throttle that tenant everywhere.
+
+## A lost owner
+
+A forwarded stream used to wait for its owner's session to end, and then for a sweep. The sweep read 24 slices in turn and awaited each one's claims:
+on saturated routers, adoptions came 2.5 to 11 s after the session's end. Now a sweep's claims run concurrently, and a reader names the routers that it has lost,
+so that the next one claims the request at once. That is safe even if the owner lives. Simulated, it adopts 0.13 s after a kill.
+
+`owner-faults.toml`, seed 9101: 400 real homes at 300 requests/s behind HAProxy, on an idle 32-core machine. It had no violation.
+Each row lasts until 10 s after the repair, so the second slow disk includes the start of the next failure.
+
+| Failure | Unkeyed on time, after 2 s | Slowest answer | Streams cut; silent for 3 s | Requests that failed after retries |
+|---|---|---|---|---|
+| Journal killed | 99.40% | 1.07 s | 0; 293 | 453 |
+| All routers killed | 99.81% | 0.94 s | 203; 0 | 445 |
+| One router killed | 99.90% | 0.21 s | 0; 0 | 0 |
+| One router silent | 99.88% | 0.82 s | 0; 0 | 0 |
+| Leader's fsync 60 ms | 99.80% | 0.94 s | 0; 0 | 0 |
+| Leader's fsync 300 ms | 98.64% | 0.81 s | 0; 0 | 0 |
+| Home links down for 3 s | 98.28% | 0.86 s | 1; 308 | 0 |
+| All routers silent | 99.81% | 1.00 s | 0; 173 | 416 |
 
 ## Not built
 

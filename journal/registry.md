@@ -32,3 +32,9 @@ requests. The log now names the entry instead.
 
 Run 1 identified entries by tuples, which count toward the router's garbage collection. We suspect that, but did not confirm it: run 2 changed
 them to strings, and logged no collection. Run 3 overlapped the export's benchmark.
+
+Three later runs, on four otherwise idle cores of a busy machine, compared the same 100,000 keys without and with 74 to 130 changes a second.
+The p99 was 28 and 31, 30 and 35, and 34 and 56 ms. The median rose by 2 to 5 ms.
+
+A command that changed nothing in its metro first wrote nothing. So `undrain` in a metro that had not yet received the `drain` was acknowledged,
+and then lost. Tenants, drains and models are now written with a new version in any case.
