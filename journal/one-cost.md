@@ -54,16 +54,3 @@ long follow-ups. `scripts/check-parameters CASE --set NAME=VALUE` repeats a row.
 - **Limiting reservations by free slots per search** gained nothing in a flood on 12 real homes.
 - **Granting a late offer while cheaper reservations were queued behind holds.** In a simulated burst of 40 on 60 homes, a long prompt was
   late in 6 of 60 seeds. Waiting one more round for them left 1.
-
-## Open: late refusals when two metros shared one VM
-
-Five real runs of 400 homes that had a 32-core VM to themselves broke no promise. Runs that shared it, on 16 cores each, broke P4.
-
-| Runs side by side | Wait for the host's CPUs | Violations of P4 |
-|---|---|---|
-| Conversations at 1x; at 2x | 1,170 s | 4; 353, nearly all in the warm-up |
-| Conversations at 2x; the llama-server variant, then flapping, then flex documents | 2,570 s | 4,080; 19,979 in an invalid run, then 0, then 1 |
-
-In the second pair, conversations got `router_stalled` and `journal_unavailable` from second 11, and the routers' logs were quiet after three
-minutes. The scored figures repeated within half a point, or two for long follow-ups. A starved VM is the likely cause, but a probe on the same cores saw no pause of the CPU
-or the disk over 0.5 s. Conversations have not been run alone. Beside flex documents, chat had 93% on 16 cores, and 99.5% on 32.

@@ -47,7 +47,7 @@ is a move, which starts later still.
 
 A keyed request is already committed when it turns out late. Letting it run behind a 503 would only have relabelled the late start,
 so its record fails and the same transaction frees the key. Until that decision a repeat cannot attach. One that was late only for a
-slow journal still runs: its retry would be as slow, and would double the writes.
+slow journal was still accepted, [which broke P4](late-refusals.md).
 
 The independent check broke the first version twice. A stall of over 5 s closes the link, so no rejection came, and the request
 moved and started 5.7 s late. Any loss after a stall now refuses it. And the router looked for a stall only in the last 0.3 s,
