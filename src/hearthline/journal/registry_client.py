@@ -96,6 +96,16 @@ class RegistryClient:
             if self._state.registry_read_at <= called_at:
                 await self._read_changes(BATCH_DELAY_S)
 
+    def confirm_head(self, entry: Entry | None, read_at: float) -> bool:
+        """Return whether the head `entry`, read from `read_at` on, shows that nothing changed."""
+        if not entry or self._lock.locked() or math.isinf(self._state.registry_read_at):
+            return False
+        head = decode_entry(entry, RegistryHead)
+        if not head or (head, entry.revision) != (self._head, self._revision):
+            return False
+        self._state.registry_read_at = max(self._state.registry_read_at, read_at)
+        return True
+
     async def update(self, modify: Callable[[Registry], object]) -> None:
         """Commit the effect of the idempotent `modify`, atomically up to one page of entries."""
         is_repeat = False

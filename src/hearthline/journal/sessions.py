@@ -43,6 +43,7 @@ _NON_WATCHER_READ_INTERVAL_S = 3.0
 _NON_WATCHER_HEARTBEAT_INTERVAL_S = 0.5
 _FULL_RATE_MEMBER_COUNT = 20
 _SESSIONS = select_prefix(keys.SESSION, MAX_SESSION_COUNT)
+_HEARTBEAT_KEYS = (keys.CLOCK, keys.REGISTRY_HEAD)
 
 _logger = logging.getLogger(__name__)
 
@@ -73,6 +74,8 @@ class Membership:
         """Live sessions by ID, in sorted order."""
         self.is_journal_available = False
         self.journal_state = JournalState()
+        self.registry_listeners: list[Callable[[Entry | None, float], None]] = []
+        """Called with the registry's head and the start time of each heartbeat."""
         self._store = store
         self._runtime = runtime
         self._member = replace(member, can_read_packs=True, format_version=2)
@@ -142,7 +145,7 @@ class Membership:
             Transaction(
                 conditions=[(key, PRESENT)] if known_id else [],
                 puts=[(key, encode_value(self._member))],
-                reads=[keys.CLOCK, _SESSIONS] if should_read else [keys.CLOCK],
+                reads=[*_HEARTBEAT_KEYS, _SESSIONS] if should_read else _HEARTBEAT_KEYS,
                 max_delay_s=BATCH_DELAY_S,
                 is_quota_exempt=True,
                 is_urgent=True,
@@ -163,7 +166,10 @@ class Membership:
             self.session_started_at, self._next_session_id = started_at, self._create_session_id()
         if should_read:
             self._read_at = started_at
-            self._update_members([e for e in result.entries if e.key != keys.CLOCK], started_at)
+            entries = [entry for entry in result.entries if entry.key not in _HEARTBEAT_KEYS]
+            self._update_members(entries, started_at)
+        for listener in self.registry_listeners:
+            listener(result.find_entry(keys.REGISTRY_HEAD), started_at)
 
     def _update_members(self, entries: Sequence[Entry], read_started_at: float) -> None:
         now = self._runtime.get_time()

@@ -11,14 +11,16 @@ from hearthline.journal.registry import ApiKey, RegistryError, Tenant
 from hearthline.journal.registry_client import RegistryClient
 from hearthline.journal.registry_entries import INITIAL_VERSION, RegistryEntry
 from hearthline.journal.sessions import Membership
-from hearthline.journal.store import Store, StoreUnavailableError, Transaction
+from hearthline.journal.store import Entry, Store, StoreUnavailableError, Transaction
 from hearthline.router.config import TenantConfig
 from hearthline.runtime import Runtime
 
 FORMAT_SWITCH_DELAY_S = 900.0
 """Journal time for which a router of release 0.6.0 may be paused, cut off or restarting."""
 
-_POLL_INTERVAL_S = 0.4
+_WRITE_INTERVAL_S = 0.4
+_MAX_READ_AGE_S = 0.7
+"""Each heartbeat reads the head sooner, so only a router without heartbeats polls."""
 _RETRY_DELAY_S = 0.1
 
 _logger = logging.getLogger(__name__)
@@ -30,6 +32,8 @@ class RegistryFollower(RegistryClient):
         self._membership = membership
         self._pending_seeds: Sequence[TenantConfig] = ()
         self._last_error = ""
+        self._needs_read = asyncio.Event()
+        membership.registry_listeners.append(self._check_head)
 
     def add_seeds(self, seeds: Sequence[TenantConfig]) -> None:
         """Add the tenants and keys that the registry has never had. Others are not changed."""
@@ -44,14 +48,30 @@ class RegistryFollower(RegistryClient):
     async def _repeat_reads(self) -> None:
         while True:
             try:
+                self._needs_read.clear()
                 await self.refresh()
-                await asyncio.sleep(self._runtime.add_jitter(_POLL_INTERVAL_S))
+                await self._wait_for_change()
             except StoreUnavailableError:
                 await asyncio.sleep(self._membership.get_poll_delay_s(_RETRY_DELAY_S))
 
+    def _check_head(self, entry: Entry | None, read_at: float) -> None:
+        if self._pending_seeds or not self.confirm_head(entry, read_at):
+            self._needs_read.set()
+
+    async def _wait_for_change(self) -> None:
+        while not self._needs_read.is_set():
+            read_at = self._state.registry_read_at
+            try:
+                age_s = self._runtime.get_time() - read_at
+                async with asyncio.timeout(max(_RETRY_DELAY_S, _MAX_READ_AGE_S - age_s)):
+                    await self._needs_read.wait()
+            except TimeoutError:
+                if self._state.registry_read_at <= read_at:
+                    return
+
     async def _repeat_writes(self) -> None:
         while True:
-            await asyncio.sleep(self._runtime.add_jitter(_POLL_INTERVAL_S))
+            await asyncio.sleep(self._runtime.add_jitter(_WRITE_INTERVAL_S))
             for step in (self.write_missing_entries, self._upgrade_if_due):
                 try:
                     with contextlib.suppress(StoreUnavailableError):
