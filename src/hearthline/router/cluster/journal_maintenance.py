@@ -20,7 +20,7 @@ from hearthline.journal.store import Store, StoreUnavailableError, Transaction
 from hearthline.runtime import Runtime
 
 _INTERVAL_S = 1.0
-_CLOCK_INTERVAL_S = MAX_STEP_S / 2
+_CLOCK_INTERVAL_S = MAX_STEP_S / 3
 _OTHER_SLICES_PER_PASS = 2
 _CLOCK_ROUTER_COUNT = 3
 """One advances journal time, and the others stand by for it."""
