@@ -35,5 +35,5 @@ def test_body_is_compressed_only_if_long_and_compressible(body, is_compressed):
     ids=["garbage", "truncated", "oversized", "unknown size"],
 )
 def test_invalid_compressed_body_is_a_protocol_error(body):
-    with pytest.raises(ProtocolError, match="grant"):
+    with pytest.raises(ProtocolError, match="payload"):
         read_grant_body(Grant(1, "request", 1, body, is_streaming=True, is_compressed=True))

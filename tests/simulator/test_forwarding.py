@@ -186,8 +186,10 @@ def race_two_owners(delay_s):
         await submit_keyed(cluster, requests, "east-router-0")
 
     async def submit_twice():
-        # Otherwise a heartbeat could show the old owner the new table before the race.
-        cluster.routers["east-router-0"].router.membership.registry_listeners.clear()
+        # Otherwise a heartbeat or a call could show the old owner the new table before the race.
+        old_owner = cluster.routers["east-router-0"].router
+        old_owner.membership.registry_listeners.clear()
+        old_owner.peers.handlers.clear()
         set_weights(cluster, "west-router-0", 2, east=0.0, west=1.0)
         await asyncio.gather(
             submit_at_old_owner(), submit_keyed(cluster, requests, "west-router-0")
