@@ -15,7 +15,8 @@ runs after most of the cost is spent. Each figure below is one run of `scripts/i
 | Bodies were charged by size | Validating 1 MiB takes 10 ms as 4,096 messages, and 51 ms as 34,000 parts | Bodies above 16 KiB are charged their measured CPU time |
 
 **Refusals are paced.** A closed loop saturates a core however cheap each refusal is. Pausing the connection after a refusal
-would delay other tenants behind a proxy that reuses connections, so the reply itself waits. That starts at 5,000 refusals a second,
-so that ordinary overload still gets prompt replies. An open loop above that rate opens more connections instead, which is the worst remaining case.
+would delay other tenants behind a proxy that reuses connections, so the reply itself waits. An open loop above the pace opens more connections instead:
+at 6,400 a second, a pace of 5,000 made busy replies take 1 s. At 15,000, a closed loop of 2,000 connections left a goodput of 160 a second, and
+at 10,000 it left 440. So busy replies are paced at 10,000 a second, and other refusals at 5,000.
 
 **Memory.** A tenant may hold as much as remains free. That needs no list of active tenants and no eviction, and leaves 1 / (n + 1) free beside n large tenants.

@@ -72,9 +72,12 @@ No `Retry-After` helps in a lasting overload: each admitted retry is late alread
 With 70% of the homes cut and 20 tenants it is 70.0% without retries and 70.3% with them. With only four homes left (real processes), retries
 still cost 14 points, because tenants within their shares retry freely.
 
+The rule at first applied only to headers, which an owner never sees, and which a keyed request passes. With a quarter refused, retries lowered
+75% to 49% behind an entry, and to 66% with keys on half of the requests. Applying it at admission too gives 74 to 75%.
+
 ## The router's own limit
 
-`scripts/overload-benchmark`, on real processes. These rows are single runs on a busy machine; docs/placement.md has those from an idle one.
+These are single real runs of the rate limit that [a window replaced](overload.md), on a busy machine.
 
 | Limiter | Result |
 |---|---|
@@ -83,9 +86,6 @@ still cost 14 points, because tenants within their shares retry freely.
 | A limit that starts at the present rate | 100% of accepted requests in time at 4 times, but one short stall at 600 a second refused a quarter |
 | Starting at twice that rate | No such refusals, but 78% in time, all lost at the onset |
 | **That, with a bound on the work between admission and commit** | 96 to 98% in time |
-
-On an idle machine the core's goodput at 4 times is 57 to 71%, short of the goal of 80%. That implies that a refusal costs about a tenth of a
-one-token request. The late requests are probably those of the onset, which the higher of the two bounds admits; that was not checked.
 
 Ending an overloaded tenant's search after one round at first made half of a flood's searches fail on each other's holds (12 homes).
 The search now goes on if holds caused the declines.
