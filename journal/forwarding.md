@@ -67,6 +67,7 @@ Rehearsals on separate machines found what the simulator lacks. The gain of thes
 | Finding | Change |
 |---|---|
 | A router with 28% stolen CPU kept its full share, and 2% of all requests got 503 | Routers are weighted by their reported answer time, and a busy router's refusal is repeated at one that is not busy. With the better of two choices, all entries would send twice its share to the same router |
+| When small metros filled up, 9,569 busy replies took 12,194 refusals by owners | Only a refusal for the router's own load is repeated within its metro |
 | 96% of the busy replies above 150 ms had a key, and waited for its lookup | While a router refuses more than five keyed requests a second, a first attempt waits until 130 ms after its arrival. A marked retry waits as before |
 
 An entry refuses without a hop only while one metro refuses over ten more of a tenant's similar requests a second than it accepts.

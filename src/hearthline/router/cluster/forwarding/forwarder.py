@@ -13,7 +13,7 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
-from hearthline.router.cluster.forwarding.load import ForwardingThrottle
+from hearthline.router.cluster.forwarding.load import ForwardingThrottle, is_router_busy
 from hearthline.router.cluster.forwarding.metros import RemoteMetros, RemoteRouter
 from hearthline.router.cluster.forwarding.owner import (
     ANSWER_TIMEOUT_S,
@@ -114,7 +114,7 @@ class Forwarder:
                 tried.append(router)
             elif (
                 router
-                and failure.code == failures.FLEET_BUSY.code
+                and is_router_busy(failure)
                 and (alternative := self._metros.select_less_busy_router(router, submission.model))
             ):
                 router = alternative

@@ -24,6 +24,11 @@ _PRIOR_ANSWER_COUNT = 10
 _MAX_EXCESS_REFUSAL_COUNT = 10
 
 
+def is_router_busy(failure: Failure) -> bool:
+    """Return whether a busy reply is due to one router. Full homes are full for all of them."""
+    return failure.message == failures.ROUTER_BUSY.message
+
+
 class RouterLoad(msgspec.Struct, frozen=True, array_like=True):
     answer_s: float = _BASE_ANSWER_S
     """The mean time from a submission to its acknowledgement."""
@@ -60,8 +65,7 @@ class LoadMeter:
         """A refusal that the router itself caused, and not the homes, counts as a late answer."""
         if failure.code == failures.FLEET_BUSY.code:
             self._refusal_counts.add_amount(model, 1, now)
-        is_router_busy = failure.message == failures.ROUTER_BUSY.message
-        if is_router_busy or failure.status == HTTPStatus.SERVICE_UNAVAILABLE:
+        if is_router_busy(failure) or failure.status == HTTPStatus.SERVICE_UNAVAILABLE:
             self.record_answer(TARGET_FIRST_TOKEN_S, now)
 
     def record_answer(self, answer_s: float, now: float) -> None:
