@@ -24,6 +24,8 @@ An offer now also costs 2 × `PREEMPTION_WEIGHT` × the sampled GPUs' share with
 | `flex-documents.toml`: before | 53.6% | 5.4% | 6,903 | 99.64% | 27 ms |
 | After | 53.6% | 6.2% | 7,642 | 99.51% | 29 ms |
 
+On real processes, 60 homes on 4 cores gave flex 58.0% with 5.3% wasted, and chat 97.9%, in one valid run with the reclaim.
+
 The reclaim causes nearly all of the waste. A document decodes between other documents' prefills for up to a minute, and a cut loses all of that.
 [Limiting it](prefill-scheduler.md) costs more than it saves. On 100 homes, one or two seeds each:
 
