@@ -6,42 +6,28 @@
 import collections
 import contextlib
 import gc
-import math
 
 import pytest
 
 from hearthline.protocol.authority import Authority
 
 CLUSTER_DIRECTORIES = ("replicas", "faults", "e2e", "cluster", "operations", "metros", "node")
-SIMULATED_PATHS = (
-    "tests/simulator/",
-    "tests/metros/test_cooperation.py",
-    "tests/journal/test_recovery_model.py",
-)
-WORKERS_PER_SIMULATION = 4
 
 
-@pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(config, items):
-    """Keep the CPU demand even, because tests on real processes fail when they are starved.
+def pytest_collection_modifyitems(items):
+    """Alternate between `CLUSTER_DIRECTORIES` file by file, and run the quick tests last.
 
-    A simulation uses a whole core, so one xdist worker in `WORKERS_PER_SIMULATION` runs them all.
-    The others alternate between `CLUSTER_DIRECTORIES`, file by file. Quick tests come last.
+    Several tests of etcd replicas at once would starve each other on 2 cores.
     """
-    worker_count = getattr(config, "workerinput", {}).get("workercount", 1)
-    group_count = math.ceil(worker_count / WORKERS_PER_SIMULATION)
-    paths_by_directory, positions = collections.defaultdict(list), {}
+    paths_by_directory = collections.defaultdict(list)
     for path in dict.fromkeys(item.path for item in items):
-        paths_by_directory[path.parent].append(path)
-    for item in items:
-        siblings = paths_by_directory[item.path.parent]
-        index, group = siblings.index(item.path), item.nodeid.partition("::")[0]
-        is_slow = item.path.parent.name in CLUSTER_DIRECTORIES
-        positions[item.path] = index / len(siblings) if is_slow else 1
-        if item.nodeid.startswith(SIMULATED_PATHS):
-            group, positions[item.path] = f"simulated-{index % group_count}", -1
-        item.add_marker(pytest.mark.xdist_group(group))
-    items.sort(key=lambda item: positions[item.path])
+        paths_by_directory[path.parent.name].append(path)
+    positions = {
+        path: index / len(paths_by_directory[name])
+        for name in CLUSTER_DIRECTORIES
+        for index, path in enumerate(paths_by_directory[name])
+    }
+    items.sort(key=lambda item: positions.get(item.path, 1))
 
 
 def pytest_collection_finish():
@@ -57,15 +43,6 @@ def minimal_trust_store(tmp_path_factory):
     path.write_bytes(Authority.create(directory).certificate_pem)
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("SSL_CERT_FILE", str(path))
-        yield
-
-
-@pytest.fixture(scope="session", autouse=True)
-def go_runtime_settings():
-    """A lightly loaded etcd spends a fifth of its CPU time waking threads and collecting."""
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("GOMAXPROCS", "1")
-        patch.setenv("GOGC", "400")
         yield
 
 
