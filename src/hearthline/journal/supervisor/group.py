@@ -112,8 +112,13 @@ class Group:
 
     async def find_leader(self) -> tuple[str, MemberStatus] | None:
         """Return the name and status of the member that leads, and has just committed a write."""
-        statuses = await self.probe_members(self._endpoints)
-        return next((item for item in statuses.items() if item[1].is_leader), None)
+        names = set(self._endpoints)
+        while statuses := await self.probe_members(names):
+            for name, status in statuses.items():
+                if status.is_leader:
+                    return name, status
+            names -= statuses.keys()  # The leader may answer later than a follower.
+        return None
 
     async def fetch_metrics(self, name: str, url: str | None = None) -> str:
         """Return etcd's Prometheus metrics from its client URL or `url`, or an empty string."""
