@@ -67,8 +67,11 @@ def read_metrics(router: RouterDescription) -> dict[tuple[str, ...], float]:
 
 @contextlib.contextmanager
 def run_program(command: Sequence[object], log_path: Path) -> Iterator[subprocess.Popen[bytes]]:
+    """All processes of one session share one CPU weight, so the program gets its own."""
     with log_path.open("ab") as log:
-        process = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
+        process = subprocess.Popen(
+            list(map(str, command)), stdout=log, stderr=log, start_new_session=True
+        )
     try:
         yield process
     finally:
