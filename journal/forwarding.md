@@ -43,6 +43,16 @@ Simulated, the gap was 99.64% against 99.78%, and most added misses were prompts
 | Do not poll other entries. Links of an entry router in `fleet.toml`; each cost an idle real router 0.4 ms/s | 190 to 214 | 150 |
 | **Rejected** (commit e1767e9): one write for the relays of a loop iteration. Entry CPU per request; real, alternating, 60 requests/s on one link | 3.22, 3.23, 3.21 ms | 2.72, 3.33, 3.62 ms |
 
+| Clean share after these and the placement's changes; one run each | One URL | Own URLs |
+|---|---|---|
+| Real, behind HAProxy, 1x; the first on a contended host | 99.58% | 99.75% |
+| Simulated, 1x | 99.74% | 99.78% |
+| Simulated, 1.7x | 99.21% | 99.47% |
+| Simulated conversations | 66.3% | 67.9% |
+
+Router CPU per request was 10.8 and 9.1 ms. A real run at 1.7x gave only 91.4%: HAProxy waited for a core for 62% of the time, and a router for 42%.
+The testbed now gives HAProxy two threads with real-time priority.
+
 In a profile of an entry, 63% of the samples were in the event loop itself and 10% in writes to clients. Decoding and rendering chunks had 2%,
 so relaying them undecoded was not built.
 

@@ -1,5 +1,6 @@
 """HAProxy in front of a metro's routers, with the configuration that a fleet file generates."""
 
+from collections.abc import Sequence
 from functools import partial
 
 from hearthline.deployment.configs import format_haproxy_config
@@ -13,6 +14,10 @@ from hearthline.testbed.cluster.processes import ProcessSpec
 from hearthline.testbed.cluster.state import StateDirectory
 from hearthline.testbed.links import Endpoint
 from hearthline.testbed.peers.haproxy import find_program
+from hearthline.testbed.priorities import LOAD_WORKER_PRIORITY, set_realtime_priority
+
+_THREADS_CONFIG = "global\n  nbthread 2\n"
+"""By default it starts a thread for each core of the machine, which the whole cluster shares."""
 
 
 def prepare_load_balancer(state: StateDirectory, metro: MetroLayout, port: int) -> ProcessSpec:
@@ -25,6 +30,13 @@ def prepare_load_balancer(state: StateDirectory, metro: MetroLayout, port: int) 
     write_private_file(directory / "certificate.pem", certificate + encode_key(key))
     path = directory / "haproxy.cfg"
     path.write_bytes(format_haproxy_config(address, [each.api_address for each in metro.routers]))
-    main = partial(execute_program, [*find_program(), "-db", "-f", str(path)])
+    (threads_path := directory / "threads.cfg").write_text(_THREADS_CONFIG)
+    main = partial(_run_haproxy, [*find_program(), "-db", "-f", str(threads_path), "-f", str(path)])
     endpoint, log_path = Endpoint(LOOPBACK_HOST), path.with_suffix(".log")
     return ProcessSpec(member_id, "load_balancer", endpoint, main, log_path, (address,))
+
+
+def _run_haproxy(arguments: Sequence[str]) -> None:
+    """Every token passes through it, so it must not wait for a core behind the homes."""
+    set_realtime_priority(0, LOAD_WORKER_PRIORITY)
+    execute_program(arguments)
