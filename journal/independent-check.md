@@ -50,7 +50,7 @@ The project's own tests alone cover audits, hostile homes, `forwarding set --los
 | Time limits | A miss passed if any router had waited as long for a core | The run is inconclusive. Without forwarding, only the called router counts for a refusal or a start |
 | One attempt at a time | Any fault of the home allowed 10 s of overlap, even a reclaim. No output lasted 10 s | Only a partition or a pause does, and outputs last 25 s |
 | A failure has a cause | Any cancel that a client first saw after 30 s passed, and any two faults of engines explained `engine_crashed` | The outcome's own time and the request's own engines count |
-| P4 | Only 429 was timed, so a late refusal could pass as 503. A rejected grant exempted a request | Each 503, broken stream and move needs a fault. Without one, the first token is timed |
+| P4 | Only 429 was timed, so a late refusal could pass as 503. A rejected grant exempted a request | Each 503, broken stream and move needs a fault. Without one, the first token is timed. A first submission's 503 is due in 1.8 s, in the testbed's checker too |
 | A forwarder may resend | Every reply after 0.6 s was exempt, so most non-streaming calls were | It needs a fault of a server |
 | No starvation | A quarter of the others' requests could get 429, and any number 503 | 5% may be late or refused |
 | A refusal is not billed | One unanswered call explained every estimated bill, even a refused connection | The prompt's size must match |
@@ -58,11 +58,12 @@ The project's own tests alone cover audits, hostile homes, `forwarding set --los
 The earlier corrections for closed streams, adoptions and overtaken prefills were right. The testbed's checker does not match a keyed refusal to engine
 runs after an ambiguous try. That is right too: the earlier try may run under the same label, and a second concurrent run is still reported.
 
-Three of the new rules changed after they failed:
+Four of the new rules changed after they failed:
 
 | Reported | Why it changed |
 |---|---|
 | Streams that broke without a fault | One disk fault also kills the routers |
+| A 503 after 5 s | Three pauses of its router had followed each other without a gap |
 | A call with no answer for 20 s | It did not stream, and its work was waiting for power |
 | A cancel billed for 89 tokens of at most 40 | A home of 0.6.0 reports no counts, so the router estimates four bytes a token, as documented. Fake tokens have 15 to 17 |
 

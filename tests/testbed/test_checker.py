@@ -221,6 +221,13 @@ def test_503_in_place_of_a_busy_reply_is_timed_like_one(ended_at, is_late):
     assert find_kinds(record) == ["P4 late_busy"] * is_late
 
 
+@pytest.mark.parametrize(("ended_at", "is_late"), [(11.9, False), (12.1, True)])
+def test_503_of_the_journal_may_add_only_one_commit_timeout(ended_at, is_late):
+    call = create_error("submit", 503, "journal_unavailable", ended_at=ended_at)
+    record = create_record(call, request_id=None, acknowledged_at=None)
+    assert find_kinds(record) == ["P4 late_unavailable"] * is_late
+
+
 def test_long_deadline_does_not_excuse_a_late_busy_reply():
     record = create_refusal(ended_at=11.1, prompt_tokens=16_000, deadline_ms=None)
     assert find_kinds(record) == ["P4 late_busy"]

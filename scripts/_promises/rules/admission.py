@@ -14,7 +14,12 @@ from .common import (
     is_flex,
 )
 
-REFUSAL_S, LATE_START_S = 0.8, 0.2
+REFUSAL_S, LATE_START_S, JOURNAL_TIMEOUT_S = 0.8, 0.2, 1
+
+
+def is_first_submission(call, submits):
+    """A repeat of a key can wait for the first request's owner, as a fetch does."""
+    return all(other is call or other.start > call.end for other in submits)
 
 
 def may_start_late(evidence, request, generation):
@@ -50,6 +55,15 @@ def check_admission(verdicts, evidence, request):
             verdicts.check_time_limit(
                 "P4 prompt refusal",
                 call.replied_at - read_at - REFUSAL_S - TRANSIT_S,
+                partial(get_starvation_s, call.replied_at),
+                label,
+            )
+        elif call.status == 503 and not call.request_id and is_first_submission(call, submits):
+            pauses = evidence.list_faults(entry, call.start, call.replied_at, ["pause"])
+            resumed_at = max([read_at, *(fault.end for fault in pauses)])
+            verdicts.check_time_limit(
+                "P4 prompt 503",
+                call.replied_at - resumed_at - REFUSAL_S - JOURNAL_TIMEOUT_S - TRANSIT_S,
                 partial(get_starvation_s, call.replied_at),
                 label,
             )

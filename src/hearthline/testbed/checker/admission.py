@@ -12,6 +12,8 @@ from hearthline.testbed.plan import Plan
 
 _MAX_REFUSAL_S = 0.8
 """Whatever the request's deadline is."""
+_MAX_UNAVAILABLE_S = _MAX_REFUSAL_S + 1.0
+"""A whole search, and then the timeout of a commit."""
 SLACK_S = 0.25
 """For the time that the client's and the engine's own processes add."""
 _UPLOAD_ROUND_TRIPS = 4
@@ -41,6 +43,12 @@ def check_admission(
                 yield create_violation("P4", "late_busy", record, call, finding)
         elif is_excused:
             continue
+        elif call.error_code == "journal_unavailable" and call.http_status != HTTPStatus.OK:
+            # A later call may wait for an earlier one's request, and flex work for its turn.
+            is_new = index == 0 and record.is_streaming and not record.is_flex
+            if is_new and duration_s > _MAX_UNAVAILABLE_S + SLACK_S:
+                finding = f"got 503 after {duration_s:.3f} s, the limit is {_MAX_UNAVAILABLE_S:g} s"
+                yield create_violation("P4", "late_unavailable", record, call, finding)
         elif call.http_status == 0 and call.result == "broken" and record.is_streaming:
             if duration_s > deadline_s + _MIN_UNANSWERED_S - SLACK_S:
                 finding = f"was neither acknowledged nor refused within {duration_s:.1f} s"
