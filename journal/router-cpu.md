@@ -1,0 +1,66 @@
+# Where a router's CPU goes, and what removed some
+
+## Problem
+
+A router should use 0.45 of sglang-router's CPU, and one core should sustain twice the rate of release 0.6.0. After the move to
+callbacks ([io-stack.md](io-stack.md)) it used 0.89 of 0.6.0's CPU. [docs/router-cost.md](../docs/router-cost.md) has the final figures.
+
+## Method
+
+Two or three real routers ran at once, each with its own etcd, 400 emulated homes over TLS and the reference workload, and swapped cores twice a second.
+Equal code agreed within 1%, although other work (load average 20 to 45 on 32 cores) moved whole runs by 30%. Each figure is one such
+run of 8 to 25 s. `scripts/core-benchmark` is that harness, without the prefix announcements that four other routers would cause.
+
+## The account, at 60 requests/s before the changes
+
+| Of about 5.4 ms for each request | Share |
+|---|---|
+| By binary: interpreter; kernel; OpenSSL; uvloop; libc; msgspec; zstd | 56%; 21%; 5%; 5%; 4%; 3%; 2% |
+| An idle router: 75 pings/s, heartbeats, maintenance, witness exchanges, timers | 15% |
+| By `cProfile`: ranking 32 GPUs; the journal's client; aiohttp; metrics | 14%; 12%; 7%; under 1% |
+| Garbage collection and logging | none |
+
+A request took 22 writes, 19 reads and 8 wake-ups. At 300 requests/s, after the changes, it costs about 2.6 ms. Two output tokens instead
+of 212 remove 13% of that, a prompt of 20 tokens 12%, and 25 homes instead of 400 remove 6%. **So about 1.8 ms is the code that every request runs once.**
+
+**The floor** of this design, with an interpreter that costs nothing, is the other 42%: 1.1 ms, or 900 requests/s. Twice 0.6.0's rate needs about 2.0 ms.
+
+## Kept
+
+| Change | CPU at 60 requests/s | Cost |
+|---|---|---|
+| No aiohttp on the API port, whose connections had already parsed each call | -6% | We maintain 110 lines that write responses |
+| A flush every 250 ms instead of 200, alone | 0% | |
+| The same, with the frames of 64 streams timed to arrive together | -5% | Two fields in a grant |
+| New and slow streams flush on common steps of 50 ms | -1.6% | |
+| 500 or 750 ms above 70 or 80% of the core | 0; -4% at 360/s | Larger chunks, where the alternative is refusals |
+| Writes of long requests wait up to 100 ms for a batch. It is now 75, because admission counts that wait as lag | -2% | A later finish reason; acknowledgements 5 ms later, and first tokens not |
+| Ranking 10 GPUs instead of 32. The search now ranks 8 to 32 | -5% | |
+| A small zstd hash table, plain dictionaries in the prefix index, and a lookup for literal paths | -1% together | 1 to 3% larger values |
+| A keyed creation awaits its bucket's prefetch, instead of reading it again | -3% at 120/s, half keyed, with 25 ms commits; keyed grants after 87 ms, not 110 | |
+| Streams are checked once a second; the witness uses etcd's client; no unused route digest; the heartbeat replaces registry polls | Not measured alone | |
+
+## Not kept
+
+| Change | CPU | Why not |
+|---|---|---|
+| Debian's Python, built with PGO | -5%; -8% saturated | It is the operator's choice |
+| The whole heap on huge pages; only the heap after the imports | -3.6%; -0.8% | It makes every link's TLS buffer resident |
+| One reservation for an easy first round | -0.6%; -3.4% saturated | Simulated, the median first token came 17 ms later |
+| `Finish` waits for the next step | -1.4% | It delays the last text |
+| aiofastnet | -1.3% | Its workarounds |
+| Nine small removals, some unsafe, as an upper bound: a timer, a histogram, two decodings, hashes | -2%; -3.5% at 250/s | Each is below the noise |
+| One write for an iteration's relays to an entry | -1.2% at the owner, -2.6% at its only entry | With many entry routers few relays share a link |
+| Two more commit queues for keyed creations | +7%, and +23% for etcd | Their grants came only 6 ms sooner |
+| All idle pings in one tick of each second | 0% | |
+
+## Wrong guesses
+
+- **Frames dominate.** In a burst a frame costs about 25 µs. Only an isolated one is expensive, so the timing gained more than the longer interval.
+- **Cold code explains the rest.** With admission's lag target at 50 ms, each iteration of the loop held some 20 requests, and they cost only 9% less.
+- **The loop's lag can choose the interval.** It stayed near 3 ms up to 0.9 of the core, where refusals had begun. The thread's CPU time chooses it now.
+- **The witness's client was a drop-in replacement.** It sent no `Content-Type`, so the supervisors refused every exchange. Only the tests with real replicas showed that.
+
+## What remains
+
+A stream runs 322 distinct functions, down from 380, and the profile has no peak. The second goal needs a quarter less of all of them, or compiled code.
