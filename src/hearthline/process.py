@@ -84,5 +84,10 @@ def _should_log_record(record: logging.LogRecord) -> bool:
 
 def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     # If a dial is cancelled as its peer resets the handshake, uvloop never retrieves the error.
-    if not ("future" in context and type(context.get("exception")) is ConnectionResetError):
+    error_type = type(context.get("exception"))
+    is_cancelled_dial = "future" in context and error_type is ConnectionResetError
+    # A TLS write in the iteration of a peer's reset finds the TCP transport closed.
+    transport = context.get("transport")
+    is_late_write = error_type is RuntimeError and transport and transport.is_closing()
+    if not (is_cancelled_dial or (is_late_write and "SSL" in context["message"])):
         loop.default_exception_handler(context)

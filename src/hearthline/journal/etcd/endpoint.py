@@ -13,6 +13,8 @@ import httptools
 from hearthline.journal.store import StoreFullError, StoreUnavailableError
 
 MAX_IDLE_CONNECTIONS = 8
+MIN_IDLE_CONNECTIONS = 3
+"""For a heartbeat, a batch and a retry. In a burst, etcd has no CPU time for handshakes."""
 MAX_RESPONSE_BYTES = 256 << 20
 
 _DIAL_TIMEOUT_S = 2.0
@@ -123,6 +125,11 @@ class Endpoint:
         except TimeoutError:
             raise StoreUnavailableError(f"{self.url}: no response in {timeout_s} s") from None
 
+    def add_spare_connection(self) -> None:
+        """Start a dial in the background, unless `MIN_IDLE_CONNECTIONS` are idle."""
+        if len(self._idle_connections) < MIN_IDLE_CONNECTIONS:
+            self._start_dial()
+
     def close(self) -> None:
         if self._dial:
             self._dial.cancel()
@@ -138,12 +145,15 @@ class Endpoint:
 
     async def _connect_and_send(self, request: bytes) -> bytearray:
         while not (connection := self._take_idle_connection()):
-            if not self._dial or self._dial.done():
-                self._dial = asyncio.create_task(self._open_connection())
             # A cancelled request leaves the handshake running, for the next one to use.
-            if failure := await asyncio.shield(self._dial):
+            if failure := await asyncio.shield(self._start_dial()):
                 raise StoreUnavailableError(f"{self.url}: {failure}")
         return await connection.send_request(request)
+
+    def _start_dial(self) -> asyncio.Task[str | None]:
+        if not self._dial or self._dial.done():
+            self._dial = asyncio.create_task(self._open_connection())
+        return self._dial
 
     async def _open_connection(self) -> str | None:
         """Add an idle connection, or return why that failed."""

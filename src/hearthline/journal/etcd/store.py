@@ -211,6 +211,8 @@ class EtcdStore:
                 and not self.witness.has_slow_disk(status.header.member_id)
             ):
                 self._endpoints = endpoints[index:] + endpoints[:index]
+                for each in endpoints[index:]:
+                    each.add_spare_connection()
                 return
 
     async def _refresh_status(self) -> maintenance.MemberStatus:
