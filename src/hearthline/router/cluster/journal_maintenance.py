@@ -20,7 +20,9 @@ from hearthline.journal.store import Store, StoreUnavailableError, Transaction
 from hearthline.runtime import Runtime
 
 _INTERVAL_S = 1.0
-_CLOCK_INTERVAL_S = MAX_STEP_S / 3
+_CLOCK_INTERVAL_S = MAX_STEP_S / 2
+_STANDBY_INTERVAL_S = MAX_STEP_S / 4
+"""Journal time loses the duration of each write, and a standby's delay in seeing the last one."""
 _OTHER_SLICES_PER_PASS = 2
 _CLOCK_ROUTER_COUNT = 3
 """One advances journal time, and the others stand by for it."""
@@ -62,7 +64,7 @@ class JournalMaintenance:
         """Each step has its own loop, because a compaction can take a minute."""
         steps = self._check_quota, self._batch_usage, self._expire_outcomes, self._reclaim_space
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._repeat_step(self._advance_clock, _CLOCK_INTERVAL_S))
+            group.create_task(self._run_clock())
             for step in steps:
                 group.create_task(self._repeat_step(step, _INTERVAL_S))
 
@@ -79,6 +81,13 @@ class JournalMaintenance:
         while True:
             with contextlib.suppress(StoreUnavailableError):
                 await step()
+            await asyncio.sleep(self._membership.get_poll_delay_s(interval_s))
+
+    async def _run_clock(self) -> None:
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                await self._advance_clock()
+            interval_s = _CLOCK_INTERVAL_S if self._should_free_space else _STANDBY_INTERVAL_S
             await asyncio.sleep(self._membership.get_poll_delay_s(interval_s))
 
     async def _advance_clock(self) -> None:
