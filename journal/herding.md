@@ -135,3 +135,19 @@ With all that was kept, and a longer delay of 30 ms, four other seeds had 2.75 l
   that a mean GPU prefills in 800 ms: 1.19 s and 70%, and p99 falls from 5.86 to 5.56 s. With 400 ms, long prompts crowded the fastest class: 7.5 late.
 - A light tenant's p99 per token beside a flood of 1,500-token prompts rose from 49 to 54 ms (30 homes), probably through the pacing change.
 - An occupancy cost of 0 for every idle GPU gained nothing clear, and gave an idle fleet's requests to its slowest decoders.
+
+## The journal's clients
+
+Two later runs had only 75 and 64%, with about 1,000 `journal_unavailable`. To isolate that, two processes ran 150 real stores with their sessions,
+witnesses and registry followers, against three replicas on four cores of a busy machine. Each figure is one run.
+
+| Change | Effect | Kept |
+|---|---|---|
+| The heartbeat reads the registry's head. Before, each router polled 2.5 times a second, however many there were | Idle etcd 2.2-2.5 → 1.5-1.9 cores | Yes |
+| Three idle connections to each member | A first burst of 400 creations: 142 and 261 → 65 and 29 handshakes; commit p90 480 and 860 → 300 and 240 ms | Yes |
+| A second try after 300 ms, not 100 | None | No |
+| Witness exchanges once a second, not five times | 0.5 cores less at the routers, and no faster burst | No |
+| A cancelled request keeps its connection for 5 s, not 1 | An fsync stall of 2 s or more still causes 1,000 handshakes | No |
+| Also no dial to a member that owes a response | 330 handshakes, but no faster recovery. A request lost in an election then hides the new leader for 5 s, the likely cause of a failed upgrade test | No |
+
+So a stall of etcd still causes about seven handshakes for each router. Commit times were normal again within 5 s of its start.
