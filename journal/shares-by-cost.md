@@ -27,7 +27,8 @@ of its throughput. The rest need a fast GPU, and only one is reserved.
 **Slots understate long prompts.** Twelve prompts of 12,000 tokens hold an eighth of 12 homes' slots and all of their GPUs. On real processes, a light
 tenant lost 12 of 50 requests in the first 3 s. The reserve now follows the tenant's prefill rate too, and it lost none. The first prompt at each
 router could still take the reserved GPU: on 4 of 40 seeds the light tenant had 20 to 92% of the first 4 s. Counting that prompt in the reserve could bar
-an idle fleet's only GPU with enough context. So only the first round of a long prefill skips that GPU, and all 40 seeds have 100%.
+an idle fleet's only GPU with enough context. So a long prefill skips that GPU in its first round, and in its second if it alone would fill the reserve. The light tenant then misses a request on 6 of 200 seeds,
+against 16 if only the first round skips it.
 
 Admission and the exchange took 136 µs a request with 20 tenants at 3x, and 125 to 156 µs with 15,000.
 

@@ -141,7 +141,7 @@ class CostModel:
         """
         # A failed round suggests that the cheapest GPUs are contended, so the noise grows.
         candidates, noise = [], round_number * parameters.RANK_NOISE
-        sample = self._sample_gpus(round_number == 1, now, rng)
+        sample = self._sample_gpus(round_number, now, rng)
         if round_number == 1 and (flex_gpus := [gpu for gpu in sample if gpu.state.flex_slots]):
             self._flex_weight = 2 * parameters.PREEMPTION_WEIGHT * len(flex_gpus) / len(sample)
         for gpu in sample:
@@ -167,8 +167,8 @@ class CostModel:
         self._asked_gpus.update(costs)
         return costs
 
-    def _sample_gpus(self, is_first_round: bool, now: float, rng: random.Random) -> list[Gpu]:
-        demand, pool = self.demand, self.pool
+    def _sample_gpus(self, round_number: int, now: float, rng: random.Random) -> list[Gpu]:
+        demand, pool, is_first_round = self.demand, self.pool, round_number == 1
         if gpu := demand.required_gpu:
             return [gpu] if gpu.node.is_open else []
         gpu_sets = [] if demand.is_above_share or not pool.local.slot_count else [pool.local]
@@ -179,6 +179,9 @@ class CostModel:
         for gpus in gpu_sets:
             # A tenant's first long prompt has no reserve yet, and must not block a small fleet's.
             min_rank = _compute_prompt_reserve(gpus, demand)
+            fills_reserve = min_rank == parameters.MAX_RESERVE_FRACTION
+            if not (is_first_round or (fills_reserve and round_number < parameters.ROUND_COUNT)):
+                min_rank = 0.0
             sample_size = parameters.SAMPLE_SIZE
             if is_first_round:
                 # Ranking is a search's main CPU cost, and most idle GPUs suit a short prompt.
@@ -193,7 +196,7 @@ class CostModel:
                     gpu in gpus.slots_by_gpu
                     and gpu.info.context_tokens >= context_tokens
                     and gpu.node.node_id not in demand.excluded_node_ids
-                    and not (is_first_round and gpu.reserve_rank < min_rank and self._is_long(gpu))
+                    and not (gpu.reserve_rank < min_rank and self._is_long(gpu))
                 ):
                     sample[gpu] = None
         return list(sample)
