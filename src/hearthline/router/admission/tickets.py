@@ -25,6 +25,16 @@ def compute_work(byte_count: int) -> int:
     return 1 + byte_count // parameters.BYTES_PER_WORK_UNIT
 
 
+def _indicates_full_metro(demand: Demand, now: float) -> bool:
+    """Return whether a failed search had all of its rounds, and ended well before its timeout."""
+    return (
+        not (demand.is_tenant_overloaded or demand.is_above_share)
+        and demand.deadline_at >= demand.started_at + parameters.TARGET_FIRST_TOKEN_S
+        and now - demand.started_at + demand.backlog_wait_s
+        < parameters.ROUND_COUNT * parameters.TARGET_BUSY_REPLY_S
+    )
+
+
 class Holdings:
     def __init__(self, get_time: Callable[[], float]) -> None:
         self.get_time = get_time
@@ -88,7 +98,7 @@ class Ticket:
         """Note the result of a search. A slot in another metro is not part of this one's share."""
         self._holdings.search_throttle.record_search(self.demand, now, is_placed=bool(offer))
         self._offered_at = now if offer else None
-        if not (offer or self.demand.is_tenant_overloaded or self.demand.is_above_share):
+        if not offer and _indicates_full_metro(self.demand, now):
             self._shares.record_failed_search(compute_slot_limit(self._pool.local.slot_count), now)
         is_flex = self.demand.priority is Priority.FLEX
         if offer and offer.gpu.node.is_local != self._has_slot and not is_flex:
