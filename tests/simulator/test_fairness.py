@@ -102,7 +102,7 @@ def test_retries_take_no_slots_from_first_attempts(entries):
 
 def test_moved_work_of_a_full_fleet_completes_and_leaves_the_reserve():
     heavy = Tenant("heavy", requests_per_s=20, prompt_tokens=100, output_tokens=(500, 2000))
-    figures = simulate_tenants(LIGHT, heavy, events=(Event(6, "reclaim", share=0.25),))
+    figures = simulate_tenants(LIGHT, heavy, events=(Event(6, "reclaim", share=0.25),), warmup_s=0)
     assert figures["heavy"]["moved"] >= 8
     assert figures["light"]["ttft_800_share"] == 1
 
