@@ -128,6 +128,7 @@ The table has the late requests in six bursts of 200 on 200 homes, with that del
 | The first reply's delay counts in the cost | 19.5 | 4.6 | No |
 
 With all that was kept, and a longer delay of 30 ms, four other seeds had 2.75 late and 2.9 reservations.
+On real processes (100 homes, 12 routers, three bursts of 100, six cores, one run each), 1 of 527 requests missed 800 ms, against 3 before and 1 with 0.6.0.
 
 **Costs and failures.**
 

@@ -53,6 +53,9 @@ failed search of a tenant within its share now lowers the slot limit, which reco
 | 60 homes, with all changes for bursts too: seeds of nine with a busy p99 above 150 ms | 6 | 0 |
 | The same: tenants within their share, on time after the onset | 99.2% | 98.9% |
 
+The margin on 60 homes is small. On a later commit, one seed of twelve had an onset p99 of 265 ms, from a cluster of 4,100-token prompts. Its goodput is 91 to 93% of
+that without shedding. Other gains and time constants moved that by under a point. One round for every tenant near its share cost those within it up to 0.6 points.
+
 A timeout of 140 ms for every search in a full metro removed nearly all remaining slow replies, but cost 3% of the goodput and over a point for tenants within their share in the onset.
 It applies only to a tenant above its share, which asks only neighbours.
 
