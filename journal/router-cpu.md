@@ -64,3 +64,7 @@ of 212 remove 13% of that, a prompt of 20 tokens 12%, and 25 homes instead of 40
 ## What remains
 
 A stream runs 322 distinct functions, down from 380, and the profile has no peak. The second goal needs a quarter less of all of them, or compiled code.
+
+With the final code and 400 emulated homes, a request at 60/s took 4.26, 3.97 and 4.53 ms, beside 6.09, 5.76 and 6.86 for release 0.6.0.
+The docs omit six saturated runs in which neither router got over 0.82 of its core, probably for stolen time. This release refused 11 to 43% of 380 or 420
+requests/s in them, and 0.6.0 4 to 27% of 230 or 260.
