@@ -120,6 +120,12 @@ async def test_oversized_entry_is_refused(store):
         await create_client(store).update(lambda registry: registry.models.update(large=model))
 
 
+def test_release_outranks_an_earlier_quarantine_that_its_metro_has_not_seen():
+    cache, release = RegistryCache(), changes.ReleaseHome("home")
+    (entry,) = cache.plan_changes(lambda registry: release.apply(registry, 2), 2, is_repeat=False)
+    assert entry == RegistryEntry.create("quarantined_homes", "home", 2000, None)
+
+
 def test_key_index_does_not_grow_with_changes_of_one_key():
     cache, key_hash = RegistryCache(), hash_secret("key")
     for version, key in enumerate([ApiKey("a"), None, ApiKey("a"), ApiKey("b"), ApiKey("b", True)]):

@@ -217,7 +217,8 @@ class RevokeHome(_Change, frozen=True):
 
     def apply(self, registry: Registry, now: float) -> None:
         registry.revoked_homes.add(self.node_id)
-        registry.quarantined_homes.pop(self.node_id, None)
+        if self.node_id in registry.quarantined_homes:  # Format 1 can store no tombstone.
+            del registry.quarantined_homes[self.node_id]
         registry.drained_homes.discard(self.node_id)
 
 

@@ -25,7 +25,7 @@ INITIAL_VERSION = 0
 """Of an entry that no command has changed since it came from a router's file or from format 1."""
 
 _KEY_INDEX_SIZE = 1 << 12
-_SETTING_KINDS = ("tenants", "drained_homes", "models")
+_SETTING_KINDS = ("tenants", "drained_homes", "quarantined_homes", "models")
 """An operator can change an entry of these kinds back to an earlier value."""
 
 VALUE_TYPES: dict[str, Any] = {
@@ -263,6 +263,11 @@ class _Overlay(MutableMapping[str, object]):
 
     def __delitem__(self, name: str) -> None:
         self.changes[name] = None
+
+    def pop(self, name: str, default: Any = None) -> Any:
+        """Also record the deletion of an absent entry."""
+        value, self.changes[name] = self.get(name, default), None
+        return value
 
     def __iter__(self) -> Iterator[str]:
         return (name for name, value in (self._base | self.changes).items() if value is not None)
