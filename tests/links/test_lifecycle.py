@@ -15,6 +15,7 @@ import pytest
 
 from hearthline.testbed.links import LinkError, LinkProfile, MetroTopology, open_links
 from hearthline.testbed.links.device_pair import ShaperCounters
+from hearthline.testbed.links.namespaces import open_process_descriptor
 from hearthline.testbed.links.netem import has_netem
 from hearthline.testbed.links.statistics import summarize_counters
 from tests.support.links import count_delivered, create_socket, measure_rtt_ms, requires_links
@@ -104,7 +105,7 @@ def test_killing_the_harness_leaves_no_process_and_no_mounted_namespace():
     with start_harness() as harness:
         assert float(harness.stdout.readline()) >= 20
         (delay_line,) = find_delay_lines(harness.pid)
-        exit_descriptor = os.pidfd_open(delay_line.pid)
+        exit_descriptor = open_process_descriptor(delay_line.pid)
         namespaces = list_namespace_descriptors(harness.pid)
         harness.kill()
     with os.fdopen(exit_descriptor) as exit_file:

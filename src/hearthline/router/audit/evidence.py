@@ -1,6 +1,7 @@
 """What one answer shows about the home that gave it. journal/audits.md derives the limits."""
 
-import os.path
+import itertools
+import operator
 import re
 from collections.abc import Sequence
 from typing import Any
@@ -92,7 +93,7 @@ def _remove_white_space(text: str) -> str:
 
 def _score_match(expected: str, actual: str) -> int:
     expected, actual = _remove_white_space(expected), _remove_white_space(actual)
-    match_length = len(os.path.commonprefix([expected, actual]))  # noqa: RUF071
+    match_length = sum(itertools.takewhile(bool, map(operator.eq, expected, actual)))
     if match_length >= _LONG_MATCH_LENGTH:
         return 2
     return 1 if match_length >= min(len(expected), _MATCH_LENGTH) else -1

@@ -45,7 +45,11 @@ def _watch_core(core: int) -> None:
 
 def _watch_disk() -> None:
     with tempfile.TemporaryFile(dir=sys.argv[2]) as file:
-        sync_byte = functools.partial(os.pwritev, file.fileno(), [b"0"], 0, os.RWF_DSYNC)
+
+        def sync_byte() -> None:
+            os.pwrite(file.fileno(), b"0", 0)
+            os.fdatasync(file.fileno())
+
         _time_operation("disk", _DISK_INTERVAL_S, sync_byte)
 
 

@@ -19,6 +19,7 @@ from hearthline.config import ConfigError
 _CLONE_NEWUSER = 0x10000000
 _CLONE_NEWNET = 0x40000000
 _THREAD_NAMESPACE_PATH = "/proc/thread-self/ns/net"
+_SYS_PIDFD_OPEN = 434
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -34,7 +35,7 @@ class Namespace:
     def enter(self) -> None:
         """Move the calling thread into this namespace. Its open sockets stay where they are."""
         with Path(self.path).open("rb") as file:
-            _call_libc("setns", file.fileno(), _CLONE_NEWNET)
+            call_libc("setns", file.fileno(), _CLONE_NEWNET)
 
     @contextmanager
     def enter_temporarily(self) -> Iterator[None]:
@@ -69,7 +70,7 @@ def create_namespace() -> Iterator[Namespace]:
     """Create a namespace that holds only a loopback device, which is down."""
     with ExitStack() as stack:
         with _restore_namespace():
-            _call_libc("unshare", _CLONE_NEWNET)
+            call_libc("unshare", _CLONE_NEWNET)
             namespace = stack.enter_context(open_current_namespace())
         yield namespace
 
@@ -95,7 +96,7 @@ def acquire_namespace_rights() -> None:
     except OSError:
         user_id, group_id = os.geteuid(), os.getegid()
     try:
-        _call_libc("unshare", _CLONE_NEWUSER | _CLONE_NEWNET)
+        call_libc("unshare", _CLONE_NEWUSER | _CLONE_NEWNET)
         Path("/proc/self/setgroups").write_text("deny")
         Path("/proc/self/uid_map").write_text(f"0 {user_id} 1")
         Path("/proc/self/gid_map").write_text(f"0 {group_id} 1")
@@ -124,15 +125,21 @@ def find_tool(name: str, package: str) -> str:
 def _restore_namespace() -> Iterator[None]:
     with Path(_THREAD_NAMESPACE_PATH).open("rb") as original:
         # Entering the current namespace fails now if returning to it would fail later.
-        _call_libc("setns", original.fileno(), _CLONE_NEWNET)
+        call_libc("setns", original.fileno(), _CLONE_NEWNET)
         try:
             yield
         finally:
-            _call_libc("setns", original.fileno(), _CLONE_NEWNET)
+            call_libc("setns", original.fileno(), _CLONE_NEWNET)
 
 
-def _call_libc(function_name: str, *arguments: int) -> None:
-    # `os.setns` and `os.unshare` need Python 3.12.
-    if getattr(_libc, function_name)(*arguments) != 0:
+def open_process_descriptor(pid: int) -> int:
+    return call_libc("syscall", _SYS_PIDFD_OPEN, pid, 0)
+
+
+def call_libc(function_name: str, *arguments: int | bytes) -> int:
+    """`os` lacks `setns` before Python 3.12, and `memfd_create` in portable builds like conda's."""
+    result: int = getattr(_libc, function_name)(*arguments)
+    if result < 0:
         error_number = ctypes.get_errno()
         raise OSError(error_number, f"{function_name}: {os.strerror(error_number)}")
+    return result

@@ -22,9 +22,16 @@ from hearthline.testbed.links.device_pair import (
     ShaperCounters,
 )
 from hearthline.testbed.links.interface import LinkProfile
-from hearthline.testbed.links.namespaces import LinkError, Namespace, find_tool
+from hearthline.testbed.links.namespaces import (
+    LinkError,
+    Namespace,
+    call_libc,
+    find_tool,
+    open_process_descriptor,
+)
 from hearthline.testbed.priorities import DELAY_LINE_PRIORITY, set_realtime_priority
 
+_MFD_CLOEXEC = 1
 _BUCKET_COUNT = 2000
 _BUCKET_WIDTH_US = 100
 _DEVICE_QUEUE_PACKETS = 16384
@@ -99,8 +106,8 @@ def _start_delay_line(pair: DevicePair) -> tuple[_SharedMemory, subprocess.Popen
     with (
         _create_device(pair.inner, pair.name) as inner,
         _create_device(pair.outer, pair.name) as outer,
-        io.FileIO(os.memfd_create("delay_line_state"), "r+") as memory,
-        io.FileIO(os.pidfd_open(os.getpid())) as harness,
+        io.FileIO(call_libc("memfd_create", b"delay_line_state", _MFD_CLOEXEC), "r+") as memory,
+        io.FileIO(open_process_descriptor(os.getpid())) as harness,
     ):
         memory.truncate(ctypes.sizeof(_SharedMemory))
         shared = _SharedMemory.from_buffer(mmap.mmap(memory.fileno(), 0))
@@ -150,6 +157,6 @@ def _compile_delay_line() -> int:
         result = subprocess.run([*command, "-o", output_path], capture_output=True, text=True)
         if result.returncode:
             raise LinkError(f"cannot compile the delay line: {result.stderr.strip()}")
-        descriptor = os.memfd_create("delay_line")
+        descriptor = call_libc("memfd_create", b"delay_line", _MFD_CLOEXEC)
         os.write(descriptor, output_path.read_bytes())
     return descriptor
