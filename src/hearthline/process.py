@@ -86,8 +86,8 @@ def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any])
     # If a dial is cancelled as its peer resets the handshake, uvloop never retrieves the error.
     error_type = type(context.get("exception"))
     is_cancelled_dial = "future" in context and error_type is ConnectionResetError
-    # A TLS write in the iteration of a peer's reset finds the TCP transport closed.
-    transport = context.get("transport")
-    is_late_write = error_type is RuntimeError and transport and transport.is_closing()
+    # A TLS write in the iteration of a peer's reset finds the TCP transport closed, although its
+    # `is_closing` is false.
+    is_late_write = error_type is RuntimeError and "handler is closed" in str(context["exception"])
     if not (is_cancelled_dial or (is_late_write and "SSL" in context["message"])):
         loop.default_exception_handler(context)
