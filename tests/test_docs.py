@@ -1,0 +1,46 @@
+"""The manual's links and commands exist."""
+
+import re
+from pathlib import Path
+
+import click
+import pytest
+
+from hearthline.cli import main
+
+REPOSITORY = Path(__file__).parents[1]
+MANUAL_PATHS = [REPOSITORY / "README.md", *sorted(REPOSITORY.glob("docs/*.md"))]
+
+
+def read_prose(path):
+    return re.sub(r"```.*?```", "", path.read_text(), flags=re.DOTALL)
+
+
+def list_anchors(path):
+    headings = re.findall(r"^#+ (.*)", read_prose(path), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings]
+
+
+def test_every_relative_link_has_a_target():
+    broken_links = []
+    for path in (*MANUAL_PATHS, REPOSITORY / "CHANGELOG.md", *REPOSITORY.glob("journal/*.md")):
+        for name, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", read_prose(path)):
+            target = path.parent / name if name else path
+            if not target.exists() or (anchor and anchor not in list_anchors(target)):
+                broken_links.append(f"{path.relative_to(REPOSITORY)}: {name}#{anchor}")
+    assert broken_links == []
+
+
+@pytest.mark.parametrize("path", MANUAL_PATHS, ids=lambda path: path.name)
+def test_every_command_and_flag_exists(path):
+    text = path.read_text().replace("\\\n", " ")
+    for line in re.findall(r"(?:^|`|bin/)hearthline ([^`#\n)]+)", text, re.MULTILINE):
+        command, flags, previous_word = main, {"--help"}, ""
+        for word in line.split():
+            if word.startswith("--"):
+                assert word in flags, line
+            elif isinstance(command, click.Group) and not previous_word.startswith("--"):
+                command = command.get_command(click.Context(command), word)
+                assert command, line
+                flags |= {flag for parameter in command.params for flag in parameter.opts}
+            previous_word = word
