@@ -5,7 +5,9 @@
 
 import collections
 import contextlib
+import fcntl
 import gc
+from pathlib import Path
 
 import pytest
 
@@ -28,6 +30,23 @@ def pytest_collection_modifyitems(items):
         for index, path in enumerate(paths_by_directory[name])
     }
     items.sort(key=lambda item: positions.get(item.path, 1))
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_protocol(item):
+    """Run a test that is marked `exclusive` while the other xdist workers wait."""
+    if not hasattr(item.config, "workerinput"):
+        return (yield)
+    directory = Path(item.config.option.basetemp).parent
+    mode = fcntl.LOCK_EX if item.get_closest_marker("exclusive") else fcntl.LOCK_SH
+    with (directory / "queue.lock").open("w") as queue, (directory / "run.lock").open("w") as lock:
+        fcntl.flock(queue, fcntl.LOCK_EX)  # New shared locks cannot starve an exclusive one.
+        fcntl.flock(lock, mode)
+        fcntl.flock(queue, fcntl.LOCK_UN)
+        try:
+            return (yield)
+        finally:
+            fcntl.flock(lock, fcntl.LOCK_UN)  # A forked child may still have the descriptor.
 
 
 def pytest_collection_finish():

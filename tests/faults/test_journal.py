@@ -1,5 +1,7 @@
 """Journal replicas that fail under load. tests/journal has the supervisor's finer cases."""
 
+import pytest
+
 from tests.support.bench import (
     LOOPBACK,
     assert_accepted_requests_completed,
@@ -35,6 +37,7 @@ def test_five_replicas_lose_nothing_with_an_old_and_an_empty_disk(tmp_path):
     assert report["restarted_streams"] == 0
 
 
+@pytest.mark.exclusive
 def test_three_replicas_recover_from_a_lost_majority_without_an_operator(tmp_path):
     events = [
         {"at_s": 1, "action": "kill", "role": "journal", "count": 3, "for_s": 2},
