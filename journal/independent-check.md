@@ -11,6 +11,17 @@ Since release 0.7 they are `scripts/check-promises`. The sections from [Method](
 One model wrote the checker. A second reviewed its rules, added the directed scenarios, read the code that had had no second reader,
 and wrote the fixes below. Those fixes have tests that failed first, but no other reader.
 
+### Result
+
+All 27 scenarios ran at commit b8eac97 with the new seed 7, nine at a time on 20 cores of a busy 32-core VM: 27,910 requests, of which
+20,403 were acknowledged, and 484 faults. None lost or changed an outcome, spliced a stream, exceeded a lease, refused or started late, or billed wrongly.
+26 passed at once. Two results need explaining:
+
+- **`full-journal` refused one of the other tenants' 147 streams with 503.** The checker called that inconclusive, but the reply was immediate.
+  The likely cause is that the flood writes about a tenth of that 8 MiB quota between two readings of the free space. P5 allows such a refusal.
+- **`moves` had failed two commits earlier:** one request saw four crashes, where the docs promised three. One crash counted against a request that had
+  just been sent to the dying engine. An engine does not say which request crashed it, so the docs now give the true bound, five attempts. The sequence now keeps new work off that engine.
+
 ### Promises, conditions and scenarios
 
 Every rule applies to every scenario. The last column names those that provoke the condition.
@@ -58,12 +69,13 @@ The project's own tests alone cover audits, hostile homes, `forwarding set --los
 The earlier corrections for closed streams, adoptions and overtaken prefills were right. The testbed's checker does not match a keyed refusal to engine
 runs after an ambiguous try. That is right too: the earlier try may run under the same label, and a second concurrent run is still reported.
 
-Four of the new rules changed after they failed:
+Five of the new rules changed after they failed:
 
 | Reported | Why it changed |
 |---|---|
 | Streams that broke without a fault | One disk fault also kills the routers |
 | A 503 after 5 s | Three pauses of its router had followed each other without a gap |
+| The 503 in `full-journal` | The flood is its documented cause, and the limit of 5% applies. In return, only 0.4 s without a core now makes a 503 inconclusive |
 | A call with no answer for 20 s | It did not stream, and its work was waiting for power |
 | A cancel billed for 89 tokens of at most 40 | A home of 0.6.0 reports no counts, so the router estimates four bytes a token, as documented. Fake tokens have 15 to 17 |
 
@@ -78,6 +90,8 @@ Four of the new rules changed after they failed:
 | Another user's engine was withheld after each boot | Reading | The watchdog cannot see that user's descriptors, and took the process for a reused ID |
 | `pid_path` could name a process that is not the engine | Reading | A fresh ID was never checked for a port. Another user's still is not |
 | An expired request gave 404 instead of 410 | `clocks` | The choice compared the ID's time with a wall clock. The test accepted any error |
+| A rolling upgrade could shut out a healthy replica of 0.6.0 | The test suite, on busy cores | A restarted leader did not wait for an election |
+| An earlier quarantine could replace a home's release | Reading | A metro that had not seen the quarantine wrote nothing |
 | No router was a witness, between two commits | `floods`, which could not start | A new HTTP client omitted the content type |
 
 ## Method

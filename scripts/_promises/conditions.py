@@ -93,8 +93,11 @@ async def kill_each_attempt(injector, recorder, service_suffix, expected_outcome
         reader = group.create_task(expect_outcome(recorder, rule, expected_outcome, *stream))
         async for home in watch_starts(injector.deployment, stream[0], reader):
             kill_count += 1
+            # An announced cut keeps new work away. A request without a token would take the blame.
+            await injector.update_panel(home, next_budget_watts=0, next_budget_in_s=55)
             await asyncio.sleep(kill_count)
-            group.create_task(injector.kill_services([home + service_suffix], 0))
+            await injector.kill_services([home + service_suffix], 0)
+            await injector.update_panel(home, budget_watts=FULL_WATTS)
     recorder.record_expectation(rule, kill_count == expected_count, kill_count)
 
 

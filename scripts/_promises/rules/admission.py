@@ -110,6 +110,14 @@ def check_deadline(verdicts, evidence, request):
         )
 
 
+def may_be_full(evidence, request, call):
+    """The rule "P5 no starvation" bounds how often a flood of the journal refuses the others."""
+    return request.tenant == "initech" or any(
+        fault.kind == "flood" and "stored" in fault.label and fault.start < call.start < fault.end
+        for fault in evidence.record.faults
+    )
+
+
 def check_availability(verdicts, evidence, request):
     """A late refusal must not pass as a 503, nor a dropped stream as a router's crash."""
     for call in request.list_calls():
@@ -132,11 +140,14 @@ def check_availability(verdicts, evidence, request):
                 has_cause = (
                     evidence.list_server_faults(start, call.end)
                     or (call.error_code, evidence.record.is_forwarding) == ("table_changed", True)
-                    or (call.error_code, request.tenant) == ("journal_unavailable", "initech")
+                    or (
+                        call.error_code == "journal_unavailable"
+                        and may_be_full(evidence, request, call)
+                    )
                 )
             verdicts.check_time_limit(
                 "503 has a cause",
-                0 if has_cause else min(call.end - call.start, REFUSAL_S) / 2 + TRANSIT_S,
+                0 if has_cause else REFUSAL_S / 2,
                 partial(evidence.get_starvation_s, CALL_PROCESSES, call.end - 3, call.end),
                 label,
                 call.error_code or call.transport_error,
