@@ -56,6 +56,10 @@ failed search of a tenant within its share now lowers the slot limit, which reco
 The margin on 60 homes is small. On a later commit, one seed of twelve had an onset p99 of 265 ms, from a cluster of 4,100-token prompts. Its goodput is 91 to 93% of
 that without shedding. Other gains and time constants moved that by under a point. One round for every tenant near its share cost those within it up to 0.6 points.
 
+**The onset misses 150 ms on the test's own seed,** where release 0.6.0 met it (simulated). Of 264 busy replies, 7 take 244 to 265 ms. All 7 are three-round searches
+of tenants within their share, with prompts of 1,056 to 4,089 tokens, while 462 to 478 of 504 slots are taken. A gain of 0.05 instead of 0.1 leaves the same 7.
+The test enforces 300 ms for the onset, and keeps 150 ms as a strict expected failure.
+
 A timeout of 140 ms for every search in a full metro removed nearly all remaining slow replies, but cost 3% of the goodput and over a point for tenants within their share in the onset.
 It applies only to a tenant above its share, which asks only neighbours.
 
