@@ -14,8 +14,9 @@ Each row is one run on two pinned cores of a busy 32-core VM, with a Python 3.11
 | 4 workers, and simulations at nice 19 | 10:41 | 4 |
 | 3 workers, simulations with `SCHED_IDLE`, a session for each program | 11:40 | 1 |
 | **The same, with that one test run alone** | **11:45** | **0** |
+| The same, with Debian's Python 3.11.2, which has PGO | 10:08 | 1, a late 503 whose cause is unknown |
 
-The last is chosen, because a suite that fails at random is worth less than a minute. It still needs about 1,350 CPU-seconds on that
+The bold row is chosen, because a suite that fails at random is worth less than a minute. It still needs about 1,350 CPU-seconds on that
 machine, so no arrangement of the same tests reaches 10 minutes there.
 
 | Change | Gain by itself |

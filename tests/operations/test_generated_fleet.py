@@ -19,6 +19,7 @@ from http.client import HTTPException, HTTPSConnection
 
 import openai
 import pytest
+import uvloop
 from click.testing import CliRunner
 from cryptography import x509
 
@@ -155,6 +156,7 @@ def stream_continuously(*clients):
 
 
 async def read_close_reason(credentials_directory, machine):
+    """Needs uvloop, like a router: asyncio 3.11.2 cannot abort a closed TLS transport."""
     reason = asyncio.get_running_loop().create_future()
 
     class Handler:
@@ -233,7 +235,7 @@ def test_issuer_signs_only_homes_of_its_metro(fleet, tmp_path, role, metro):
     directory = fleet.get_bundle_directory("denver/r1")
     shutil.copy(directory / "router-0/credentials/authority.pem", tmp_path)
     sign_credential(directory / "issuer", tmp_path, Identity(role, "forged", metro))
-    assert "connection lost" in asyncio.run(read_close_reason(tmp_path, fleet.machines["r2"]))
+    assert "connection lost" in uvloop.run(read_close_reason(tmp_path, fleet.machines["r2"]))
     fleet.wait_for_log("denver/r2/router@0", "permitted subtree violation")
 
 
@@ -270,7 +272,7 @@ def test_revoked_router_is_shut_out_without_an_outage(fleet, tmp_path):
     assert post_json(supervisor, "/witness") == 403
     for name in ("r2", "e1"):
         reason = read_close_reason(stolen / "router-0/credentials", fleet.machines[name])
-        assert "r1-0, or its issuer, is revoked" in asyncio.run(reason)
+        assert "r1-0, or its issuer, is revoked" in uvloop.run(reason)
 
     path, url = operator / "admin.toml", f"https://{HOST}:{fleet.machines['r1']['ports']['admin']}"
     head = path.read_text().partition("[[metros]]")[0]
@@ -281,7 +283,7 @@ def test_revoked_router_is_shut_out_without_an_outage(fleet, tmp_path):
     assert "r1-0 is revoked" in invoke_command(*arguments, exit_code=1).stderr
 
     sign_credential(stolen / "issuer", operator, Identity(Role.NODE, "garage", "denver"))
-    assert "is revoked" in asyncio.run(read_close_reason(operator, fleet.machines["r2"]))
+    assert "is revoked" in uvloop.run(read_close_reason(operator, fleet.machines["r2"]))
     config = load_config(
         fleet.home_paths["garage"], NodeConfig, {"credentials_directory": operator}
     )
@@ -333,9 +335,7 @@ def test_root_is_replaced_without_an_outage(fleet, tmp_path):
     (old_credentials / "trust.json").unlink()
     shutil.copy(authority_path, old_credentials)
     time.sleep(0.5)  # The home may have learned of the step from the machine's other router.
-    assert "connection lost" in asyncio.run(
-        read_close_reason(old_credentials, fleet.machines["r2"])
-    )
+    assert "connection lost" in uvloop.run(read_close_reason(old_credentials, fleet.machines["r2"]))
     fleet.processes["garage"].terminate()
     fleet.processes["garage"].wait()
     fleet.start_process("garage", *HEARTHLINE, "node", "--config", fleet.home_paths["garage"])
