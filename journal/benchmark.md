@@ -23,7 +23,8 @@ reclaim, no request had an idempotency key, and all tenants cost the same.
 
 Release 0.6.0 (commit 6a48a01) lacks this testbed. So the baseline is commit 4c5800e, which still has 0.6.0's placement and agent,
 plus the testbed's changes in commits 353d308, e2e1813, 791c5a6 and 1459415.
-It produced the rows of 0.6.0 and of the peers in [docs/results.md](../docs/results.md), one run each.
+It produced the rows of 0.6.0 and of the peers in [docs/results.md](../docs/results.md), one run each, except where that page names another commit.
+sglang-router at 1x was repeated on commit b8eac97, for its CPU time beside Hearthline's (88.12% clean and 10.2 ms before).
 
 | `realistic.toml`, worst phase | 1x | 1.2x | 1.3x | 1.4x | 1.5x | 1.6x | 1.8x |
 |---|---|---|---|---|---|---|---|
@@ -34,4 +35,20 @@ The curve is so flat that a few tenths of a point move the capacity from 1.8x to
 
 Two real runs were repeated, and the page has the repeats. In the first ones, the VM's cores waited 682 and 957 s for
 the host's, against 110 and 9 s in the repeats. They had 96.78% clean at 1x, with one late busy reply, and 98.29% at 1.5x.
-The report called both valid: its rules do not notice a hypervisor that withholds a tenth of the cores.
+The report called both valid: its rules then ignored the hypervisor.
+
+## Replaced runs
+
+The page has one run for each case, load and seed. These runs of 0.7.0 were replaced, because they were invalid or because the code then changed.
+All violations are of P4. "Stolen" is the mean number of cores, of 32, that the hypervisor withheld.
+
+| Run | Commit | Valid | Clean | Violations | What is known of the cause |
+|---|---|---|---|---|---|
+| Conversations, 1x and 2x | before 46df66d | Yes | 67.02%, 60.46% | 4, 353 | They shared a machine. A keyed request with a slow commit was started or refused late, which was reproduced, and fixed in 7f7125b |
+| `llama` | before 46df66d | No | | 19,979 | It had 16 cores. On 32 it had no violation |
+| `one-url`, 1x | eab84d2 | No | 92.85% | 29 | 5.6 stolen; all violations were during stalls |
+| `herding` | ee126e6, 1a9051e | Yes | 74.64%, 64.17% | 0 | The burst [overloaded the journal](herding.md#the-journals-clients) |
+| `herding` | eab84d2, 9b5c3c5 | No | 23.68%, 54.39% | 30, 0 | The same, and 8 stolen. 0.6.0 did not start on the first of these hosts |
+| `reference`, 2x | before 46df66d | Yes | 97.02% | 0 | Placement changed afterwards |
+| `reference`, 2x | 1a9051e, 9b5c3c5 | No | 85.55%, 86.20% | 2, 0 | 9.5 and 12 stolen |
+| `heavy-tenants` | b8eac97 | No | 98.52% (light) | 16 | Its 20 cores saturated for 5 s. Two late starts were outside those stalls, and are unexplained |
