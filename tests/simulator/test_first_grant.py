@@ -184,6 +184,15 @@ def test_keyed_request_does_not_wait_for_a_commit_past_its_deadline(monkeypatch,
     assert len(run.history.engine_runs) == 1
 
 
+def test_request_is_refused_in_time_although_its_write_has_not_timed_out(monkeypatch):
+    """A write can wait for its timeout in the queue, and then for as long again in the store."""
+    delay_creations(monkeypatch, 2.2)
+    _, (record,) = run_submissions(create_cluster(), None, 0)
+    (call,) = record.calls
+    assert (call.error_code, record.request_id) == ("journal_unavailable", None)
+    assert call.ended_at - call.started_at < 1.8
+
+
 def test_keyed_request_is_not_refused_for_a_commit_within_its_deadline(monkeypatch):
     delay_creations(monkeypatch, 0.7)
     run, (record,) = run_submissions(create_cluster(), "key", 0)

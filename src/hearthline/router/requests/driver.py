@@ -44,6 +44,8 @@ from hearthline.router.requests.writer import Write
 
 _ADOPTION_LINK_TIMEOUT_S = 2.0
 """A router that has just started or woken may claim a request before its home redials."""
+_CREATION_TIMEOUT_S = 1.5
+"""From a request's arrival. The next tick refuses it, since its write may need two timeouts."""
 _AVOIDANCE_INTERVAL_S = 10.0
 """A search that avoids nodes starts again after this time, since the others may stay full."""
 _STREAMING_TICK_INTERVAL_S = 1.0
@@ -175,6 +177,10 @@ class OwnedRequest:
                 attempt.end(events.AttemptLost("stalled", "the node sent no event in time"))
             elif status is ProgressStatus.SUSPECT and self._take_hedge():
                 attempt.end(events.AttemptLost("slow", "the first token was long overdue"))
+        if self.state.phase is Phase.CREATING and not self.info.is_flex:
+            waited_s = now - self._ticket.demand.started_at
+            if waited_s > _CREATION_TIMEOUT_S:
+                self.handle_event(events.WriteStalled(waited_s))
         self.handle_event(tick)
         if self.state.phase is Phase.RUNNING and self._attempt and self._attempt.was_relayed:
             self.tick_at = now + _STREAMING_TICK_INTERVAL_S
