@@ -1,6 +1,7 @@
 """Selection of the store that a router's configuration names."""
 
 import asyncio
+import hashlib
 
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.etcd.security import create_client_context
@@ -21,7 +22,9 @@ async def open_store(config: JournalConfig, router_id: str = "") -> Store:
     ssl_context = create_client_context(config.credentials_directory)
     directory = config.witness_directory or config.credentials_directory
     state_path = directory / f"witness-{router_id}.db" if directory and router_id else None
-    witness = await asyncio.to_thread(Witness, state_path, config.etcd_endpoints)
+    authorities = ssl_context.get_ca_certs(binary_form=True) if ssl_context else []
+    fingerprints = [hashlib.sha256(certificate).hexdigest() for certificate in authorities]
+    witness = await asyncio.to_thread(Witness, state_path, (*config.etcd_endpoints, *fingerprints))
     return EtcdStore(config.etcd_endpoints, ssl_context, config.quota_bytes, witness)
 
 

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import signal
 
+from hearthline.journal.config import JournalConfig
+from hearthline.journal.stores import open_store
 from hearthline.journal.supervisor.credentials import (
     ensure_journal_authority,
     issue_journal_credentials,
@@ -79,5 +81,33 @@ async def test_revoked_replica_that_keeps_running_gets_no_later_write(tmp_path):
             assert (await group.fetch_status("c")).position == position
             group.kill("c")
             await assert_recovered(group, load)
+        finally:
+            await load.close()
+
+
+async def test_router_stays_a_witness_when_its_etcd_endpoints_are_renamed(tmp_path):
+    with contextlib.closing(ReplicaGroup(tmp_path, 3, has_tls=True)) as group:
+        hosts = [LOOPBACK_HOST, "localhost"]
+        issue_journal_credentials(tmp_path, tmp_path / "replica", "replica", "denver", hosts)
+        await group.bootstrap()
+        load = await start_router_load(group)
+        await lose_majority_with_stale_disks(group, load, "old")
+        await asyncio.sleep(2)  # The router has then saved the histories.
+        await load.close()
+        urls = tuple(
+            f"https://{replica.client_address}".replace(*hosts) for replica in group.config.replicas
+        )
+        config = JournalConfig(None, urls, tmp_path / "router", tmp_path / "witnesses")
+        load.resume(await open_store(config, "router"))
+        try:
+            group.start("b", "c")
+
+            async def has_compared_disk():
+                status = await group.fetch_status("b")
+                return status and (status.phase is Phase.VOTER or "rolled back" in status.reason)
+
+            await wait_for_result(has_compared_disk)
+            group.start("a")
+            assert len(await load.find_lost_keys()) == 0
         finally:
             await load.close()

@@ -32,8 +32,8 @@ _MAX_CLUSTER_COUNT = 16
 
 
 class _WitnessState(msgspec.Struct):
-    etcd_urls: tuple[str, ...] = ()
-    """Those of the router's configuration. They identify the journal."""
+    journal_ids: tuple[str, ...] = ()
+    """The etcd URLs and the fingerprints of the journal's authorities. Any one identifies it."""
     histories: Histories = ()
     supervisor_urls: tuple[str, ...] = ()
     clusters: tuple[tuple[int, int], ...] = ()
@@ -47,7 +47,7 @@ class _WitnessState(msgspec.Struct):
 class Witness:
     """Without `state_path`, or while that cannot be written, the state is only in memory."""
 
-    def __init__(self, state_path: Path | None = None, etcd_urls: Sequence[str] = ()) -> None:
+    def __init__(self, state_path: Path | None = None, journal_ids: Sequence[str] = ()) -> None:
         """Blocks while it reads `state_path`."""
         self.statuses: dict[str, SupervisorStatus] = {}
         """By URL, of each supervisor that answered its latest request."""
@@ -55,9 +55,9 @@ class Witness:
         self._file = StateFile(state_path, _WitnessState) if state_path else None
         state = _read_state(self._file) if self._file else None
         # The generation of another journal could make every disk of this one stale.
-        if not state or set(state.etcd_urls).isdisjoint(etcd_urls):
+        if not state or set(state.journal_ids).isdisjoint(journal_ids):
             state = _WitnessState()
-        self._state = replace(state, etcd_urls=tuple(etcd_urls))
+        self._state = replace(state, journal_ids=tuple(journal_ids))
         self._replaced_cluster_ids = self._list_replaced_cluster_ids()
         self._machine = socket.gethostname()
         self._runtime = Runtime()
