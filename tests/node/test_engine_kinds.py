@@ -151,3 +151,15 @@ def test_ollama_stream_is_decoded_however_it_is_split(outputs, read_size):
 def test_status_500_is_classified_by_its_message(message, reason, suspect):
     error = classify_error(500, json.dumps({"error": message}).encode())
     assert (error.reason, error.suspect) == (reason, suspect)
+
+
+def test_llama_server_takes_no_new_tool_call_for_a_known_prefix():
+    adapter = create_adapter(build_engine_config(kind="llama-server"))
+    for arguments in ('{"number": 7390}', '{"number": 7391}'):
+        call = {"id": "1", "type": "function", "function": {"name": "f", "arguments": arguments}}
+        messages = [
+            {"role": "user", "content": "Hello"},
+            {"role": "assistant", "tool_calls": [call]},
+            {"role": "tool", "tool_call_id": "1", "content": "Done"},
+        ]
+        assert not compute_prompt(adapter, "", messages=messages)

@@ -160,6 +160,6 @@ def _compute_cache_key(request: JsonObject) -> bytes:
         if not isinstance(content, str):
             content = "\n".join(part.get("text") or "" for part in content)
         text = content.strip()[: _CACHE_KEY_CHARACTERS - character_count]
-        start.append((message["role"], text))
+        start.append(message | {"content": text})  # A template also renders `tool_calls`.
         character_count += len(text)
     return hashlib.blake2s(msgspec.json.encode(start), digest_size=16).digest()
