@@ -232,6 +232,37 @@ The power losses were repeated on 8 machines. At commit 742531c all 14,976 ackno
 violation, but the run was invalid, because the routers' machines were saturated with 2 cores each. The same faults with 4 cores
 gave [the run below](#power-loss-in-one-metro).
 
+## Release 0.7.0
+
+[docs/fleet.md](../docs/fleet.md#results) has the full run. Four rehearsals came first. The first three had metros of 600, 400 and 150 homes
+and one entry 48 ms away, on 25 machines. Each row is one run.
+
+| Rehearsal | Clean at 1x | At 1.67x | Busy p99 at 3x | P4 violations |
+|---|---|---|---|---|
+| 2ff6e30, five routers in each metro, with power losses | 76.4% | 85.9% | 2.4 s | 13 |
+| 120bda4, routers divided by homes, no power loss | 98.9% | 97.8% | 1.0 to 1.8 s by metro | 380, invalid |
+| b2a52a9: a new limiter, cheaper routers, a key's bucket read during the search | 99.5% before the power losses | 98.6 and 99.3% in the intact metros | 0.2 to 0.5 s by metro | 0 |
+| b693bee, all 270 routers with a tenth of the homes | 99.8% | Not run | 584 ms | 0 |
+
+The first showed what no run on one machine had: with links to its neighbours' homes, a router at 150 requests/s used 0.9 of its core,
+and discarded up to 30% of the requests that it had admitted.
+
+- **Screening.** A timer's p99 lateness under half load predicts steal better than speed does: of 43 machines, four of the five above 1.4 ms
+  later lost over 0.8 cores, against four of the other 38. The full run replaced the worst 40 of 252, and gave the worst that remained to the smallest metros.
+- **Pinning routers to cores** raised their run-queue wait, probably because the machines' tunnel could not be kept off those cores. It was not kept.
+- **Garbage collection** was a wrong guess: on three machines examined, no router paused for one under load.
+- **Load on the entries' own machines** saves two of a stream's tunnel endpoints, without which the run would not fit 2,048 cores.
+- **Granting a keyed request before its commit** would remove the largest cause of late streams. Every variant lets two routers start one key at once,
+  or needs a write before a busy reply, so none was built.
+
+Of the full run's 19 late starts, 10 were in one process of 15 agents. All had been acknowledged within 0.75 s. Two had begun in time and were
+overtaken by shorter prompts. Their five machines were 81 to 89% busy, against a median of 65%. Run-queue waits of single agents were not examined,
+so the cause is not proven. The four duplicates were not traced. The run was not repeated, and three small fixes followed it: the 1.5 s limit on a creation,
+the identity of a witness's journal, and llama-server's cache key.
+
+The smaller runs also had one URL at 1.5x (worst phase 99.31%) and own URLs at 1.8x (98.13%). In the one-URL run with conversations, the final fetches did not finish.
+Flex work gave 1.96 times chat's tokens on 80 real homes, and 2.0 to 2.2 times on 60 to 80 simulated ones. Why 400 real homes on 20 cores gave 1.65 is not known.
+
 ## Results of releases up to 0.6.0
 
 In this section, the "present rules" are those of releases 0.4.0 to 0.6.0. Release 0.7.0 replaced them.

@@ -407,3 +407,16 @@ and scenarios are unchanged. The source was broken in ten ways, and the tests of
 | Three tests of the recovery without a copy | Deleted with their feature | |
 | A gray event's return time | It omits homes whose links never heal, so its figures are not comparable with earlier ones | Unchanged |
 | A benchmark with more routers than cores | etcd gets its own cores, and packets can only be later. No limit or workload changed | Unchanged |
+
+## The repeat after release 0.7's last fixes
+
+At f27177b, with seed 8 and a machine for each scenario, 25 of the 27 scenarios passed. Neither of the other two was run again.
+
+| Scenario | Result | Cause |
+|---|---|---|
+| `crashes` | Failed: one request was at three crashes, and the rule allows two | The second kill landed during another request's prefill, which took the blame. promises.md allows five attempts then. The rule does not know that exception, and is unchanged |
+| `forwarding-random` | Inconclusive: one refusal was 0.09 s late | A process had waited 0.29 s for a core |
+
+A second reading of the checker's own fixes found a loss of data in one of them. A router whose etcd endpoints had all been renamed discarded its histories, but still
+counted as a witness. With a rolled-back disk, real replicas then lost 144 acknowledged writes. The journal's authority now identifies it too.
+A router still starts afresh if its endpoints and that authority change together, or if it has no TLS.
