@@ -46,6 +46,7 @@ All violations are of P4. "Stolen" is the mean number of cores, of 32, that the 
 |---|---|---|---|---|---|
 | Conversations, 1x and 2x | before 46df66d | Yes | 67.02%, 60.46% | 4, 353 | They shared a machine. A keyed request with a slow commit was started or refused late, which was reproduced, and fixed in 7f7125b |
 | `llama` | before 46df66d | No | | 19,979 | It had 16 cores. On 32 it had no violation |
+| `flex-documents` | before 46df66d | Yes | 93.14% | 1 | It had 16 cores, and the load generator polled 20 times too often until 041fe52 |
 | `one-url`, 1x | eab84d2 | No | 92.85% | 29 | 5.6 stolen; all violations were during stalls |
 | `herding` | ee126e6, 1a9051e | Yes | 74.64%, 64.17% | 0 | The burst [overloaded the journal](herding.md#the-journals-clients) |
 | `herding` | eab84d2, 9b5c3c5 | No | 23.68%, 54.39% | 30, 0 | The same, and 8 stolen. 0.6.0 did not start on the first of these hosts |
