@@ -64,9 +64,9 @@ class JournalMaintenance:
         """Each step has its own loop, because a compaction can take a minute."""
         steps = self._check_quota, self._batch_usage, self._expire_outcomes, self._reclaim_space
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._run_clock())
+            group.create_task(self._repeat_step(self._advance_clock, self._get_clock_interval_s))
             for step in steps:
-                group.create_task(self._repeat_step(step, _INTERVAL_S))
+                group.create_task(self._repeat_step(step, lambda: _INTERVAL_S))
 
     @property
     def _should_free_space(self) -> bool:
@@ -77,18 +77,16 @@ class JournalMaintenance:
     def _has_format_1_member(self) -> bool:
         return any(member.format_version == 1 for member in self._membership.members.values())
 
-    async def _repeat_step(self, step: Callable[[], Awaitable[None]], interval_s: float) -> None:
+    def _get_clock_interval_s(self) -> float:
+        return _CLOCK_INTERVAL_S if self._should_free_space else _STANDBY_INTERVAL_S
+
+    async def _repeat_step(
+        self, step: Callable[[], Awaitable[None]], get_interval_s: Callable[[], float]
+    ) -> None:
         while True:
             with contextlib.suppress(StoreUnavailableError):
                 await step()
-            await asyncio.sleep(self._membership.get_poll_delay_s(interval_s))
-
-    async def _run_clock(self) -> None:
-        while True:
-            with contextlib.suppress(StoreUnavailableError):
-                await self._advance_clock()
-            interval_s = _CLOCK_INTERVAL_S if self._should_free_space else _STANDBY_INTERVAL_S
-            await asyncio.sleep(self._membership.get_poll_delay_s(interval_s))
+            await asyncio.sleep(self._membership.get_poll_delay_s(get_interval_s()))
 
     async def _advance_clock(self) -> None:
         """The first member may be of release 0.6.0, which has no journal time."""

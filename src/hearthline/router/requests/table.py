@@ -9,7 +9,6 @@ from hearthline.protocol.errors import Failure
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
 from hearthline.router import failures
 from hearthline.router.requests import events
-from hearthline.router.requests.blame import MAX_TENANT_CRASH_COUNT
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.interfaces import Submission
@@ -54,7 +53,7 @@ class RequestTable:
             return failure
         if not dependencies.journal.space.has_space(tenant):
             return failures.JOURNAL_FULL
-        if admission.get_crash_count(tenant, now) > MAX_TENANT_CRASH_COUNT:
+        if dependencies.blame.is_tenant_blocked(tenant, now):
             return failures.CRASH_LIMIT_EXCEEDED
         history = submission.history and self._select_history(submission)
         ticket = admission.admit_request(
