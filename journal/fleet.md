@@ -245,9 +245,9 @@ and one entry 48 ms away, on 25 machines. Each row is one run.
 | b693bee, all 270 routers with a tenth of the homes | 99.8% | Not run | 584 ms | 0 |
 
 The first showed what no run on one machine had: with links to its neighbours' homes, a router at 150 requests/s used 0.9 of its core,
-and discarded up to 30% of the requests that it had admitted.
+and discarded up to 23% of the requests that it had admitted (2,854 of 12,332).
 
-- **Screening.** A timer's p99 lateness under half load predicts steal better than speed does: of 43 machines, four of the five above 1.4 ms
+- **Screening.** A timer's p99 lateness at about three quarters load predicts steal better than speed does: of 43 machines, four of the five above 1.4 ms
   later lost over 0.8 cores, against four of the other 38. The full run replaced the worst 40 of 252, and gave the worst that remained to the smallest metros.
 - **Pinning routers to cores** raised their run-queue wait, probably because the machines' tunnel could not be kept off those cores. It was not kept.
 - **Garbage collection** was a wrong guess: on three machines examined, no router paused for one under load.

@@ -10,7 +10,7 @@ from hearthline.testbed.report.samples import get_quantile
 
 _SLEEP_S = 0.002
 _WORK_ITEM_COUNT = 20_000
-"""Takes about as long as `_SLEEP_S`, so each core is half busy, as in a run."""
+"""Takes about three times `_SLEEP_S`, so each core is about three quarters busy."""
 
 
 @dataclass(frozen=True, slots=True)
