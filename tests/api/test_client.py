@@ -66,6 +66,18 @@ async def test_refused_call_is_repeated_on_the_next_router_with_the_same_key():
     assert len({request.headers["Idempotency-Key"] for request in requests}) == 1
 
 
+@pytest.mark.parametrize("status", [408, 409, 429])
+async def test_retry_by_the_sdk_keeps_the_key(status):
+    responses = [
+        web.Response(status=502, text="the first try may have been accepted"),
+        web.Response(status=status, text="from a load balancer", headers={"retry-after-ms": "1"}),
+        build_stream_response(build_frame(1, 0, "stop")),
+    ]
+    requests = []
+    assert await run_client(responses, requests) == ["1.0"]
+    assert len({request.headers["Idempotency-Key"] for request in requests}) == 1
+
+
 async def test_clean_end_without_a_finish_reason_is_resumed():
     responses = [
         build_stream_response(build_frame(3, 0)),

@@ -54,12 +54,19 @@ async def test_submission_includes_its_wait_in_the_socket(port, service):
     writer.close()
 
 
-async def test_http_1_0_stream_is_unframed_and_ends_by_closing(port):
+async def test_http_1_0_cannot_stream_because_a_crash_would_look_like_the_end(port, service):
     reader, writer = await send_raw_request(port, STREAMED_REQUEST, "1.0")
-    _, _, body = (await reader.read()).partition(b"\r\n\r\n")
+    assert await reader.readline() == b"HTTP/1.1 400 Bad Request\r\n"
+    assert not service.submissions
     writer.close()
-    assert b"\r" not in body
-    assert parse_sse(body)[-1] == "[DONE]"
+    reader, writer = await send_raw_request(port, REQUEST, "1.0")
+    assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
+    writer.close()
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    line = f"GET {CHAT}/req_1?stream=true HTTP/1.0"
+    writer.write(f"{line}\r\nAuthorization: Bearer {API_KEY}\r\n\r\n".encode())
+    assert await reader.readline() == b"HTTP/1.1 400 Bad Request\r\n"
+    writer.close()
 
 
 async def test_silent_stream_gets_comments_that_the_sdk_ignores(http, sdk, service, monkeypatch):

@@ -193,6 +193,16 @@ async def test_readers_of_one_request_are_limited_until_they_leave(send_bytes, h
     assert {await read_status(reader) for reader in readers} == {200}
 
 
+@pytest.mark.parametrize("target", [f"http://test{CHAT}/req_1", f"{CHAT}/req%5F1"])
+async def test_limit_on_readers_covers_equivalent_urls(send_bytes, http, service, target):
+    await http.post(CHAT, json=REQUEST)
+    service.is_finished.clear()
+    for _ in range(MAX_READER_COUNT):
+        await send_bytes(FETCH)
+    reader, _ = await send_bytes(encode_head(line=f"GET {target}?stream=true"))
+    assert await read_status(reader) == 429
+
+
 async def test_queries_beyond_a_budget_delay_no_creation_and_no_other_tenant(
     send_bytes, http, monkeypatch
 ):

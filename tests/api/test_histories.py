@@ -2,8 +2,10 @@
 
 import json
 import random
+import tracemalloc
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.journal.records import HISTORY_MARGIN_FRACTION, Mode, Outcome, RequestInfo
 from hearthline.protocol.errors import RequestError
@@ -28,6 +30,8 @@ class Responses:
 
     async def read_state(self, response_id):
         self.read_count += 1
+        if isinstance(self.outcomes[response_id], RequestInfo):
+            return self.outcomes[response_id]
         if self.now > self.outcomes[response_id].finished_at + RETENTION_S + MARGIN_S:
             raise RequestError(failures.EXPIRED)
         return self.outcomes[response_id]
@@ -90,6 +94,44 @@ async def test_edited_copy_of_an_item_does_not_replace_it():
     second_id, _ = await responses.add_turn(None, [edited])
     _, texts = await responses.add_turn(second_id, [build_reference(first_id)])
     assert texts == ["edited", second_id, first_id]
+
+
+async def test_snapshot_does_not_replace_an_answer_that_was_still_running():
+    responses = Responses()
+    running_id, _ = await responses.add_turn(None, [build_question("a")])
+    outcome = responses.outcomes[running_id]
+    responses.outcomes[running_id] = outcome.info
+    responses.now += MARGIN_S + 1  # A source of this age makes the next turn a snapshot.
+    snapshot_id, texts = await responses.add_turn(None, [build_reference(running_id)])
+    assert texts == [""]
+    responses.outcomes[running_id] = replace(outcome, finished_at=responses.now)
+    references = [build_reference(running_id), build_reference(snapshot_id)]
+    assert (await responses.add_turn(None, references))[1] == [running_id, snapshot_id]
+    assert (await responses.add_turn(snapshot_id, []))[1] == [running_id, snapshot_id]
+
+
+async def test_histories_that_are_read_take_no_more_memory_than_their_size():
+    responses = Responses()
+    padded = build_question("a") | {"annotations": [[[0]]] * 10_000}
+    for _ in range(10):
+        await responses.add_turn(None, [padded])
+    size_bytes = sum(len(outcome.history) for outcome in responses.outcomes.values())
+    tracemalloc.start()
+    try:
+        await responses.add_turn(None, list(map(build_reference, responses.outcomes)))
+        assert tracemalloc.get_traced_memory()[1] < size_bytes
+    finally:
+        tracemalloc.stop()
+
+
+async def test_sources_of_unrelated_conversations_do_not_count_towards_the_limit():
+    responses, last_ids = Responses(), []
+    for _ in range(MAX_READ_COUNT):
+        response_id = None
+        for _ in range(3):
+            response_id, _ = await responses.add_turn(response_id, [build_question("a")])
+        last_ids.append(response_id)
+    assert (await responses.add_turn(None, list(map(build_reference, last_ids))))[1] == last_ids
 
 
 async def test_reads_of_unrelated_responses_are_bounded():

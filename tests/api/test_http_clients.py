@@ -129,3 +129,46 @@ def test_callers_timeout_and_max_retries_apply():
 def test_call_to_an_unlisted_server_is_never_sent_to_a_router():
     requests = call_mock([503, 400], openai.BadRequestError, base_url="http://127.0.0.1:3/v1")
     assert [request.url.port for request in requests] == [3, 3]
+
+
+async def test_resume_after_the_last_event_is_an_empty_stream(port, sdk):
+    stream = await sdk.responses.create(model=MODEL, input="Hello", stream=True)
+    last_number = [event.sequence_number async for event in stream][-1]
+    http_client = AsyncResumingHttpClient(recovery_timeout_s=0.05)
+    async with sdk.with_options(http_client=http_client) as client:
+        rest = await client.responses.retrieve(REQUEST_ID, stream=True, starting_after=last_number)
+        assert [event async for event in rest] == []
+
+
+def test_equal_calls_get_different_keys():
+    keys = []
+
+    def handle_request(request):
+        keys.append(request.headers["Idempotency-Key"])
+        return httpx2.Response(200, json={})
+
+    http_client = ResumingHttpClient(transport=httpx2.MockTransport(handle_request))
+    with openai.OpenAI(base_url=BASE_URLS[0], api_key=API_KEY, http_client=http_client) as client:
+        for _ in range(2):
+            client.chat.completions.create(model=MODEL, messages=MESSAGES)
+    assert len(set(keys)) == 2
+
+
+def test_max_retries_applies_to_busy_replies_after_a_broken_connection():
+    keys = []
+
+    def handle_request(request):
+        keys.append(request.headers["Idempotency-Key"])
+        if len(keys) == 1:
+            raise httpx2.ReadError("connection reset")
+        body = {"error": {"is_transient": True}}
+        return httpx2.Response(429, json=body, headers={"retry-after-ms": "1"})
+
+    http_client = ResumingHttpClient(transport=httpx2.MockTransport(handle_request))
+    options = {"api_key": API_KEY, "http_client": http_client, "max_retries": 6}
+    with (
+        openai.OpenAI(base_url=BASE_URLS[0], **options) as client,
+        pytest.raises(openai.RateLimitError),
+    ):
+        client.chat.completions.create(model=MODEL, messages=MESSAGES)
+    assert keys == keys[:1] * 8

@@ -6,6 +6,7 @@ import random
 import openai
 import pydantic
 import pytest
+from msgspec.structs import replace
 from openai.types.responses import Response, ResponseStreamEvent
 
 from hearthline.journal.records import Mode
@@ -23,6 +24,7 @@ from tests.support.api import (
 RESPONSES = "/v1/responses"
 REQUEST = {"model": MODEL, "input": "Hello"}
 TOOL = {"type": "function", "name": "get_weather", "parameters": {"type": "object"}, "strict": True}
+GRAMMAR = {"type": "grammar", "syntax": "regex", "definition": "a"}
 REMOTE_IMAGE = {"type": "input_image", "image_url": "http://camera.invalid/a.png"}
 MIXED_EVENTS = [
     build_chunk({"role": "assistant", "reasoning_content": "Think."}),
@@ -109,6 +111,9 @@ async def test_structured_output_is_requested_and_parsed(sdk, service):
         ({"truncation": "auto"}, "truncation"),
         ({"include": ["message.output_text.logprobs"]}, "include"),
         ({"tools": [{"type": "web_search"}]}, "tools[0].type"),
+        ({"tools": [TOOL, {"type": "web_search"}]}, "tools[1].type"),
+        ({"tools": [{"type": "custom", "name": "c", "format": GRAMMAR}]}, "tools[0].format"),
+        ({"tool_choice": "required"}, "tools"),
         ({"tools": [{"type": "function"}]}, "tools[0].name"),
         ({"text": {"format": {"type": "json_schema", "name": "s"}}}, "text.format.schema"),
         ({"input": [{"type": "item_reference"}]}, "input[0].id"),
@@ -211,7 +216,7 @@ async def test_abandonment_is_an_error_even_before_the_resume_position(http, ser
     service.interruption = RequestError(failures.describe_abandonment(REQUEST_ID, 1, 2))
     response = await http.get(f"{RESPONSES}/{REQUEST_ID}?stream=true&starting_after=99")
     (event,) = parse_sse(await response.read())
-    assert (event["type"], event["sequence_number"]) == ("error", 100)
+    assert (event["type"], event["sequence_number"]) == ("error", 99)
     assert event["error"]["next_attempt"] == 2
 
 
@@ -276,7 +281,7 @@ async def test_events_are_numbered_as_by_release_0_6_while_it_may_resume_them(ht
 
 async def test_custom_and_namespaced_tools_are_functions_for_the_engine(http, sdk, service):
     patch = {"type": "custom", "name": "patch"}
-    tools = [{"type": "web_search"}, patch]
+    tools = [patch]
     tools.append({"type": "namespace", "name": "maps", "description": "", "tools": [TOOL]})
     calls = [
         {"id": name, "type": "function", "function": {"name": name, "arguments": '{"input":"+a"}'}}
@@ -296,6 +301,56 @@ async def test_custom_and_namespaced_tools_are_functions_for_the_engine(http, sd
     assert [tool["function"]["name"] for tool in request["tools"]] == [call["id"] for call in calls]
 
 
+@pytest.mark.parametrize("event_count", range(1, len(MIXED_EVENTS) + 1))
+async def test_resume_at_the_number_of_a_transient_error_loses_no_event(http, service, event_count):
+    service.events = MIXED_EVENTS
+    whole = await read_stream(http)
+    service.events = MIXED_EVENTS[:event_count]
+    service.interruption = RequestError(failures.JOURNAL_UNAVAILABLE)
+    *received, error = await read_stream(http)
+    service.events, service.interruption = MIXED_EVENTS, None
+    query = f"stream=true&starting_after={error['sequence_number']}"
+    rest = parse_sse(await (await http.get(f"{RESPONSES}/{REQUEST_ID}?{query}")).read())
+    assert received + rest == whole
+
+
+@pytest.mark.parametrize("names", [["delete", "_backup"], ["delete_backup"] * 2])
+async def test_function_name_is_whole_in_every_event(http, service, names):
+    fragments = [{"function": {"name": name}} for name in names]
+    fragments.append({"id": "c", "function": {"arguments": "{}"}})
+    service.events = [build_chunk({"tool_calls": [{"index": 0, **each}]}) for each in fragments]
+    service.events.append(build_chunk({}, "tool_calls"))
+    events = await read_stream(http)
+    items = [event["item"] for event in events if "item" in event]
+    items += events[-1]["response"]["output"]
+    assert [(item["name"], item["call_id"]) for item in items] == [("delete_backup", "c")] * 3
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"user": "x" * 513},
+        {"metadata": {f"{index:065}": "x" * 513 for index in range(17)}},
+        {"tools": [TOOL] * 513},
+    ],
+)
+async def test_stored_settings_are_read_without_the_request_limits(sdk, service, settings):
+    await sdk.responses.create(**REQUEST)
+    stored = json.dumps(settings).encode()
+    service.submissions[0] = replace(service.submissions[0], api_context=stored)
+    assert (await sdk.responses.retrieve(REQUEST_ID)).to_dict().items() >= settings.items()
+
+
+@pytest.mark.parametrize(("depth", "status"), [(128, 200), (129, 400), (900, 400), (10**5, 400)])
+@pytest.mark.parametrize("path", [RESPONSES, "/v1/chat/completions"])
+async def test_nesting_is_limited_before_the_submission(http, service, path, depth, status):
+    nested = "[" * (depth - 3) + "]" * (depth - 3)
+    name = "input" if path == RESPONSES else "messages"
+    body = f'{{"model":"{MODEL}","{name}":[{{"role":"user","content":"a","x":{nested}}}]}}'
+    assert (await http.post(path, data=body)).status == status
+    assert len(service.submissions) == (status == 200)
+
+
 def mutate_value(value, rng):
     if rng.random() < 0.03:
         return rng.choice([None, 0, "", "function", [], {}, [None], [{}], {"type": []}])
@@ -305,7 +360,7 @@ def mutate_value(value, rng):
 
 
 async def test_mutated_request_is_accepted_or_refused_with_400(http):
-    custom = {"type": "custom", "name": "patch", "format": {"syntax": "regex", "definition": "a"}}
+    custom = {"type": "custom", "name": "patch", "format": {"type": "text"}}
     parts = [{"type": "input_text", "text": "a"}, {"type": "refusal", "refusal": "b"}]
     request = REQUEST | {
         "input": [
@@ -314,7 +369,7 @@ async def test_mutated_request_is_accepted_or_refused_with_400(http):
             {"type": "custom_tool_call", "call_id": "c", "name": "patch", "input": "a"},
             {"type": "custom_tool_call_output", "call_id": "c", "output": parts},
         ],
-        "tools": [TOOL, {"type": "namespace", "name": "n", "tools": [custom]}, {"type": "shell"}],
+        "tools": [TOOL, {"type": "namespace", "name": "n", "tools": [custom]}],
         "tool_choice": custom,
     }
     rng, statuses = random.Random(1), set()

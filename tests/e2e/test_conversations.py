@@ -98,7 +98,7 @@ async def test_agent_has_several_turns_with_tools(client, engine, uses_response_
     async with openai.AsyncOpenAI(base_url=client.base_url, api_key=client.api_key) as sdk:
         model, tools = (
             agents.OpenAIResponsesModel(MODEL, sdk),
-            [get_weather, agents.WebSearchTool()],
+            [get_weather],
         )
         agent = agents.Agent("weather", instructions="Be brief.", model=model, tools=tools)
         items, response_id = [], None

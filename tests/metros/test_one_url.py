@@ -2,10 +2,12 @@
 
 import json
 
+import openai
 import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.request_ids import parse_metro
+from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro
 from tests.support.cluster import start_cluster
 from tests.support.operations import TWO_METROS, administer_cluster
@@ -76,6 +78,35 @@ def test_cancel_and_disconnect_reach_the_owner_and_limit_the_bill(cluster, clien
     wait_until(lambda: export_usage(cluster, tmp_path / "usage.jsonl", request_id))
     (record,) = export_usage(cluster, tmp_path / "usage.jsonl", request_id)
     assert 0 < record["completion_tokens"] < 100
+
+
+def test_repeat_attaches_although_its_parent_is_deleted(client):
+    parent = client.responses.create(**build_response_request())
+    request = build_response_request() | {"previous_response_id": parent.id}
+    first = client.responses.create(**request, extra_headers={"Idempotency-Key": "turn"})
+    client.responses.delete(parent.id)
+    repeat = client.responses.create(**request, extra_headers={"Idempotency-Key": "turn"})
+    assert (repeat.id, repeat.output_text) == (first.id, first.output_text)
+    with expect_error(400, "previous_response_not_found"):
+        client.responses.create(**request, extra_headers={"Idempotency-Key": "new"})
+
+
+def test_repeat_attaches_although_the_catalogue_now_refuses_it(cluster, client):
+    def send_long_chat(key):
+        return send_chat(client, "word " * 500, key=key)
+
+    def is_refused():
+        try:
+            send_long_chat(None)
+        except openai.BadRequestError:
+            return True
+
+    first_id = send_long_chat("long")
+    administer_cluster(cluster, "model", "add", MODEL, "--context-tokens", 100)
+    wait_until(is_refused)
+    assert send_long_chat("long") == first_id
+    with expect_error(400, "context_length_exceeded"):
+        send_long_chat("other")
 
 
 def test_keys_keep_their_request_when_the_operator_moves_all_weight(cluster, client):

@@ -112,6 +112,12 @@ class ScriptedService:
         self.submissions.append(submission)
         return ScriptedHandle(self, await self.describe(submission.tenant, REQUEST_ID))
 
+    async def find_repeat(self, submission: Submission) -> "ScriptedHandle | None":
+        key = submission.idempotency_key, submission.body_hash
+        if key not in [(each.idempotency_key, each.body_hash) for each in self.submissions]:
+            return None
+        return ScriptedHandle(self, await self.describe(submission.tenant, REQUEST_ID))
+
     async def describe(
         self, tenant: str, request_id: str, cursor: Cursor | None = None
     ) -> RequestInfo:

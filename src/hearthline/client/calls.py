@@ -1,5 +1,7 @@
 """The retries and the stream position of one API call. The sync and async clients do the I/O."""
 
+import contextvars
+import hashlib
 import json
 import math
 import random
@@ -23,13 +25,20 @@ _BLOCKING_TIMEOUT_S = 600.0
 """The SDK's default."""
 _ESTABLISHED_S = 30.0
 """A connection that lasted this long counts as progress, even without a token."""
-_MAX_BUSY_RETRIES = 2
 _FIRST_RETRY_DELAY_S = 0.05
 _MAX_RETRY_DELAY_S = 2.0
 
 _URL = re.compile(r"(?P<base>.+?)/(?P<api>chat/completions|responses)(?P<suffix>/req_.+)?")
 _BODY_HEADERS = ("content-length", "content-encoding", "transfer-encoding")
 _LAST_EVENT_TYPES = ("response.completed", "response.incomplete")
+_PROXY_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
+"""Beside 5xx, a load balancer's transient errors."""
+_END_COMMENT = b": end"
+"""The only frame of a Responses stream that is resumed after its last event."""
+_RETRY_COUNT_HEADER = "x-stainless-retry-count"
+
+_latest_creation: contextvars.ContextVar[tuple[bytes, str]] = contextvars.ContextVar("creation")
+"""Its digest and idempotency key. The SDK retries a call in the same thread or task."""
 
 
 class Routers:
@@ -69,7 +78,7 @@ class Call:
         self._headers = request.headers.copy()
         self._is_creation = request.method == "POST" and not url["suffix"]
         if self._is_creation:
-            self._headers.setdefault("Idempotency-Key", str(uuid.uuid4()))
+            self._headers.setdefault("Idempotency-Key", _select_idempotency_key(request))
         body = _decode_object(request.content)
         self._is_streaming = self._query.get("stream") == "true" or bool(body.get("stream"))
         options = body.get("stream_options")
@@ -80,7 +89,6 @@ class Call:
         """The query parameters that resume the stream."""
         self._partial_frame = b""
         self._has_output = self._has_finish_reason = False
-        self._failure_count = self._busy_count = 0
         self._sent_at = time.monotonic()
         self._reset_backoff()
 
@@ -134,18 +142,19 @@ class Call:
         error, is_resuming = _get_error(response), self._reconnections is not None
         if is_resuming and self._follow_next_attempt(error):
             return 0.0
-        # A 5xx without `is_transient` comes from a load balancer in front of the routers.
-        if not error.get("is_transient", response.is_server_error):
+        if self._is_creation and _RETRY_COUNT_HEADER not in self._headers:
+            response.headers["x-should-retry"] = "false"  # The SDK's retry would get a new key.
+        # An error without `is_transient` comes from a load balancer in front of the routers.
+        status = response.status_code
+        if not error.get("is_transient", response.is_server_error or status in _PROXY_STATUSES):
             return None
-        if response.status_code == HTTPStatus.CONFLICT:
+        if status == HTTPStatus.CONFLICT:
             return None  # The caller's own `wait` has ended.
         delay_s = self._record_failure(has_timed_out=False)
-        if response.status_code == HTTPStatus.TOO_MANY_REQUESTS and not is_resuming:
-            if self._failure_count == 1:
-                return None  # No try was accepted, so the SDK's `max_retries` can apply.
-            self._busy_count += 1
-        if delay_s is None or self._busy_count > _MAX_BUSY_RETRIES:
-            response.headers["x-should-retry"] = "false"  # The SDK's retry would get a new key.
+        if status == HTTPStatus.TOO_MANY_REQUESTS and not is_resuming:
+            return None  # The SDK's `max_retries` applies.
+        if delay_s is None:
+            response.headers["x-should-retry"] = "false"
             return None
         retry_after_ms = response.headers.get("retry-after-ms")
         return float(retry_after_ms) / 1000 if retry_after_ms else delay_s
@@ -185,7 +194,7 @@ class Call:
             self._reset_backoff()
         elif "sequence_number" in fields:
             self._position.update(starting_after=fields["sequence_number"])
-        self.is_finished |= bool(error) or data == b"[DONE]"
+        self.is_finished |= bool(error) or data == b"[DONE]" or frame == _END_COMMENT
         self.is_finished |= fields.get("type") in _LAST_EVENT_TYPES
         return frame + b"\n\n"
 
@@ -212,7 +221,6 @@ class Call:
     def _record_failure(self, *, has_timed_out: bool) -> float | None:
         """Select the next router. Return the backoff, or None after the recovery timeout."""
         now, routers = time.monotonic(), self._routers
-        self._failure_count += 1
         if self._base_url in routers.base_urls:
             next_index = routers.base_urls.index(self._base_url) + 1
             routers.current_index = next_index % len(routers.base_urls)
@@ -228,6 +236,16 @@ def render_error_frame(response: httpx2.Response) -> bytes:
     message = f"The stream could not be resumed: HTTP status {response.status_code}."
     fields = {"type": "error", "error": _get_error(response) or {"message": message}}
     return b"event: error\ndata: %b\n\n" % json.dumps(fields).encode()
+
+
+def _select_idempotency_key(request: httpx2.Request) -> str:
+    """Return a new key, or that of the call which the SDK is retrying."""
+    digest = hashlib.sha256(str(request.url).encode() + request.content).digest()
+    latest_digest, key = _latest_creation.get((b"", ""))
+    if request.headers.get(_RETRY_COUNT_HEADER, "0") == "0" or digest != latest_digest:
+        key = str(uuid.uuid4())
+        _latest_creation.set((digest, key))
+    return key
 
 
 def _decode_object(data: bytes) -> dict[str, Any]:

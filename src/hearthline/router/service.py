@@ -178,6 +178,15 @@ class RouterService:
         delay_ms = round(1000 * self._runtime.rng.uniform(*_OUTAGE_RETRY_RANGE_S))
         return replace(failure, retry_after_ms=max(delay_ms, failure.retry_after_ms or 0))
 
+    async def find_repeat(self, submission: Submission) -> RequestHandle | None:
+        try:
+            claim = await self.forwarder.owner.find_claim(submission)
+        except RequestError as error:
+            raise self._create_refusal(error.failure, submission.tenant) from None
+        if not claim or claim.body_hash != submission.body_hash:
+            return None
+        return await self.open_repeat(submission, claim)
+
     async def open_repeat(self, submission: Submission, claim: IdempotencyClaim) -> RequestHandle:
         if claim.body_hash != submission.body_hash:
             raise self._create_refusal(failures.KEY_REUSED, submission.tenant)

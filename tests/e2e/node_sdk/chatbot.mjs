@@ -22,7 +22,7 @@ for (const [index, text] of questions.entries()) {
     model: openai(cluster.model),
     system: "Be brief.",
     messages: await convertToModelMessages(messages),
-    tools: { get_weather: getWeather, web_search: openai.tools.webSearch() },
+    tools: { get_weather: getWeather },
     stopWhen: stepCountIs(3),
   });
   let reply;

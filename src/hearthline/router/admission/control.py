@@ -31,16 +31,20 @@ from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.cost import SPILL_RESERVE_FACTOR
 from hearthline.router.placement.demand import Demand, compute_deadline_s, get_flex_deadline_s
 from hearthline.router.placement.shares import compute_slot_limit
+from hearthline.router.placement.token_bounds import count_min_tokens
 
-_CERTAIN_OVERFLOW_RATIO = 2
-"""A prompt estimated at this many contexts is refused at once. Below it, an engine decides."""
+_SUSPECTED_OVERFLOW_RATIO = 2
+"""Only a prompt that is estimated at this many contexts is decoded again for its lower bound."""
 
 
-def check_context(token_count: int, context_tokens: int) -> Failure | None:
-    if token_count <= _CERTAIN_OVERFLOW_RATIO * context_tokens:
+def check_context(prompt: Prompt, context_tokens: int) -> Failure | None:
+    """Refuse a prompt that certainly cannot fit. For any other, an engine decides."""
+    if prompt.token_count <= _SUSPECTED_OVERFLOW_RATIO * context_tokens:
+        return None
+    if (count := count_min_tokens(prompt.body)) <= context_tokens:
         return None
     return failures.describe_context_overflow(
-        f"The prompt has about {token_count} tokens, and the largest context is {context_tokens}."
+        f"The prompt has at least {count} tokens, and the largest context is {context_tokens}."
     )
 
 
@@ -110,7 +114,7 @@ class AdmissionControl:
     ) -> Ticket | Failure:
         # The bodies whose headers one iteration of the event loop has read are parsed together.
         self._limiter.unparsed_work = 0
-        pool, loop_lag = self._find_pool(model, prompt.token_count), self._fleet.loop_lag
+        pool, loop_lag = self._find_pool(model, prompt), self._fleet.loop_lag
         if isinstance(pool, Failure):
             return pool
         deadline_s = (deadline_ms or 0) / 1000 or (
@@ -204,13 +208,13 @@ class AdmissionControl:
         )
         return Ticket(self._holdings, shares, pool, demand, byte_count)
 
-    def _find_pool(self, model: str, token_count: int) -> Pool | Failure:
+    def _find_pool(self, model: str, prompt: Prompt) -> Pool | Failure:
         if not (pool := self._fleet.get_pool(model)):
             models = self._fleet.list_models()
             if models and model not in models:
                 return failures.describe_unknown_model(model, models)
             return failures.FLEET_BUSY
-        return check_context(token_count, pool.max_context_tokens) or pool
+        return check_context(prompt, pool.max_context_tokens) or pool
 
     def _can_start_work(self, tenant: str, work: int, now: float) -> bool:
         budget = self._holdings.starting_work

@@ -2,9 +2,7 @@
 
 import logging
 import re
-from urllib.parse import unquote
 
-import httptools
 import msgspec
 
 from hearthline.protocol.errors import Failure, RequestError
@@ -15,6 +13,7 @@ from hearthline.router.api.cors import build_preflight_headers
 from hearthline.router.api.endpoints import Handler, Routes, authenticate
 from hearthline.router.api.errors import INTERNAL_ERROR
 from hearthline.router.api.gate import Gate
+from hearthline.router.api.messages import parse_target
 from hearthline.router.api.response import Response, create_error_response
 from hearthline.router.api.responses.endpoints import ResponsesEndpoints
 from hearthline.router.catalogue import Catalogue
@@ -67,11 +66,9 @@ class Application:
             return handler
         if head.method == b"OPTIONS" and b"origin" in head.headers:
             return self._answer_preflight
-        try:
-            url = httptools.parse_url(head.target)
-        except httptools.HttpParserInvalidURLError:
-            raise RequestError(_INVALID_TARGET) from None
-        path, request.query = unquote((url.path or b"/").decode("latin-1")), url.query or b""
+        path, request.query = parse_target(head.target)
+        if not path:
+            raise RequestError(_INVALID_TARGET)
         for pattern, handlers in self._routes:
             if match := pattern.fullmatch(path):
                 request.path_parameter = match[pattern.groups]

@@ -8,15 +8,20 @@ import msgspec
 from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
-from hearthline.protocol.validation import decode_object, validate_fields
+from hearthline.protocol.validation import validate_fields
 from hearthline.router.api.completions import encode_completion
 from hearthline.router.api.connection import Request
-from hearthline.router.api.endpoints import BuildSubmission, Endpoints, get_failure_status
+from hearthline.router.api.endpoints import (
+    BuildSubmission,
+    Endpoints,
+    ParseResult,
+    get_failure_status,
+)
 from hearthline.router.api.errors import render_error
-from hearthline.router.api.inputs import RetrieveQuery
+from hearthline.router.api.inputs import RetrieveQuery, decode_body
 from hearthline.router.api.parsing import ParsedRequest, RouterOptions
 from hearthline.router.api.response import Response
-from hearthline.router.requests.interfaces import Cursor, Submission
+from hearthline.router.requests.interfaces import Cursor
 
 _ROLE_CHUNK = b'"choices":[{"index":0,"delta":{"role":"assistant"},"finish_reason":null}]'
 _encode_json = msgspec.json.Encoder().encode
@@ -102,9 +107,9 @@ class ChatEndpoints(Endpoints):
 
     async def _parse_request(
         self, request: Request, tenant: str, build: BuildSubmission
-    ) -> tuple[Submission, bool]:
-        def parse_body(body: bytes) -> tuple[Submission, bool]:
-            fields = decode_object(body)
+    ) -> ParseResult:
+        def parse_body(body: bytes) -> ParseResult:
+            fields = decode_body(body)
             return build(fields, parse_chat_request(fields))
 
         return request.connection.parse_body(parse_body)

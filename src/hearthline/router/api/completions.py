@@ -54,6 +54,11 @@ def get_tool_call_fragments(delta: dict[str, Any]) -> Iterator[tuple[int, dict[s
             yield (index if isinstance(index, int) else position), fragment
 
 
+def extend_name(name: str, fragment: str) -> str:
+    """Some engines stream a function's name in fragments, and others repeat it in every delta."""
+    return name if fragment == name else name + fragment
+
+
 class _CompletionBuilder:
     def __init__(self) -> None:
         self.extra_fields: dict[str, Any] = {}
@@ -116,8 +121,8 @@ def _merge_fields(target: dict[str, Any], source: dict[str, Any], *, joins_text:
         elif not (joins_text and isinstance(value, str)):
             target[key] = value
         elif key in _IDENTIFYING_KEYS:
-            is_name_fragment = key == "name" and isinstance(current, str) and current != value
-            target[key] = f"{current}{value}" if is_name_fragment else current or value
+            is_name = key == "name" and isinstance(current, str)
+            target[key] = extend_name(str(current), value) if is_name else current or value
         elif isinstance(current, _Text):
             current.fragments.append(value)
         else:

@@ -5,16 +5,15 @@ import functools
 import hashlib
 import logging
 from collections.abc import Awaitable, Callable
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, NotRequired, TypeAlias, TypedDict
 
 import msgspec
 
-from hearthline.journal.records import Mode, Outcome, RequestInfo
+from hearthline.journal.records import Mode, Outcome, Prompt, RequestInfo
 from hearthline.journal.routing import Route, hash_conversation
 from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import get_event_size
-from hearthline.protocol.validation import create_invalid_request_error
 from hearthline.router import failures
 from hearthline.router.admission.control import check_context
 from hearthline.router.api import inputs
@@ -36,7 +35,26 @@ from hearthline.router.requests.interfaces import (
 from hearthline.router.requests.readers import write_new_events
 from hearthline.runtime import Runtime
 
-BuildSubmission: TypeAlias = Callable[[dict[str, Any], ParsedRequest], tuple[Submission, bool]]
+
+class Refusal(NamedTuple):
+    """It depends on the catalogue or on stored responses, so a repeat must not get it."""
+
+    failure: Failure
+    body_hash: bytes
+    route: Route
+    is_streaming: bool
+
+
+class _Message(TypedDict):
+    """What `hash_conversation` reads."""
+
+    role: str
+    content: NotRequired[str | list[dict[str, Any]] | None]
+
+
+ParseResult: TypeAlias = tuple[Submission, bool] | Refusal
+"""The submission, and whether the client asked for a stream."""
+BuildSubmission: TypeAlias = Callable[[dict[str, Any], ParsedRequest], ParseResult]
 Handler: TypeAlias = Callable[[Request], Awaitable[Response | None]]
 """Returns None if it has written a stream."""
 Routes: TypeAlias = dict[str, dict[bytes, Handler]]
@@ -53,6 +71,13 @@ _ENCODING_TOO_LARGE = Failure(
     "request_too_large",
     f"After it is encoded again, the request exceeds {_MAX_PROMPT_BYTES} bytes for the engine "
     f"or {_MAX_STORED_INPUT_BYTES} bytes of stored input.",
+)
+_UNFRAMED_STREAM = Failure(
+    400,
+    "unsupported_parameter",
+    "A stream needs HTTP/1.1: over HTTP/1.0 a broken one would look complete. "
+    "Check the HTTP version of any proxy.",
+    "stream",
 )
 _logger = logging.getLogger(__name__)
 
@@ -80,7 +105,7 @@ class Endpoints(abc.ABC):
     @abc.abstractmethod
     async def _parse_request(
         self, request: Request, tenant: str, build: BuildSubmission
-    ) -> tuple[Submission, bool]:
+    ) -> ParseResult:
         """Return the result of `build` for the request's body, and charge the CPU time."""
 
     @abc.abstractmethod
@@ -114,14 +139,16 @@ class Endpoints(abc.ABC):
             self._build_submission, request, tenant, headers, received_at, waited_s
         )
         try:
-            submission, is_streaming = await self._parse_request(request, tenant, build)
+            parsed = await self._parse_request(request, tenant, build)
         except RequestError as error:
             self._service.count_refusal(error.failure)
             raise
-        except RecursionError:
-            message = "The request body is nested too deeply."
-            raise create_invalid_request_error(message, code="invalid_json") from None
-        handle = await self._service.submit(submission)
+        if isinstance(parsed, Refusal):
+            handle = await self._open_repeat(request, tenant, headers.idempotency_key, parsed)
+            is_streaming = parsed.is_streaming
+        else:
+            submission, is_streaming = parsed
+            handle = await self._service.submit(submission)
         if isinstance(handle.state, Outcome):
             hold_state(request, handle.state)
         if is_streaming:
@@ -131,6 +158,29 @@ class Endpoints(abc.ABC):
             return await self._create_state_response(handle.state)
         return await self._wait_for_outcome(handle)
 
+    async def _open_repeat(
+        self, request: Request, tenant: str, idempotency_key: str | None, refusal: Refusal
+    ) -> RequestHandle:
+        """Attach to the equal request that holds `idempotency_key`, or else raise `refusal`."""
+        if idempotency_key is not None:
+            if refusal.is_streaming:
+                _check_framing(request)
+            repeat = Submission(
+                tenant=tenant,
+                model="",
+                prompt=Prompt(b"", 0, []),
+                mode=Mode.BLOCKING,
+                received_at=self._runtime.get_time(),
+                idempotency_key=idempotency_key,
+                body_hash=refusal.body_hash,
+                key_hash=hash_secret(_get_api_key(request)),
+                route=refusal.route,
+            )
+            if handle := await self._service.find_repeat(repeat):
+                return handle
+        self._service.count_refusal(refusal.failure)
+        raise RequestError(refusal.failure)
+
     async def _handle_retrieve(self, request: Request) -> Response | None:
         tenant = authenticate(self._service, request)
         request_id = request.path_parameter
@@ -139,6 +189,7 @@ class Endpoints(abc.ABC):
             state = await self._wait_for_state(request, tenant, query.wait)
             hold_state(request, state)
             return await self._create_fetch_response(state)
+        _check_framing(request)
         cursor = self._create_cursor(query)
         state = await self._service.describe(tenant, request_id, cursor)
         hold_state(request, state)
@@ -182,23 +233,17 @@ class Endpoints(abc.ABC):
         waited_s: float,
         fields: dict[str, Any],
         parsed: ParsedRequest,
-    ) -> tuple[Submission, bool]:
-        """Return the submission, and whether the client asked for a stream."""
-        model = self._catalogue.get_model(parsed.options.model)
-        engine_request = build_engine_request(parsed.chat_fields, model)
-        prompt = build_prompt(tenant, engine_request, msgspec.json.encode(engine_request))
-        stored_bytes = len(parsed.history) + len(parsed.api_context)
-        if len(prompt.body) > _MAX_PROMPT_BYTES or stored_bytes > _MAX_STORED_INPUT_BYTES:
-            raise RequestError(_ENCODING_TOO_LARGE)
-        if model.context_tokens and (
-            failure := check_context(prompt.token_count, model.context_tokens)
-        ):
-            raise RequestError(failure)
-        digest = b""
-        if headers.idempotency_key or self._service.is_forwarding:
-            messages = parsed.sent_messages or parsed.chat_fields["messages"]
-            cache_key = fields.get("prompt_cache_key")
-            digest = hash_conversation(tenant, parsed.options.model, cache_key, messages)
+    ) -> ParseResult:
+        if is_streaming := bool(parsed.options.stream):
+            _check_framing(request)
+        try:
+            prompt = self._build_prompt(tenant, parsed)
+        except RequestError as error:
+            if not (headers.idempotency_key and _has_hashable_messages(parsed)):
+                raise
+            route = _compute_route(tenant, parsed)
+            return Refusal(error.failure, self._hash_request(fields), route, is_streaming)
+        needs_digest = headers.idempotency_key or self._service.is_forwarding
         submission = Submission(
             tenant=tenant,
             model=parsed.options.model,
@@ -212,14 +257,25 @@ class Endpoints(abc.ABC):
             idempotency_key=headers.idempotency_key,
             body_hash=self._hash_request(fields) if headers.idempotency_key else b"",
             key_hash=hash_secret(_get_api_key(request)),
-            route=Route(digest, parsed.metro),
+            route=_compute_route(tenant, parsed) if needs_digest else Route(metro=parsed.metro),
             history=parsed.history,
             is_drain_exempt=request.connection.is_reused,
             is_retry=request.call.head.is_retry,
             is_flex=parsed.options.service_tier == "flex",
             is_stored=parsed.options.store is not False,
         )
-        return submission, bool(parsed.options.stream)
+        return submission, is_streaming
+
+    def _build_prompt(self, tenant: str, parsed: ParsedRequest) -> Prompt:
+        model = self._catalogue.get_model(parsed.options.model)
+        engine_request = build_engine_request(parsed.chat_fields, model)
+        prompt = build_prompt(tenant, engine_request, msgspec.json.encode(engine_request))
+        stored_bytes = len(parsed.history) + len(parsed.api_context)
+        if len(prompt.body) > _MAX_PROMPT_BYTES or stored_bytes > _MAX_STORED_INPUT_BYTES:
+            raise RequestError(_ENCODING_TOO_LARGE)
+        if model.context_tokens and (failure := check_context(prompt, model.context_tokens)):
+            raise RequestError(failure)
+        return prompt
 
     def _hash_request(self, fields: dict[str, Any]) -> bytes:
         """Hash the request's meaning: key order and white space do not matter."""
@@ -303,6 +359,25 @@ def _get_api_key(request: Request) -> str:
     return inputs.parse_api_key(
         request.call.head.headers.get(b"authorization", b"").decode("latin-1")
     )
+
+
+def _has_hashable_messages(parsed: ParsedRequest) -> bool:
+    try:
+        msgspec.convert(parsed.chat_fields.get("messages"), list[_Message])
+    except msgspec.ValidationError:
+        return False
+    return True
+
+
+def _compute_route(tenant: str, parsed: ParsedRequest) -> Route:
+    options, messages = parsed.options, parsed.sent_messages or parsed.chat_fields["messages"]
+    digest = hash_conversation(tenant, options.model, options.prompt_cache_key, messages)
+    return Route(digest, parsed.metro)
+
+
+def _check_framing(request: Request) -> None:
+    if request.call.head.version != "1.1":
+        raise RequestError(_UNFRAMED_STREAM)
 
 
 def hold_state(request: Request, state: RequestInfo | Outcome) -> None:

@@ -51,7 +51,6 @@ class EventStream:
     __slots__ = (
         "_backlog",
         "_backlog_task",
-        "_is_chunked",
         "_is_idle",
         "_keep_alive_timer",
         "_renderer",
@@ -69,7 +68,6 @@ class EventStream:
         self._transport = writer.transport
         self._renderer = renderer
         self._runtime = runtime
-        self._is_chunked = writer.is_chunked
         self._backlog: deque[tuple[int, int, Sequence[Event]]] = deque()
         self._backlog_task: asyncio.Task[None] | None = None
         self._write(renderer.render_start())
@@ -98,8 +96,7 @@ class EventStream:
         """End the body with `frames`. The caller must call `flush` before rendering them."""
         self.close()
         frames = _escape_line_breaks(frames)
-        if self._is_chunked:
-            frames = (frames and b"%x\r\n%b\r\n" % (len(frames), frames)) + b"0\r\n\r\n"
+        frames = (frames and b"%x\r\n%b\r\n" % (len(frames), frames)) + b"0\r\n\r\n"
         await self._writer.finish_response(frames)
 
     def close(self) -> None:
@@ -122,9 +119,7 @@ class EventStream:
         self._is_idle = False
         if not frames.isascii():
             frames = _escape_line_breaks(frames)
-        self._transport.write(
-            b"%x\r\n%b\r\n" % (len(frames), frames) if self._is_chunked else frames
-        )
+        self._transport.write(b"%x\r\n%b\r\n" % (len(frames), frames))
 
     async def _write_backlog(self) -> None:
         try:

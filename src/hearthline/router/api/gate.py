@@ -17,7 +17,7 @@ from hearthline.router.api.inputs import (
     decompress_body,
     parse_api_key,
 )
-from hearthline.router.api.messages import RequestHead
+from hearthline.router.api.messages import RequestHead, parse_target
 from hearthline.router.requests.interfaces import RequestService
 from hearthline.runtime import Runtime
 
@@ -130,7 +130,7 @@ class Gate:
         self._add_jitter = runtime.add_jitter
 
     def check_head(self, head: RequestHead, now: float) -> Call:
-        path = head.target.partition(b"?")[0]
+        path = parse_target(head.target)[0].encode()
         if path in (b"/healthz", b"/readyz"):
             call = Call(head, _HEALTH_CHECKER, self.accounts)
             call.is_counted = True

@@ -2,16 +2,22 @@
 
 import zlib
 from collections.abc import Mapping
-from typing import Annotated
+from typing import Annotated, Any
 from urllib.parse import parse_qsl
 
 import msgspec
 
 from hearthline.protocol.errors import Failure, RequestError
-from hearthline.protocol.validation import create_invalid_request_error, validate_fields
+from hearthline.protocol.validation import (
+    create_invalid_request_error,
+    decode_object,
+    validate_fields,
+)
 
 MAX_BODY_BYTES = 1 << 20
 """Applies before and after decompression."""
+MAX_NESTING_DEPTH = 128
+"""Of a body's arrays and objects. Far below the recursion limit, wherever it is decoded again."""
 MAX_DEADLINE_MS = 600_000
 MAX_WAIT_S = 600
 
@@ -62,6 +68,23 @@ def parse_create_headers(headers: Mapping[bytes, bytes]) -> CreateHeaders:
 def parse_retrieve_query(query: bytes) -> RetrieveQuery:
     pairs = parse_qsl(query.decode("latin-1"), keep_blank_values=True)
     return validate_fields(dict(reversed(pairs)), RetrieveQuery, strict=False)
+
+
+def decode_body(body: bytes) -> dict[str, Any]:
+    """Decode a JSON object that is within `MAX_NESTING_DEPTH`."""
+    fields = decode_object(body)
+    containers: list[Any] = [fields]
+    for _ in range(MAX_NESTING_DEPTH):
+        containers = [
+            value
+            for container in containers
+            for value in (container.values() if type(container) is dict else container)
+            if type(value) in (dict, list)
+        ]
+        if not containers:
+            return fields
+    message = f"The request body is nested more than {MAX_NESTING_DEPTH} levels deep."
+    raise create_invalid_request_error(message, code="invalid_json")
 
 
 def decompress_body(body: bytes, encoding: str) -> bytes:

@@ -3,6 +3,7 @@
 import contextlib
 import re
 from types import SimpleNamespace
+from urllib.parse import unquote
 
 import httptools
 
@@ -26,6 +27,15 @@ def validate_head(data: bytes) -> httptools.HttpRequestParser:
     if data.count(b"\n") > _MAX_HEADER_COUNT + 2:
         raise httptools.HttpParserError(f"more than {_MAX_HEADER_COUNT} headers")
     return parser
+
+
+def parse_target(target: bytes) -> tuple[str, bytes]:
+    """Return the decoded path and the query. The path is empty if `target` is not a valid URL."""
+    try:
+        url = httptools.parse_url(target)
+    except httptools.HttpParserInvalidURLError:
+        return "", b""
+    return unquote((url.path or b"/").decode("latin-1")), url.query or b""
 
 
 class RequestHead:

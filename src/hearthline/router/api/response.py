@@ -41,7 +41,6 @@ class ResponseWriter:
         "_gate",
         "_has_head",
         "_resumed",
-        "is_chunked",
         "is_keep_alive",
         "transport",
     )
@@ -49,7 +48,6 @@ class ResponseWriter:
     def __init__(self, transport: asyncio.Transport, gate: Gate, call: Call) -> None:
         self.transport = transport
         self.is_keep_alive = call.head.is_keep_alive
-        self.is_chunked = False
         self._gate = gate
         self._call = call
         self._has_head = False
@@ -71,11 +69,8 @@ class ResponseWriter:
         await self.finish_response(self._encode_response(response.status, headers, body))
 
     def start_stream(self, headers: dict[str, str]) -> None:
-        """Send the head of a 200 of unknown length. The caller frames the body if `is_chunked`."""
-        self.is_chunked = self._call.head.version == "1.1"
-        self.is_keep_alive &= self.is_chunked
-        if self.is_chunked:
-            headers["Transfer-Encoding"] = "chunked"
+        """Send the head of a 200 of unknown length. The caller frames the body in chunks."""
+        headers["Transfer-Encoding"] = "chunked"
         self._write(self._encode_response(200, headers, b""))
 
     async def finish_response(self, data: bytes) -> None:

@@ -133,6 +133,12 @@ class RequestService(Protocol):
         A repeated idempotency key gives a handle of the first request.
         """
 
+    async def find_repeat(self, submission: Submission) -> RequestHandle | None:
+        """Return a handle of the request with this idempotency key and body hash, or None.
+
+        It creates nothing, and reads neither `model`, `prompt` nor `mode`.
+        """
+
     async def describe(
         self, tenant: str, request_id: str, cursor: Cursor | None = None
     ) -> RequestInfo | Outcome:

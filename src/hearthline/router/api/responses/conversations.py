@@ -8,13 +8,14 @@ journal/stored-conversations.md.
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from http import HTTPStatus
-from typing import NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import msgspec
 
 from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.engine_request import MAX_MESSAGE_COUNT
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.request_ids import parse_metro
 from hearthline.protocol.validation import create_invalid_request_error, validate_fields
 from hearthline.router.api.inputs import MAX_BODY_BYTES
 from hearthline.router.api.parsing import Label
@@ -26,7 +27,7 @@ from hearthline.router.requests.interfaces import get_info
 MAX_SOURCE_COUNT = 8
 """A turn that needs more responses than this is stored as a snapshot."""
 MAX_READ_COUNT = 64
-"""Of one request. Only references to unrelated responses need more than `MAX_SOURCE_COUNT` + 1."""
+"""Limit on the unrelated responses of one request. Each is read together with its sources."""
 
 ReadState: TypeAlias = Callable[[str], Awaitable[RequestInfo | Outcome]]
 
@@ -39,20 +40,27 @@ _MISSING_CAUSES = {
 class _History(msgspec.Struct, omit_defaults=True):
     """The stored format of `Outcome.history`, as JSON."""
 
-    input: list[JsonObject]
+    input: list[msgspec.Raw]
     """Only references and copies of output items have an `id`."""
     parent_id: str | None = None
     source_ids: Sequence[str] = ()
     """All responses that the conversation was read from, so that they can be read in parallel."""
 
 
+class _ItemHead(msgspec.Struct):
+    type: Any = None
+    """Not validated until the item is translated."""
+    id: str | None = None
+
+
 class _Turn(NamedTuple):
     history: _History | None
     cause: str = ""
     """Without `history`: why the response cannot be continued."""
-    output: Sequence[JsonObject] | None = None
+    output: Sequence[msgspec.Raw] | None = None
     """None if the response's items may not be referred to."""
     created_at: float = 0.0
+    is_running: bool = False
 
 
 class _Reference(msgspec.Struct):
@@ -60,24 +68,34 @@ class _Reference(msgspec.Struct):
 
 
 class Conversation:
-    """The items of one request, with those that it refers to."""
+    """The items of one request, with those that it refers to.
+
+    Items stay encoded while responses are read: as objects, they can take 40 times their size.
+    """
 
     def __init__(self, parent_id: str | None, items: list[JsonObject], read: ReadState) -> None:
         self.source_ids: dict[str, None] = {}
         """The responses that `resolve_items` took items from, the latest first."""
         self._parent_id = parent_id
-        self._own_items = [_normalize_item(item, index) for index, item in enumerate(items)]
+        own_items = [_normalize_item(item, index) for index, item in enumerate(items)]
+        reference_ids = [item["id"] for item in own_items if _is_reference(item)]
+        self.has_references = bool(parent_id or reference_ids)
+        latest_id = parent_id or (parse_item_id(reference_ids[-1]) if reference_ids else None)
+        self.metro = parse_metro(latest_id or "")
+        """Of the latest response that the request refers to."""
+        self._own_items = list(map(_encode_item, own_items))
         self._read_state = read
         self._turns: dict[str, _Turn] = {}
-        self._items_by_id: dict[str, tuple[str, JsonObject]] = {}
+        self._load_count = 0
+        self._items_by_id: dict[str, tuple[str, msgspec.Raw]] = {}
         """Each with the ID of the response that holds it."""
-        self._resolved_items: list[JsonObject] = []
+        self._snapshot_items: list[msgspec.Raw] = []
+        self._running_ids: dict[str, None] = {}
+        """The unfinished responses to which `_snapshot_items` still refers."""
 
     async def resolve_items(self) -> list[JsonObject]:
         """Return the whole conversation. It ends with one item for each item of the request."""
         items, parent_id = self._own_items, self._parent_id
-        if not parent_id and not any(map(_is_reference, items)):
-            return items
         while parent_id:
             turn = await self._load_turn(parent_id)
             if not turn.history:
@@ -85,28 +103,42 @@ class Conversation:
             self.source_ids[parent_id] = None
             items = [*turn.history.input, *(turn.output or ()), *items]
             parent_id = turn.history.parent_id
-        resolved, size_bytes = self._resolved_items, 0
+        resolved, size_bytes = [], 0
         # A later response may hold a copy of an item whose own response has expired.
         for item in reversed(items):
-            resolved.append(await self._find_item(item["id"]) if _is_reference(item) else item)
-            size_bytes += len(msgspec.json.encode(resolved[-1]))
-            if size_bytes > MAX_BODY_BYTES or len(resolved) > MAX_MESSAGE_COUNT:
+            resolved.append(await self._resolve_item(item))
+            size_bytes += len(resolved[-1])
+            is_too_large = size_bytes > MAX_BODY_BYTES or len(resolved) > MAX_MESSAGE_COUNT
+            if is_too_large and self.has_references:
                 message = (
                     f"The conversation exceeds {MAX_BODY_BYTES} bytes or {MAX_MESSAGE_COUNT} "
                     "items. Start a new one."
                 )
                 raise create_invalid_request_error(message, "input", "context_length_exceeded")
-        resolved.reverse()
-        return resolved
+        return list(map(msgspec.json.decode, reversed(resolved)))
 
     def encode_history(self, wall_time: float, max_source_age_s: float) -> bytes:
         """Return what a later turn needs besides this request's output."""
         ages_s = [abs(wall_time - self._turns[each].created_at) for each in self.source_ids]
         if len(ages_s) > MAX_SOURCE_COUNT or max(ages_s, default=0) > max_source_age_s:
-            return msgspec.json.encode(_History(self._resolved_items))
+            snapshot = _History(self._snapshot_items[::-1], None, (*self._running_ids,))
+            return msgspec.json.encode(snapshot)
         return msgspec.json.encode(_History(self._own_items, self._parent_id, (*self.source_ids,)))
 
-    async def _find_item(self, item_id: str) -> JsonObject:
+    async def _resolve_item(self, item: msgspec.Raw) -> msgspec.Raw:
+        """A snapshot keeps a reference to an unfinished answer, whose text is not final."""
+        resolved = stored = item
+        if (head := _decode_head(item)).type == "item_reference":
+            source_id, resolved = await self._find_item(head.id or "")
+            self.source_ids[source_id] = None
+            if self._turns[source_id].is_running:
+                self._running_ids[source_id] = None
+            else:
+                stored = resolved
+        self._snapshot_items.append(stored)
+        return resolved
+
+    async def _find_item(self, item_id: str) -> tuple[str, msgspec.Raw]:
         if item_id not in self._items_by_id:
             if not (response_id := parse_item_id(item_id)):
                 raise _create_missing_item_error(item_id, "is not an output item of a response")
@@ -116,15 +148,14 @@ class Conversation:
                 if turn.output is None or not (empty_item := build_empty_item(item_id)):
                     cause = turn.cause if turn.output is None else "has no such item"
                     raise _create_missing_item_error(item_id, f"belongs to a response that {cause}")
-                self._items_by_id[item_id] = response_id, empty_item
-        source_id, item = self._items_by_id[item_id]
-        self.source_ids[source_id] = None
-        return item
+                self._items_by_id[item_id] = response_id, _encode_item(empty_item)
+        return self._items_by_id[item_id]
 
     async def _load_turn(self, response_id: str) -> _Turn:
         if response_id in self._turns:
             return self._turns[response_id]
-        if len(self._turns) >= MAX_READ_COUNT:
+        self._load_count += 1
+        if self._load_count > MAX_READ_COUNT:
             message = f"`input` refers to more than {MAX_READ_COUNT} unrelated responses."
             raise create_invalid_request_error(message, "input")
         self._add_turn(response_id, turn := await self._read_turn(response_id))
@@ -140,8 +171,8 @@ class Conversation:
     def _add_turn(self, response_id: str, turn: _Turn) -> None:
         self._turns[response_id] = turn
         for item in (*(turn.output or ()), *(turn.history.input if turn.history else ())):
-            if "id" in item and not _is_reference(item):
-                self._items_by_id.setdefault(item["id"], (response_id, item))
+            if (head := _decode_head(item)).id and head.type != "item_reference":
+                self._items_by_id.setdefault(head.id, (response_id, item))
 
     async def _read_turn(self, response_id: str) -> _Turn:
         try:
@@ -154,12 +185,20 @@ class Conversation:
         if not info.is_stored:
             return _Turn(None, _MISSING_CAUSES["request_deleted"])
         if isinstance(state, RequestInfo):
-            return _Turn(None, "is still in progress", (), info.created_at)
+            return _Turn(None, "is still in progress", (), info.created_at, is_running=True)
         if state.failure:
             return _Turn(None, f"ended with `{state.failure.code}`", (), info.created_at)
         history = msgspec.json.decode(state.history, type=_History) if state.history else None
-        output = (await render_outcome(state))["output"]
+        output = list(map(_encode_item, (await render_outcome(state))["output"]))
         return _Turn(history, "was stored without its input", output, info.created_at)
+
+
+def _encode_item(item: JsonObject) -> msgspec.Raw:
+    return msgspec.Raw(msgspec.json.encode(item))
+
+
+def _decode_head(item: msgspec.Raw) -> _ItemHead:
+    return msgspec.json.decode(item, type=_ItemHead)
 
 
 def _is_reference(item: JsonObject) -> bool:

@@ -5,13 +5,18 @@ from typing import Any
 import msgspec
 
 from hearthline.journal.records import HISTORY_MARGIN_FRACTION, Outcome, RequestInfo
-from hearthline.protocol.errors import RequestError
-from hearthline.protocol.request_ids import parse_metro
-from hearthline.protocol.validation import decode_object
+from hearthline.journal.routing import Route
+from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.api.connection import Request
-from hearthline.router.api.endpoints import BuildSubmission, Endpoints, hold_state
-from hearthline.router.api.inputs import RetrieveQuery
+from hearthline.router.api.endpoints import (
+    BuildSubmission,
+    Endpoints,
+    ParseResult,
+    Refusal,
+    hold_state,
+)
+from hearthline.router.api.inputs import RetrieveQuery, decode_body
 from hearthline.router.api.response import Response
 from hearthline.router.api.responses.conversations import Conversation
 from hearthline.router.api.responses.rendering import (
@@ -19,12 +24,12 @@ from hearthline.router.api.responses.rendering import (
     render_outcome,
     render_response,
 )
+from hearthline.router.api.responses.tools import JsonObject
 from hearthline.router.api.responses.translation import (
-    ResponsesOptions,
     parse_options,
     translate_request,
 )
-from hearthline.router.requests.interfaces import Cursor, Submission
+from hearthline.router.requests.interfaces import Cursor
 
 
 class ResponsesEndpoints(Endpoints):
@@ -33,34 +38,47 @@ class ResponsesEndpoints(Endpoints):
 
     async def _parse_request(
         self, request: Request, tenant: str, build: BuildSubmission
-    ) -> tuple[Submission, bool]:
+    ) -> ParseResult:
         async def read_state(response_id: str) -> RequestInfo | Outcome:
             hold_state(request, state := await self._service.describe(tenant, response_id))
             return state
 
-        def parse_body(body: bytes) -> tuple[dict[str, Any], ResponsesOptions, Conversation]:
-            options = parse_options(fields := decode_object(body))
-            items = options.list_items()
-            return fields, options, Conversation(options.previous_response_id, items, read_state)
+        def parse_body(body: bytes) -> tuple[Conversation, bytes | dict[str, Any]]:
+            """The body stays encoded while other responses are read, as `Conversation` explains."""
+            options = parse_options(fields := decode_body(body))
+            parent_id, items = options.previous_response_id, options.list_items()
+            conversation = Conversation(parent_id, items, read_state)
+            return conversation, body if conversation.has_references else fields
 
         connection = request.connection
-        fields, options, conversation = connection.parse_body(parse_body)
-        items = await conversation.resolve_items()
+        conversation, body = connection.parse_body(parse_body)
+        items: list[JsonObject] | Failure
+        try:
+            items = await conversation.resolve_items()
+        except RequestError as error:
+            items = error.failure
 
-        def build_submission() -> tuple[Submission, bool]:
+        def build_submission() -> ParseResult:
+            fields = decode_body(body) if isinstance(body, bytes) else body
+            options = parse_options(fields)
+            if isinstance(items, Failure):
+                route = Route(metro=conversation.metro)
+                return Refusal(items, self._hash_request(fields), route, bool(options.stream))
             is_sequential = not self._service.has_format_1
             parsed = translate_request(fields, options, items, has_sequential_items=is_sequential)
-            parsed.metro = parse_metro(next(iter(conversation.source_ids), ""))
+            parsed.metro = conversation.metro
             if options.store is not False:
                 margin_s = HISTORY_MARGIN_FRACTION * self._service.retention_s
                 wall_time = self._runtime.get_wall_time()
                 parsed.history = conversation.encode_history(wall_time, margin_s)
             return build(fields, parsed)
 
-        submission, is_streaming = connection.run_parser(build_submission)
-        if conversation.source_ids:
-            connection.replace_held_bytes(len(submission.prompt.body))
-        return submission, is_streaming
+        result = connection.run_parser(build_submission)
+        if conversation.has_references:
+            connection.replace_held_bytes(
+                0 if isinstance(result, Refusal) else len(result[0].prompt.body)
+            )
+        return result
 
     def _create_cursor(self, query: RetrieveQuery) -> Cursor:
         return Cursor(query.attempt)

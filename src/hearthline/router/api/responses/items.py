@@ -8,7 +8,7 @@ from typing import Any, TypeAlias
 import msgspec
 
 from hearthline.protocol.events import Event
-from hearthline.router.api.completions import get_tool_call_fragments
+from hearthline.router.api.completions import extend_name, get_tool_call_fragments
 from hearthline.router.api.responses.tools import CustomArguments, ToolAlias
 
 StreamEvent: TypeAlias = tuple[str, dict[str, Any]]
@@ -132,7 +132,7 @@ class _CallItem(_Item):
 
     id_prefix = "fc"
     event_prefix = "response.function_call_arguments"
-    call_id = ""
+    call_id = function_name = ""
     tool = ToolAlias("", None, is_custom=False)
     _item_type, _text_key = "function_call", "arguments"
 
@@ -214,14 +214,22 @@ class OutputBuilder:
             if index not in self._calls:
                 self._close_text_items(output)
                 self._calls[index] = _CallItem(self._attempt_id, len(self._items))
-                self._calls[index].call_id = _get_string(fragment, "id")
                 self._items.append(self._calls[index])
-            call, function = self._calls[index], fragment.get("function")
-            if not call.tool.name and (name := _get_string(function, "name")):
-                call.tool = self._tool_aliases.get(name) or ToolAlias(name, None, is_custom=False)
-                if not call.tool.is_custom and not (self._is_sequential and len(self._calls) > 1):
-                    output += call.open()
-            output += call.append(_get_string(function, "arguments"))
+            self._add_call_fragment(self._calls[index], fragment, output)
+
+    def _add_call_fragment(
+        self, call: _CallItem, fragment: dict[str, Any], output: list[StreamEvent]
+    ) -> None:
+        """A call is opened with its first arguments, because until then its name may grow."""
+        function = fragment.get("function")
+        call.call_id = call.call_id or _get_string(fragment, "id")
+        name = call.function_name = extend_name(call.function_name, _get_string(function, "name"))
+        call.tool = self._tool_aliases.get(name) or ToolAlias(name, None, is_custom=False)
+        arguments = _get_string(function, "arguments")
+        is_held = self._is_sequential and call is not next(iter(self._calls.values()))
+        if name and arguments and not (call.status or call.tool.is_custom or is_held):
+            output += call.open()
+        output += call.append(arguments)
 
     def _add_text(self, item_type: type[_TextItem], text: str, output: list[StreamEvent]) -> None:
         if not text:

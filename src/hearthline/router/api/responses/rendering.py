@@ -16,6 +16,8 @@ from hearthline.router.api.responses.items import OutputBuilder, StreamEvent
 from hearthline.router.api.responses.translation import Context, Settings
 
 _INCOMPLETE_REASONS = {"length": "max_output_tokens", "content_filter": "content_filter"}
+_END_COMMENT = b": end\n\n"
+"""Distinguishes a resumption after the last event from a stream that a proxy has truncated."""
 
 _encode_json = msgspec.json.Encoder().encode
 _context_decoder = msgspec.json.Decoder(Context)
@@ -44,17 +46,18 @@ class ResponsesRenderer:
     def render_completion(self, outcome: Outcome) -> bytes:
         events, response = _finish_response(outcome, self._get_builder(outcome.attempt))
         events.append((f"response.{response['status']}", {"response": response}))
-        return self._render_frames(events, outcome.attempt)
+        return self._render_frames(events, outcome.attempt) or _END_COMMENT
 
     def render_failure(self, failure: Failure, *, is_final: bool) -> bytes:
+        """No replay has an error that is not final, so it repeats the last event's number."""
         self._next_number = max(self._next_number, self._starting_after + 1)
-        events: list[StreamEvent] = []
-        if is_final:
-            events.append(("response.failed", {"response": _render_failed(self._info, failure)}))
         # The SDKs ignore the standard flat fields, and raise only for the nested object.
         flat_fields = {"code": failure.code, "message": failure.message, "param": failure.param}
-        events.append(("error", {**flat_fields, "error": render_error(failure)}))
-        return self._render_frames(events, failure.attempt)
+        error = ("error", {**flat_fields, "error": render_error(failure)})
+        if not is_final:
+            return _render_frame(error, self._next_number - 1, failure.attempt)
+        failed = ("response.failed", {"response": _render_failed(self._info, failure)})
+        return self._render_frames([failed, error], failure.attempt)
 
     def _get_builder(self, attempt: int) -> OutputBuilder:
         if self._builder is None:
@@ -63,16 +66,19 @@ class ResponsesRenderer:
 
     def _render_frames(self, events: Iterable[StreamEvent], attempt: int | None) -> bytes:
         frames = []
-        for event_type, fields in events:
+        for event in events:
             if self._next_number > self._starting_after:
-                data = {"type": event_type, "sequence_number": self._next_number, **fields}
-                if attempt is not None:
-                    data["hearthline"] = {"attempt": attempt, "sequence": self._next_number}
-                frames.append(
-                    b"event: %b\ndata: %b\n\n" % (event_type.encode(), _encode_json(data))
-                )
+                frames.append(_render_frame(event, self._next_number, attempt))
             self._next_number += 1
         return b"".join(frames)
+
+
+def _render_frame(event: StreamEvent, number: int, attempt: int | None) -> bytes:
+    event_type, fields = event
+    data = {"type": event_type, "sequence_number": number, **fields}
+    if attempt is not None:
+        data["hearthline"] = {"attempt": attempt, "sequence": number}
+    return b"event: %b\ndata: %b\n\n" % (event_type.encode(), _encode_json(data))
 
 
 def render_response(info: RequestInfo, status: str = "in_progress") -> dict[str, Any]:

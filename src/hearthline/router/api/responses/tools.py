@@ -15,6 +15,7 @@ JsonObject: TypeAlias = dict[str, Any]
 ToolName: TypeAlias = Annotated[str, msgspec.Meta(max_length=256)]
 
 _ADVICE = "Only `function`, `custom` and `namespace` are available."
+_GRAMMAR_ADVICE = "No engine enforces a tool's grammar. Describe it in `description` instead."
 
 
 class ToolAlias(msgspec.Struct, array_like=True):
@@ -30,14 +31,13 @@ class _Named(msgspec.Struct):
     namespace: ToolName | None = None
 
 
-class _Grammar(msgspec.Struct):
-    syntax: str = ""
-    definition: str = ""
+class _InputFormat(msgspec.Struct):
+    type: str
 
 
 class _CustomTool(msgspec.Struct):
     description: str | None = None
-    format: _Grammar | None = None
+    format: _InputFormat | None = None
 
 
 class _Namespace(msgspec.Struct):
@@ -52,10 +52,9 @@ class CustomArguments(msgspec.Struct):
 
 
 class ToolList:
-    """Omits the tools that only OpenAI's models can call, unless no other tool remains."""
+    """Refuses the tools that only OpenAI's models can call."""
 
     def __init__(self, tools: list[JsonObject]) -> None:
-        self.offered_tools: list[JsonObject] = []
         self.functions: list[JsonObject] = []
         """In the Chat Completions format."""
         self.aliases: dict[str, ToolAlias] = {}
@@ -70,10 +69,7 @@ class ToolList:
             elif tool.get("type") in ("function", "custom", None):
                 self._add_tool(tool, None, path)
             else:
-                continue
-            self.offered_tools.append(tool)
-        if tools and not self.offered_tools:
-            raise create_unsupported_error("tools[0].type", _ADVICE)
+                raise create_unsupported_error(f"{path}.type", _ADVICE)
 
     def _add_tool(self, tool: JsonObject, namespace: str | None, path: str) -> None:
         own_name = _parse_name(tool, path).name
@@ -103,10 +99,9 @@ def _parse_name(tool: JsonObject, path: str) -> _Named:
 
 
 def _describe_custom_tool(tool: JsonObject, path: str) -> JsonObject:
-    """The model reads the tool's grammar, but the engine does not enforce it."""
     custom = validate_fields(tool, _CustomTool, path=path)
-    parameter = {"type": "string"}
-    if (grammar := custom.format) and grammar.definition:
-        parameter["description"] = f"Text in this {grammar.syntax} grammar:\n{grammar.definition}"
-    parameters = {"type": "object", "properties": {"input": parameter}, "required": ["input"]}
+    if custom.format and custom.format.type != "text":
+        raise create_unsupported_error(f"{path}.format", _GRAMMAR_ADVICE)
+    properties = {"input": {"type": "string"}}
+    parameters = {"type": "object", "properties": properties, "required": ["input"]}
     return {"description": custom.description, "parameters": parameters}

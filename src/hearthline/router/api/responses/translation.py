@@ -58,8 +58,18 @@ class Settings(msgspec.Struct, kw_only=True, omit_defaults=True):
 
 
 class Context(Settings, kw_only=True):
-    """The stored format of `RequestInfo.api_context`, as JSON."""
+    """The stored format of `RequestInfo.api_context`, as JSON.
 
+    It redeclares each field that has a request limit, which may be newer than the stored value.
+    """
+
+    max_output_tokens: int | None = None
+    metadata: dict[str, str] | None = None
+    tools: list[JsonObject] | None = None
+    user: str | None = None
+    safety_identifier: str | None = None
+    prompt_cache_key: str | None = None
+    previous_response_id: str | None = None
     tool_aliases: dict[str, ToolAlias] | None = None
     has_sequential_items: bool = False
     """False while a router of release 0.6.0 may number the stream's events."""
@@ -130,7 +140,7 @@ def translate_request(
     chat_fields["messages"] = merge_messages(messages)
     if not chat_fields["messages"]:
         raise create_invalid_request_error("`input` contains no message.", "input")
-    settings.tools = tools.offered_tools or None
+    settings.tools = settings.tools or None
     context = Context(
         **msgspec.structs.asdict(settings),
         tool_aliases=tools.aliases or None,
@@ -167,6 +177,8 @@ def _translate_settings(settings: Settings, tools: ToolList) -> JsonObject:
         translated["tool_choice"] = translate_tool_choice(settings.tool_choice)
     elif settings.tool_choice and tools.functions:
         translated["tool_choice"] = settings.tool_choice
+    elif settings.tool_choice == "required":
+        raise create_invalid_request_error("`tool_choice` is `required` without `tools`.", "tools")
     text_format = validate_fields(settings.text or {}, _TextOptions, path="text").format
     if text_format and text_format.get("type") != "text":
         translated["response_format"] = _translate_format(text_format)

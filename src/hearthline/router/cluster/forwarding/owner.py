@@ -124,6 +124,14 @@ class Owner:
         meter.record_acceptance(submission.model, (now := get_time()) - started_at, now)
         return handle
 
+    async def find_claim(self, submission: Submission) -> IdempotencyClaim | None:
+        """Look for the submission's idempotency key in every metro that may hold it."""
+        tenant, route, metros = submission.tenant, submission.route, [self._metro]
+        if table := self._replica.table:
+            metros = table.list_earlier_owners(tenant, route, self._replica.settled_ids)
+            metros.append(table.current.rank_metros(tenant, route)[0])
+        return await self._find_earlier_claim(submission, metros)
+
     async def _submit_keyed(self, submission: Submission) -> RequestHandle:
         """Create or repeat a request with an idempotency key, or raise `TABLE_CHANGED`."""
         condition = await self._commit_table()
@@ -183,6 +191,11 @@ class Owner:
         return None
 
     async def _ask_metro(self, metro: str, lookup: FindClaim) -> IdempotencyClaim | Failure | None:
+        if metro == self._metro:
+            try:
+                return await self._dependencies.journal.read_claim(lookup.idempotency_hash)
+            except StoreUnavailableError:
+                return failures.JOURNAL_UNAVAILABLE
         get_time = self._dependencies.runtime.get_time
         self._metros.used_at = get_time()  # Only a poll ends the exclusion of a failed router.
         timeout_at = get_time() + TARGET_FIRST_TOKEN_S

@@ -1,0 +1,42 @@
+"""The router refuses only a prompt that certainly exceeds the context."""
+
+import json
+
+import pytest
+
+from hearthline.router.admission.control import check_context
+from hearthline.router.placement.prompts import build_prompt
+
+CONTEXT_TOKENS = 16_384
+RUSSIAN = "Правительство рассматривает предложения по изменению законодательства. "
+
+
+def check_messages(*messages):
+    request = {"model": "model", "messages": list(messages)}
+    prompt = build_prompt("tenant", request, json.dumps(request).encode())
+    assert prompt.token_count > 2 * CONTEXT_TOKENS
+    return check_context(prompt, CONTEXT_TOKENS)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [RUSSIAN * 900, "123456789," * 3500, " " * 200_000, "-" * 200_000],
+    ids=["russian", "digits", "spaces", "dashes"],
+)
+def test_prompt_with_a_high_estimate_is_left_to_the_engine(text):
+    assert check_messages({"role": "user", "content": text}) is None
+
+
+def test_reasoning_that_a_template_may_drop_is_not_counted():
+    answer = {"role": "assistant", "content": "a", "reasoning": "word " * 50_000}
+    assert check_messages(answer, {"role": "user", "content": "a"}) is None
+
+
+@pytest.mark.parametrize(
+    "text",
+    [RUSSIAN * 3000, "word " * 30_000, "x" * 300_000, "語" * 300_000],
+    ids=["russian", "words", "letters", "japanese"],
+)
+def test_prompt_that_cannot_fit_is_refused(text):
+    parts = [{"type": "text", "text": text}]
+    assert check_messages({"role": "user", "content": parts}).code == "context_length_exceeded"
