@@ -2,6 +2,7 @@
 
 import asyncio
 
+from hearthline.journal.store import Transaction
 from hearthline.protocol.errors import RequestError
 
 
@@ -11,6 +12,14 @@ def run_script(cluster, run_steps):
         await run_steps()
 
     cluster.scheduler.run(run_when_ready())
+
+
+def restore_database(database, backup):
+    """`backup` is an earlier copy of `database.entries`."""
+    database.apply_transaction(Transaction(deletes=list(database.entries)))
+    database.apply_transaction(Transaction(puts=[(key, e.value) for key, e in backup.items()]))
+    database.entries |= backup
+    database.cluster_id += 1
 
 
 async def call_router(cluster, router_id, call):

@@ -6,6 +6,9 @@ SESSION = b"session/"
 CLOCK = b"clock"
 """One key: the `ClockReading` that defines journal time."""
 
+GENERATION = b"generation"
+"""One key: the `Generation`, which is rewritten after each restore."""
+
 RECORD = b"record/"
 """By request ID: the `Record` of an unfinished request."""
 

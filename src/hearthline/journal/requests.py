@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from hearthline.journal import claims, keys, packs
 from hearthline.journal.config import DEFAULT_RETENTION_S
 from hearthline.journal.corruption import decode_entry
+from hearthline.journal.generation import predates_restore
 from hearthline.journal.operations import Operation, start_operation
 from hearthline.journal.outcomes import (
     OutcomeStore,
@@ -53,11 +54,15 @@ from hearthline.journal.store import (
     Transaction,
     select_prefix,
 )
+from hearthline.protocol.errors import Failure
 
 _SHORT_REQUEST_S = 0.25
 """The outcome of a longer request may wait proportionally longer for its batch."""
 _CORRUPT_RECORD = Record(owner="", attempt=1, node_id=None)
 """Stands for a record that cannot be decoded. It has no owner, so a sweep claims it."""
+_LOST_IN_RESTORE = Failure(
+    410, "request_expired", "The request's outcome was lost in a restore. Send a new request."
+)
 
 
 class OwnershipLostError(Exception):
@@ -121,7 +126,8 @@ class RequestJournal(OutcomeStore):
         self, current: VersionedRecord, record: Record, *, is_forced: bool = False
     ) -> asyncio.Future[VersionedRecord]:
         """Replace `current`. Unless `is_forced`, only a dead session loses its request."""
-        return start_operation(self._store, _update_record(current, record, is_forced=is_forced))
+        operation = _update_record(current, record, self.state.cluster_id, is_forced=is_forced)
+        return start_operation(self._store, operation)
 
     def finalize_request(
         self,
@@ -163,22 +169,28 @@ class RequestJournal(OutcomeStore):
     ) -> tuple[VersionedRecord, Work]:
         """Make `session_id` the owner of `orphan`.
 
-        If its record or its work is corrupt, commit a failure and raise `OwnershipLostError`.
+        If its record or its work is corrupt or predates a restore, commit a failure and raise
+        `OwnershipLostError`.
         """
         if not self.state.format_version:
             raise StoreUnavailableError("the journal's format version has not been read yet")
         key = keys.WORK + _encode_id(orphan.request_id)
-        entry = (await self._store.transact(Transaction(reads=[key]))).find_entry(key)
+        result = await self._store.transact(Transaction(reads=[key, keys.GENERATION]))
+        entry = result.find_entry(key)
         work = decode_entry(entry, Work) if entry else None
+        is_restored = entry and predates_restore(entry, result)
         current = replace(orphan, record=replace(orphan.record, owner=session_id))
         if orphan.record is not _CORRUPT_RECORD:
             current = await self.update_record(orphan, current.record, is_forced=is_forced)
-            if work:
+            if work and not is_restored:
                 return current, work
         request_id = orphan.request_id.encode(errors="replace").decode()
         info = work.info if work else build_unknown_info(request_id, "")
-        usage = UsageRecord(request_id, info.tenant, info.model, None, wall_time, "internal_error")
-        outcome = build_corrupt_outcome(info, wall_time)
+        outcome, status = build_corrupt_outcome(info, wall_time), "internal_error"
+        if is_restored:
+            failure = replace(_LOST_IN_RESTORE, request_id=request_id)
+            outcome, status = replace(outcome, failure=failure), failure.code
+        usage = UsageRecord(request_id, info.tenant, info.model, None, wall_time, status)
         await self.finalize_request(current, outcome, usage, is_delivered=False)
         raise OwnershipLostError
 
@@ -289,7 +301,7 @@ class RequestJournal(OutcomeStore):
 
 
 def _update_record(
-    current: VersionedRecord, record: Record, *, is_forced: bool
+    current: VersionedRecord, record: Record, cluster_id: int, *, is_forced: bool
 ) -> Operation[VersionedRecord]:
     key, value = keys.RECORD + _encode_id(current.request_id), encode_value(record)
     conditions = [_require_session(record), (key, current.revision)]
@@ -298,6 +310,8 @@ def _update_record(
     result = yield Transaction(
         conditions, [(key, value)], conflict_reads=[key], is_quota_exempt=True
     )
+    if cluster_id not in (0, result.cluster_id):
+        raise OwnershipLostError  # The lost commits may have used the attempt's number.
     return replace(current, record=record, revision=_get_own_revision(result, value))
 
 

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from hearthline.journal import keys
 from hearthline.journal.clock import decode_reading
 from hearthline.journal.corruption import decode_entry
+from hearthline.journal.generation import register_generation
 from hearthline.journal.records import Stored, encode_value
 from hearthline.journal.state import JournalState
 from hearthline.journal.store import (
@@ -132,8 +133,10 @@ class Membership:
                 await self._store.transact(Transaction(deletes=[_get_key(session_id)]))
 
     async def _send_heartbeat(self) -> None:
+        known_id, state = self.session_id, self.journal_state
+        if not known_id:
+            state.cluster_id = await register_generation(self._store, _SESSIONS, state.cluster_id)
         started_at = self._runtime.get_time()
-        known_id = self.session_id
         session_id = known_id or self._next_session_id
         key = _get_key(session_id)
         should_read = (
@@ -152,6 +155,10 @@ class Membership:
             )
         )
         if self.session_id != known_id:
+            return
+        if result.cluster_id != state.cluster_id:
+            _logger.warning("journal was restored or replaced", extra={"session": session_id})
+            self._end_session()
             return
         if not result.is_applied:
             _logger.warning("session was ended by another router", extra={"session": session_id})

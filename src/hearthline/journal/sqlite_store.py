@@ -5,8 +5,11 @@ the file's write lock, and the others cannot write until it resumes or dies.
 """
 
 import asyncio
-import fcntl
+import contextlib
+import logging
+import math
 import sqlite3
+import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,6 +18,8 @@ from typing import Self, TypeVar
 from hearthline.config import ConfigError
 from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S
 from hearthline.journal.commit_scheduler import CommitScheduler
+from hearthline.journal.sqlite_file import SqliteFile
+from hearthline.journal.sqlite_repair import is_damage, rebuild_entries
 from hearthline.journal.store import (
     ABSENT,
     PRESENT,
@@ -29,29 +34,21 @@ from hearthline.journal.store import (
 
 _T = TypeVar("_T")
 _STALL_TIMEOUT_S = 0.1
-_SETUP_TIMEOUT_S = 10.0
-_SETUP_SCRIPT = f"""
-PRAGMA journal_mode = WAL;
-PRAGMA synchronous = FULL;
-PRAGMA fullfsync = ON;
-PRAGMA journal_size_limit = {16 << 20};
-CREATE TABLE IF NOT EXISTS entries (
-    key BLOB PRIMARY KEY, revision INTEGER NOT NULL, value BLOB NOT NULL
-);
-CREATE TABLE IF NOT EXISTS counter AS SELECT 1 AS revision;
-CREATE TABLE IF NOT EXISTS identity AS SELECT random() & {(1 << 63) - 1} AS cluster_id;
-PRAGMA busy_timeout = {TRANSACTION_TIMEOUT_S * 1000:.0f};
-"""
+_MIN_REBUILD_INTERVAL_S = 30.0
+_DELETE_PAGE_COUNT = 16
+
+_logger = logging.getLogger(__name__)
 
 
 class SqliteStore:
-    def __init__(self, connection: sqlite3.Connection, quota_bytes: int) -> None:
-        self._connection = connection
+    def __init__(self, file: SqliteFile, quota_bytes: int) -> None:
+        self._file = file
+        self._rebuilt_at = -math.inf
         self._quota_bytes = quota_bytes
         self._cluster_id = 0
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         self._scheduler = CommitScheduler(
-            lambda batch: self._run_in_thread(lambda: self._commit_batch(batch)),
+            lambda batch: self._run_in_thread(lambda: self._commit_or_split(batch)),
             lambda: _STALL_TIMEOUT_S,
         )
 
@@ -59,7 +56,7 @@ class SqliteStore:
     async def open(cls, path: Path, quota_bytes: int) -> Self:
         """Open `path`, or create it readable by its owner only."""
         try:
-            return cls(await asyncio.to_thread(_connect, path), quota_bytes)
+            return cls(await asyncio.to_thread(SqliteFile, path, may_create=True), quota_bytes)
         except (OSError, sqlite3.Error) as error:
             raise ConfigError(f"journal.sqlite_path {path}: {error}") from error
 
@@ -67,7 +64,7 @@ class SqliteStore:
         return self._scheduler.submit(transaction)
 
     async def get_status(self) -> StoreStatus:
-        return StoreStatus(await self._run_in_thread(self._read_used_bytes), self._quota_bytes)
+        return await self._run_in_thread(self._read_status)
 
     async def reclaim_space(self) -> None:
         """Do nothing: SQLite keeps no history, and reuses the pages of deleted rows at once."""
@@ -75,27 +72,73 @@ class SqliteStore:
     async def close(self) -> None:
         await self._scheduler.close()
         await asyncio.to_thread(self._executor.shutdown)
-        await asyncio.to_thread(self._connection.close)
+        await asyncio.to_thread(self._file.connection.close)
 
     async def _run_in_thread(self, function: Callable[[], _T]) -> _T:
+        loop = asyncio.get_running_loop()
         try:
             async with asyncio.timeout(TRANSACTION_TIMEOUT_S):
-                return await asyncio.get_running_loop().run_in_executor(self._executor, function)
+                return await loop.run_in_executor(self._executor, self._run_on_journal, function)
         except TimeoutError:
             raise StoreUnavailableError(f"SQLite took over {TRANSACTION_TIMEOUT_S} s") from None
-        except sqlite3.OperationalError as error:
-            is_full = error.sqlite_errorcode == sqlite3.SQLITE_FULL
-            error_type = StoreFullError if is_full else StoreUnavailableError
-            raise error_type(f"SQLite: {error}") from error
+        except (OSError, sqlite3.Error) as error:
+            raise _convert_error(error) from error
+
+    def _run_on_journal(self, function: Callable[[], _T]) -> _T:
+        """Return only a result from the files that are still the journal afterwards."""
+        if self._file.is_replaced():
+            replaced, self._file = self._file, SqliteFile(self._file.path, may_create=False)
+            replaced.connection.close()
+        self._file.check_inodes()
+        result = function()
+        self._file.check_inodes()
+        return result
+
+    def _commit_or_split(self, batch: list[Transaction]) -> list[Result | Exception]:
+        """A full disk or a damaged page fails only the transactions that need the space or page."""
+        try:
+            return self._commit_batch(batch)
+        except sqlite3.DatabaseError as error:
+            if is_damage(error):
+                self._rebuild_database()
+            elif _is_disk_full(error):
+                with contextlib.suppress(sqlite3.Error):
+                    self._file.connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchone()
+            else:
+                raise
+        results: list[Result | Exception] = []
+        for transaction in batch:
+            try:
+                results += self._commit_batch([transaction])
+            except sqlite3.DatabaseError as error:
+                results.append(_convert_error(error))
+        return results
+
+    def _rebuild_database(self) -> None:
+        if time.monotonic() - self._rebuilt_at < _MIN_REBUILD_INTERVAL_S:
+            return
+        fields = {"path": str(self._file.path)}
+        try:
+            rebuild_entries(self._file)
+            _logger.warning("rebuilt the journal, which had a damaged page", extra=fields)
+        except sqlite3.Error as error:
+            _logger.error(
+                "cannot rebuild the damaged journal", extra=fields | {"error": str(error)}
+            )
+        self._rebuilt_at = time.monotonic()
 
     def _commit_batch(self, batch: list[Transaction]) -> list[Result | Exception]:
-        has_writes = any(transaction.puts or transaction.deletes for transaction in batch)
-        with self._connection as connection:
+        has_puts = any(transaction.puts for transaction in batch)
+        has_writes = has_puts or any(transaction.deletes for transaction in batch)
+        with self._file.connection as connection:
             connection.execute("BEGIN IMMEDIATE" if has_writes else "BEGIN")
             query = "SELECT revision, cluster_id FROM counter, identity"
             revision, self._cluster_id = connection.execute(query).fetchone()
             if has_writes:
                 revision += 1
+                # Deleting a row can split a page of the index.
+                max_pages = self._file.compute_max_pages() + (0 if has_puts else _DELETE_PAGE_COUNT)
+                connection.execute(f"PRAGMA max_page_count = {max_pages}")
                 connection.execute("UPDATE counter SET revision = ?", (revision,))
             is_full = has_writes and self._read_used_bytes() >= self._quota_bytes
             return [
@@ -109,17 +152,16 @@ class SqliteStore:
         if not all(self._check_condition(*condition) for condition in transaction.conditions):
             entries = self._read_entries(transaction.conflict_reads)
             return Result(False, revision, entries, self._cluster_id)
+        connection = self._file.connection
+        for key in transaction.deletes:  # First, so that the puts can reuse their pages.
+            connection.execute("DELETE FROM entries WHERE key = ?", (key,))
         for key, value in transaction.puts:
-            self._connection.execute(
-                "REPLACE INTO entries VALUES (?, ?, ?)", (key, revision, value)
-            )
-        for key in transaction.deletes:
-            self._connection.execute("DELETE FROM entries WHERE key = ?", (key,))
+            connection.execute("REPLACE INTO entries VALUES (?, ?, ?)", (key, revision, value))
         return Result(True, revision, self._read_entries(transaction.reads), self._cluster_id)
 
     def _check_condition(self, key: bytes, expected_revision: int) -> bool:
         query = "SELECT revision FROM entries WHERE key = ?"
-        row = self._connection.execute(query, (key,)).fetchone()
+        row = self._file.connection.execute(query, (key,)).fetchone()
         return expected_revision in ((row[0], PRESENT) if row else (ABSENT,))
 
     def _read_entries(self, reads: Sequence[bytes | KeyRange]) -> list[Entry]:
@@ -131,25 +173,23 @@ class SqliteStore:
         for read in reads:
             key_range = read if isinstance(read, KeyRange) else KeyRange(read, read + b"\0", 1)
             parameters = (key_range.start, key_range.end, key_range.limit)
-            entries += (Entry(*row) for row in self._connection.execute(query, parameters))
+            entries += (Entry(*row) for row in self._file.connection.execute(query, parameters))
         return entries
 
     def _read_used_bytes(self) -> int:
-        page_count, free_count, page_size = (
-            int(self._connection.execute(f"PRAGMA {name}").fetchone()[0])
-            for name in ("page_count", "freelist_count", "page_size")
-        )
-        return (page_count - free_count) * page_size
+        file = self._file
+        return (
+            file.read_pragma("page_count") - file.read_pragma("freelist_count")
+        ) * file.page_bytes
+
+    def _read_status(self) -> StoreStatus:
+        max_bytes = self._file.compute_max_pages() * self._file.page_bytes
+        return StoreStatus(self._read_used_bytes(), min(self._quota_bytes, max_bytes))
 
 
-def _connect(path: Path) -> sqlite3.Connection:
-    # Switching to WAL mode ignores the busy timeout, so processes take turns to set up.
-    with path.with_name(f"{path.name}-setup").open("w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        if not path.exists():
-            path.touch(mode=0o600)
-        connection = sqlite3.connect(
-            path, timeout=_SETUP_TIMEOUT_S, isolation_level=None, check_same_thread=False
-        )
-        connection.executescript(_SETUP_SCRIPT)
-        return connection
+def _is_disk_full(error: Exception) -> bool:
+    return getattr(error, "sqlite_errorcode", 0) == sqlite3.SQLITE_FULL
+
+
+def _convert_error(error: Exception) -> StoreUnavailableError:
+    return (StoreFullError if _is_disk_full(error) else StoreUnavailableError)(f"SQLite: {error}")

@@ -8,6 +8,8 @@ from dataclasses import dataclass
 class JournalState:
     time_s: float = 0.0
     """Journal time as of the last heartbeat, so it is valid during a session. See `clock.py`."""
+    cluster_id: int = 0
+    """Of the store in which the latest session was started, or 0 before the first."""
     format_version: int | None = None
     """None until the registry has been read. While it is 1, routers of release 0.6.0 may run."""
     registry_read_at: float = -math.inf

@@ -1,17 +1,29 @@
 """Backups of a running journal, and the restore of an SQLite journal."""
 
 import contextlib
+import hashlib
 import secrets
 import sqlite3
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 from hearthline.config import ConfigError
+from hearthline.journal import keys
+from hearthline.journal.generation import Generation
+from hearthline.journal.records import CorruptValueError, decode_value, encode_value
+from hearthline.journal.sqlite_file import replace_journal
+from hearthline.journal.store import select_prefix
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.group import Group
 from hearthline.journal.supervisor.programs import find_tool, format_client_flags, run_program
 from hearthline.protocol.files import sync_directory
+
+_BACKUP_APPLICATION_ID = int.from_bytes(b"HLBK")
+"""In the database header. It tells a backup that has lost its digest from one that had none."""
+_DIGEST_BYTES = 32
+_READ_BYTES = 1 << 20
 
 
 async def back_up_etcd(config: SupervisorConfig, output_path: Path) -> None:
@@ -31,37 +43,73 @@ async def back_up_etcd(config: SupervisorConfig, output_path: Path) -> None:
 
 
 def back_up_sqlite(sqlite_path: Path, output_path: Path) -> None:
+    """Write a copy of the database, followed by its SHA-256 digest, which SQLite ignores."""
     if output_path.exists() and sqlite_path.exists() and output_path.samefile(sqlite_path):
         raise ConfigError(f"{output_path} is the journal itself")
     with _create_atomically(output_path) as path:
-        _copy_sqlite_journal(sqlite_path, path)
+        _copy_sqlite_journal(sqlite_path, path, _BACKUP_APPLICATION_ID)
+        with path.open("r+b") as file:
+            file.write(_compute_digest(file, path.stat().st_size))
 
 
 def restore_sqlite(backup_path: Path, sqlite_path: Path, may_replace: bool) -> None:
-    """Replace the journal in one transaction, which routers that have it open then see."""
+    """Replace the journal's file, also a damaged one. Running routers then open the new one."""
     if sqlite_path.exists() and not may_replace:
         raise ConfigError(
             f"{sqlite_path} exists; pass --accept-data-loss to discard every write since the backup"
         )
+    _verify_backup(backup_path)
     with tempfile.TemporaryDirectory(dir=sqlite_path.parent, prefix=".restore-") as directory:
         path = Path(directory) / "journal"
-        _copy_sqlite_journal(backup_path, path)
+        _copy_sqlite_journal(backup_path, path, application_id=0)
         with _open_database(path) as copy:
             copy.execute("DROP TABLE IF EXISTS identity")
             copy.execute(f"CREATE TABLE identity AS SELECT {secrets.randbits(63)} AS cluster_id")
-            if not sqlite_path.exists():
-                sqlite_path.touch(mode=0o600)
-            with _open_database(sqlite_path) as journal:
-                copy.backup(journal)
+            # No cluster has the ID 0, so the first router registers a restore.
+            row = keys.GENERATION, encode_value(Generation(cluster_id=0))
+            copy.execute("REPLACE INTO entries SELECT ?, revision, ? FROM counter", row)
+            sessions = select_prefix(keys.SESSION, 1)
+            query = "DELETE FROM entries WHERE key >= ? AND key < ?"
+            copy.execute(query, (sessions.start, sessions.end))
+        replace_journal(path, sqlite_path)
 
 
-def _copy_sqlite_journal(source_path: Path, output_path: Path) -> None:
+def _verify_backup(path: Path) -> None:
+    """A backup of release 0.7.0 has no digest, so its size and each of its values are checked."""
+    size_bytes = path.stat().st_size
+    with _open_database(path, "rw") as backup:
+        application_id, page_bytes = (
+            backup.execute(f"PRAGMA {name}").fetchone()[0]
+            for name in ("application_id", "page_size")
+        )
+        if application_id == _BACKUP_APPLICATION_ID or size_bytes % page_bytes:
+            with path.open("rb") as file:
+                if _compute_digest(file, size_bytes - _DIGEST_BYTES) != file.read():
+                    raise sqlite3.DatabaseError("it is truncated, or differs from its checksum")
+            return
+        for key, value in backup.execute("SELECT key, value FROM entries"):
+            try:
+                if not key.startswith(keys.CORRUPT):
+                    decode_value(value, object)
+            except (CorruptValueError, TypeError, AttributeError) as error:
+                raise sqlite3.DatabaseError(f"key {key!r} of table entries: {error}") from error
+
+
+def _compute_digest(file: BinaryIO, size_bytes: int) -> bytes:
+    digest = hashlib.sha256()
+    for offset in range(0, size_bytes, _READ_BYTES):
+        digest.update(file.read(min(_READ_BYTES, size_bytes - offset)))
+    return digest.digest()
+
+
+def _copy_sqlite_journal(source_path: Path, output_path: Path, application_id: int) -> None:
     with _open_database(source_path, "rw") as source:
         source.execute("SELECT counter.revision, key, value FROM counter, entries LIMIT 0")
         with contextlib.closing(sqlite3.connect(output_path)) as copy:
             source.backup(copy)
             copy.execute("PRAGMA journal_mode = DELETE")
-            if (result := copy.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
+            copy.execute(f"PRAGMA application_id = {application_id}")
+            if (result := copy.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
                 raise sqlite3.DatabaseError(result)
 
 
@@ -71,7 +119,7 @@ def _open_database(path: Path, mode: str = "rwc") -> Iterator[sqlite3.Connection
     try:
         with contextlib.closing(sqlite3.connect(uri, isolation_level=None, uri=True)) as connection:
             yield connection
-    except sqlite3.Error as error:
+    except (sqlite3.Error, UnicodeDecodeError) as error:
         raise ConfigError(f"{path} is not a usable SQLite journal: {error}") from error
 
 

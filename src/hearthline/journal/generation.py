@@ -1,0 +1,58 @@
+"""Separates what a restore or a forced recovery brought back from what was written afterwards.
+
+Both change the store's cluster ID, and can lose commits. A request that the journal then holds as
+unfinished may have finished or moved in the lost commits, so it must not generate again.
+
+A router registers the cluster ID before it starts a session. Registering a restore ends every
+session, so a `Work` that is older than the `GENERATION` key has no owner and never gets one.
+"""
+
+from hearthline.journal import keys
+from hearthline.journal.batches import decode_position
+from hearthline.journal.corruption import decode_entry
+from hearthline.journal.records import Stored, encode_value
+from hearthline.journal.store import Entry, KeyRange, Result, Store, Transaction
+
+
+class Generation(Stored, frozen=True):
+    cluster_id: int
+    is_restored: bool = False
+    """Whether the entries with a lower revision come from another cluster."""
+
+
+def decode_generation(result: Result) -> Generation | None:
+    entry = result.find_entry(keys.GENERATION)
+    return decode_entry(entry, Generation) if entry else None
+
+
+async def register_generation(store: Store, sessions: KeyRange, known_cluster_id: int) -> int:
+    """Return the registered cluster ID. `known_cluster_id` is the previous result, or 0."""
+    while True:
+        result = await store.transact(
+            Transaction(reads=[keys.GENERATION, keys.NEXT_BATCH, sessions], is_urgent=True)
+        )
+        generation = decode_generation(result)
+        if generation and generation.cluster_id == result.cluster_id:
+            return result.cluster_id
+        # Release 0.7.0 stored a cluster ID only with each usage batch.
+        position = decode_position(result.find_entry(keys.NEXT_BATCH))
+        earlier_ids = {known_cluster_id, position.cluster_id if position else 0}
+        is_restored = generation is not None or not earlier_ids <= {0, result.cluster_id}
+        session_keys = [e.key for e in result.entries if e.key.startswith(keys.SESSION)]
+        write = Transaction(
+            [(keys.GENERATION, result.get_revision(keys.GENERATION))],
+            [(keys.GENERATION, encode_value(Generation(result.cluster_id, is_restored)))],
+            session_keys if is_restored else (),
+            is_quota_exempt=True,
+            is_urgent=True,
+        )
+        await store.transact(write)
+
+
+def predates_restore(entry: Entry, result: Result) -> bool:
+    """`result` has read both `entry` and the `GENERATION` key."""
+    if not (generation := decode_generation(result)):
+        return False
+    if generation.cluster_id != result.cluster_id:
+        return True
+    return generation.is_restored and entry.revision <= result.get_revision(keys.GENERATION)

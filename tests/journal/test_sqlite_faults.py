@@ -1,0 +1,152 @@
+"""An SQLite journal whose files are lost or damaged, or whose disk is full."""
+
+import contextlib
+import os
+import random
+import shutil
+import sqlite3
+import subprocess
+import sys
+
+import pytest
+
+from hearthline.config import ConfigError
+from hearthline.journal.records import encode_value
+from hearthline.journal.sqlite_store import SqliteStore
+from hearthline.journal.store import StoreUnavailableError, Transaction, select_prefix
+from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
+
+PAGE_BYTES = 4096
+QUOTA_BYTES = 1 << 30
+ENTRIES = {b"key/%04d" % i: encode_value(b"%04d" % i * 200 + os.urandom(300)) for i in range(600)}
+FULL_DISK_SCRIPT = """
+import asyncio, contextlib, itertools, os, pathlib, sys
+from hearthline.journal.sqlite_store import SqliteStore
+from hearthline.journal.store import StoreFullError, Transaction
+
+async def fill_and_free():
+    store = await SqliteStore.open(pathlib.Path(sys.argv[1]) / "journal.db", 1 << 30)
+    for _ in range(2):
+        with contextlib.suppress(StoreFullError):
+            for count in itertools.count():
+                puts = [(b"%d" % count, os.urandom(20_000))]
+                await store.transact(Transaction(puts=puts, is_quota_exempt=True))
+        status = await store.get_status()
+        assert count > 100 and status.used_bytes > 0.9 * status.quota_bytes, (count, status)
+        for start in range(0, count, 50):
+            await store.transact(Transaction(deletes=[b"%d" % i for i in range(start, start + 50)]))
+    await store.close()
+
+asyncio.run(fill_and_free())
+"""
+
+
+@contextlib.asynccontextmanager
+async def open_journal(path):
+    store = await SqliteStore.open(path, QUOTA_BYTES)
+    try:
+        yield store
+    finally:
+        await store.close()
+
+
+async def retry_transaction(store, transaction):
+    """A rebuild can outlast the timeout of the call that started it."""
+    for _ in range(10):
+        with contextlib.suppress(StoreUnavailableError):
+            return await store.transact(transaction)
+    return await store.transact(transaction)
+
+
+async def read_values(store):
+    result = await retry_transaction(store, Transaction(reads=[select_prefix(b"key/", 1000)]))
+    return {entry.key: entry.value for entry in result.entries}
+
+
+@pytest.fixture
+async def path(tmp_path):
+    """A closed journal with `ENTRIES`, and its backup beside it."""
+    async with open_journal(tmp_path / "journal.db") as store:
+        await store.transact(Transaction(puts=list(ENTRIES.items())))
+    back_up_sqlite(tmp_path / "journal.db", tmp_path / "backup")
+    return tmp_path / "journal.db"
+
+
+@pytest.mark.parametrize("suffixes", [("", "-wal", "-shm"), ("",), ("-wal",), ("-wal", "-shm")])
+async def test_no_write_is_acknowledged_into_a_removed_file(path, suffixes):
+    write = Transaction(puts=[(b"key/new", b"value")])
+    async with open_journal(path) as store, open_journal(path) as idle_store:
+        await store.transact(Transaction(puts=[(b"key/lost", b"value")]))
+        for suffix in suffixes:
+            path.with_name(path.name + suffix).unlink()
+        with pytest.raises(StoreUnavailableError, match="removed"):
+            await store.transact(write)
+        restore_sqlite(path.with_name("backup"), path, may_replace=True)
+        await store.transact(write)
+        assert await read_values(idle_store) == ENTRIES | {b"key/new": b"value"}
+    async with open_journal(path) as store:
+        assert await read_values(store) == ENTRIES | {b"key/new": b"value"}
+
+
+async def test_restore_replaces_a_journal_with_a_damaged_header(path):
+    path.write_bytes(bytes(PAGE_BYTES) + path.read_bytes()[PAGE_BYTES:])
+    restore_sqlite(path.with_name("backup"), path, may_replace=True)
+    async with open_journal(path) as store:
+        assert await read_values(store) == ENTRIES
+
+
+async def test_restore_refuses_any_flipped_bit_or_truncation(path):
+    content, rng = path.with_name("backup").read_bytes(), random.Random(0)
+    copies = [content[:-count] for count in (1, 32, 1000, PAGE_BYTES, PAGE_BYTES + 32)]
+    for index in (*range(16, 100, 4), -1, *rng.sample(range(len(content)), 30)):
+        copies.append(bytearray(content))
+        copies[-1][index] ^= 1 << rng.randrange(8)
+    before = path.read_bytes()
+    for damaged in copies:
+        path.with_name("copy").write_bytes(damaged)
+        with pytest.raises(ConfigError, match="not a usable SQLite journal"):
+            restore_sqlite(path.with_name("copy"), path, may_replace=True)
+    assert path.read_bytes() == before
+
+
+async def test_backup_without_a_digest_is_checked_by_its_values(path):
+    content, copy_path = path.read_bytes(), path.with_name("copy")
+    value = ENTRIES[b"key/0300"]
+    for damaged in (content[:-1000], content.replace(value, value[:-9] + bytes(9))):
+        copy_path.write_bytes(damaged)
+        with pytest.raises(ConfigError, match="not a usable SQLite journal"):
+            restore_sqlite(copy_path, path, may_replace=True)
+    copy_path.write_bytes(content)
+    restore_sqlite(copy_path, path, may_replace=True)
+    async with open_journal(path) as store:
+        assert await read_values(store) == ENTRIES
+
+
+@pytest.mark.parametrize("is_index", [False, True])
+async def test_damaged_page_loses_only_its_own_values(path, is_index):
+    content = bytearray(path.read_bytes())
+    page_type = 0x0A if is_index else 0x0D  # The first byte of a leaf page.
+    start = next(
+        offset
+        for offset in range(PAGE_BYTES, len(content), PAGE_BYTES)
+        if content[offset] == page_type and b"key/0300" in content[offset : offset + PAGE_BYTES]
+    )
+    page = content[start : start + PAGE_BYTES]
+    lost_values = {} if is_index else {key: b"" for key in ENTRIES if ENTRIES[key] in page}
+    content[start : start + PAGE_BYTES] = bytes(PAGE_BYTES)
+    path.write_bytes(content)
+    async with open_journal(path) as store, open_journal(path) as other_store:
+        assert await read_values(store) == ENTRIES | lost_values
+        await retry_transaction(other_store, Transaction(deletes=list(ENTRIES)))
+        assert await read_values(store) == {}
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+
+
+def test_journal_that_fills_its_disk_can_still_delete(tmp_path):
+    command = [shutil.which("unshare") or "false", "--map-root-user", "--mount", "sh", "-c"]
+    mount = 'mount -t tmpfs -o size=6m tmpfs "$0"'
+    if subprocess.run([*command, mount, tmp_path], check=False).returncode:
+        pytest.skip("a small disk needs a mount namespace")
+    script = f'{mount} && exec "$1" -c "$2" "$0"'
+    subprocess.run([*command, script, tmp_path, sys.executable, FULL_DISK_SCRIPT], check=True)

@@ -1,0 +1,68 @@
+"""After a restore, an ID has its old outcome or an explicit error."""
+
+import asyncio
+
+import pytest
+
+from hearthline.journal import keys
+from tests.support.journal_simulation import fetch_result, restore_database, run_script
+from tests.support.simulator import METRO, create_cluster, submit_request
+
+
+@pytest.mark.parametrize("has_generation_key", [True, False], ids=["current", "0.7.0"])
+@pytest.mark.parametrize("should_restart", [False, True])
+def test_request_that_is_unfinished_in_the_backup_never_runs_again(
+    should_restart, has_generation_key
+):
+    cluster = create_cluster()
+    database, router_id = cluster.journals[METRO].database, next(iter(cluster.routers))
+
+    async def check_outcomes():
+        finished = await submit_request(cluster, router_id)
+        await asyncio.sleep(3)
+        options = {"is_background": True, "idempotency_key": "key"}
+        running = await submit_request(cluster, router_id, **options)
+        backup = dict(database.entries)
+        assert keys.RECORD + running.request_id.encode() in backup
+        if not has_generation_key:
+            backup.pop(b"generation", None)
+        assert await fetch_result(cluster, router_id, running.request_id) == "completed"
+        await asyncio.sleep(3)
+        restore_database(database, backup)
+        for router in cluster.routers.values() if should_restart else ():
+            router.kill()
+            router.start()
+        await asyncio.sleep(20)
+        assert await fetch_result(cluster, router_id, running.request_id) == "request_expired"
+        assert await fetch_result(cluster, router_id, finished.request_id) == "completed"
+        assert (await submit_request(cluster, router_id, **options)).request_id in (
+            running.request_id,
+            None,
+        )
+        # A request of the new generation is still adopted.
+        later = await submit_request(cluster, router_id, is_background=True)
+        cluster.routers[router_id].kill()
+        assert (
+            await fetch_result(cluster, list(cluster.routers)[1], later.request_id) == "completed"
+        )
+
+    run_script(cluster, check_outcomes)
+
+
+def test_owner_that_the_backup_revives_does_not_continue():
+    """Another router has finished the request meanwhile."""
+    cluster = create_cluster()
+    database, (owner_id, other_id, _) = cluster.journals[METRO].database, cluster.routers
+
+    async def check_outcome():
+        request_id = (await submit_request(cluster, owner_id, is_background=True)).request_id
+        backup = dict(database.entries)
+        cluster.routers[owner_id].pause()
+        assert await fetch_result(cluster, other_id, request_id) == "completed"
+        restore_database(database, backup)
+        await asyncio.sleep(1)
+        cluster.routers[owner_id].resume()
+        await asyncio.sleep(20)
+        assert await fetch_result(cluster, owner_id, request_id) == "request_expired"
+
+    run_script(cluster, check_outcome)
