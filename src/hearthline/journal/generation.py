@@ -3,7 +3,7 @@
 Both change the store's cluster ID, and can lose commits. A request that the journal then holds as
 unfinished may have finished or moved in the lost commits, so it must not generate again.
 
-A router registers the cluster ID before it starts a session. Registering a restore ends every
+A router uses a session only under a registered cluster ID. Registering a restore ends every
 session, so a `Work` that is older than the `GENERATION` key has no owner and never gets one.
 """
 
@@ -20,33 +20,39 @@ class Generation(Stored, frozen=True):
     """Whether the entries with a lower revision come from another cluster."""
 
 
+def encode_generation(cluster_id: int, *, is_restored: bool = False) -> tuple[bytes, bytes]:
+    return keys.GENERATION, encode_value(Generation(cluster_id, is_restored))
+
+
 def decode_generation(result: Result) -> Generation | None:
     entry = result.find_entry(keys.GENERATION)
     return decode_entry(entry, Generation) if entry else None
 
 
-async def register_generation(store: Store, sessions: KeyRange, known_cluster_id: int) -> int:
-    """Return the registered cluster ID. `known_cluster_id` is the previous result, or 0."""
-    while True:
-        result = await store.transact(
-            Transaction(reads=[keys.GENERATION, keys.NEXT_BATCH, sessions], is_urgent=True)
-        )
-        generation = decode_generation(result)
-        if generation and generation.cluster_id == result.cluster_id:
-            return result.cluster_id
-        # Release 0.7.0 stored a cluster ID only with each usage batch.
-        position = decode_position(result.find_entry(keys.NEXT_BATCH))
-        earlier_ids = {known_cluster_id, position.cluster_id if position else 0}
-        is_restored = generation is not None or not earlier_ids <= {0, result.cluster_id}
-        session_keys = [e.key for e in result.entries if e.key.startswith(keys.SESSION)]
-        write = Transaction(
-            [(keys.GENERATION, result.get_revision(keys.GENERATION))],
-            [(keys.GENERATION, encode_value(Generation(result.cluster_id, is_restored)))],
-            session_keys if is_restored else (),
-            is_quota_exempt=True,
-            is_urgent=True,
-        )
-        await store.transact(write)
+def is_registered(result: Result) -> bool:
+    """`result` has read the `GENERATION` key."""
+    generation = decode_generation(result)
+    return generation is not None and generation.cluster_id == result.cluster_id
+
+
+async def register_generation(store: Store, sessions: KeyRange, known_cluster_id: int) -> None:
+    """`known_cluster_id` is that of the caller's latest session, or 0."""
+    read = Transaction(reads=[keys.GENERATION, keys.NEXT_BATCH, sessions], is_urgent=True)
+    if is_registered(result := await store.transact(read)):
+        return
+    # Release 0.7.0 stored a cluster ID only with each usage batch.
+    position = decode_position(result.find_entry(keys.NEXT_BATCH))
+    earlier_ids = {known_cluster_id, position.cluster_id if position else 0}
+    is_restored = bool(decode_generation(result)) or not earlier_ids <= {0, result.cluster_id}
+    session_keys = [entry.key for entry in result.entries if entry.key.startswith(keys.SESSION)]
+    write = Transaction(
+        [(keys.GENERATION, result.get_revision(keys.GENERATION))],
+        [encode_generation(result.cluster_id, is_restored=is_restored)],
+        session_keys if is_restored else (),
+        is_quota_exempt=True,
+        is_urgent=True,
+    )
+    await store.transact(write)
 
 
 def predates_restore(entry: Entry, result: Result) -> bool:

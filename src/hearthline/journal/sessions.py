@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from hearthline.journal import keys
 from hearthline.journal.clock import decode_reading
 from hearthline.journal.corruption import decode_entry
-from hearthline.journal.generation import register_generation
+from hearthline.journal.generation import is_registered, register_generation
 from hearthline.journal.records import Stored, encode_value
 from hearthline.journal.state import JournalState
 from hearthline.journal.store import (
@@ -44,7 +44,7 @@ _NON_WATCHER_READ_INTERVAL_S = 3.0
 _NON_WATCHER_HEARTBEAT_INTERVAL_S = 0.5
 _FULL_RATE_MEMBER_COUNT = 20
 _SESSIONS = select_prefix(keys.SESSION, MAX_SESSION_COUNT)
-_HEARTBEAT_KEYS = (keys.CLOCK, keys.REGISTRY_HEAD)
+_HEARTBEAT_KEYS = (keys.CLOCK, keys.REGISTRY_HEAD, keys.GENERATION)
 
 _logger = logging.getLogger(__name__)
 
@@ -133,10 +133,8 @@ class Membership:
                 await self._store.transact(Transaction(deletes=[_get_key(session_id)]))
 
     async def _send_heartbeat(self) -> None:
-        known_id, state = self.session_id, self.journal_state
-        if not known_id:
-            state.cluster_id = await register_generation(self._store, _SESSIONS, state.cluster_id)
         started_at = self._runtime.get_time()
+        known_id, state = self.session_id, self.journal_state
         session_id = known_id or self._next_session_id
         key = _get_key(session_id)
         should_read = (
@@ -156,7 +154,7 @@ class Membership:
         )
         if self.session_id != known_id:
             return
-        if result.cluster_id != state.cluster_id:
+        if known_id and result.cluster_id != state.cluster_id:
             _logger.warning("journal was restored or replaced", extra={"session": session_id})
             self._end_session()
             return
@@ -164,6 +162,11 @@ class Membership:
             _logger.warning("session was ended by another router", extra={"session": session_id})
             self._end_session()
             return
+        if not is_registered(result):
+            await register_generation(self._store, _SESSIONS, state.cluster_id)
+            await self._send_heartbeat()
+            return
+        state.cluster_id = result.cluster_id
         if self._runtime.get_time() - self._renewed_at > _MAX_HEARTBEAT_GAP_S:
             self._unchanged_since.clear()
         self.session_id, self._renewed_at = session_id, started_at

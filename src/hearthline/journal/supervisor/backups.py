@@ -11,8 +11,8 @@ from typing import BinaryIO
 
 from hearthline.config import ConfigError
 from hearthline.journal import keys
-from hearthline.journal.generation import Generation
-from hearthline.journal.records import CorruptValueError, decode_value, encode_value
+from hearthline.journal.generation import encode_generation
+from hearthline.journal.records import CorruptValueError, decode_value
 from hearthline.journal.sqlite_file import replace_journal
 from hearthline.journal.store import select_prefix
 from hearthline.journal.supervisor.config import SupervisorConfig
@@ -66,7 +66,7 @@ def restore_sqlite(backup_path: Path, sqlite_path: Path, may_replace: bool) -> N
             copy.execute("DROP TABLE IF EXISTS identity")
             copy.execute(f"CREATE TABLE identity AS SELECT {secrets.randbits(63)} AS cluster_id")
             # No cluster has the ID 0, so the first router registers a restore.
-            row = keys.GENERATION, encode_value(Generation(cluster_id=0))
+            row = encode_generation(cluster_id=0)
             copy.execute("REPLACE INTO entries SELECT ?, revision, ? FROM counter", row)
             sessions = select_prefix(keys.SESSION, 1)
             query = "DELETE FROM entries WHERE key >= ? AND key < ?"

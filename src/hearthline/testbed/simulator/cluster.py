@@ -6,6 +6,8 @@ import math
 from collections.abc import Iterable
 
 from hearthline.config import ConfigError
+from hearthline.journal.generation import encode_generation
+from hearthline.journal.store import Transaction
 from hearthline.node.config import NodeConfig
 from hearthline.testbed.history import FaultRecord, History, RequestRecord, TargetRole
 from hearthline.testbed.load.client import RetryingClient
@@ -164,6 +166,8 @@ class SimulatedCluster:
     def _add_journal(self, metro: MetroPlan) -> None:
         hosts = [Host(replica_id, metro.name) for replica_id in metro.replica_ids]
         journal = SimulatedJournal(self.scheduler, hosts, self.plan.scenario.journal.quota_bytes)
+        generation = encode_generation(journal.database.cluster_id)  # The journal is not new.
+        journal.database.apply_transaction(Transaction(puts=[generation]))
         self.journals[metro.name] = journal
         self._replicas |= journal.replicas
         self.hosts |= {host.name: host for host in hosts}
