@@ -6,10 +6,12 @@ import random
 
 import pytest
 
-from hearthline.journal import keys
+from hearthline.journal import claims, keys
 from hearthline.journal.expiry import ExpiryBound, expire_batches
+from hearthline.journal.records import encode_value
 from hearthline.journal.requests import ConditionFailedError, DuplicateKeyError
-from hearthline.journal.store import ABSENT, StoreStatus, Transaction
+from hearthline.journal.store import ABSENT, StoreStatus, Transaction, select_prefix
+from hearthline.testbed.simulator.database import MemoryDatabase
 from tests.support.records import (
     RECORD,
     RETENTION_S,
@@ -22,6 +24,7 @@ from tests.support.records import (
     list_keys,
     set_journal_time,
 )
+from tests.support.simulator import MemoryStore
 
 
 def build_hash(index):
@@ -103,3 +106,52 @@ async def test_tenant_with_large_outcomes_cannot_fill_the_journal(journal, store
         await finish_request(journal, build_work(f"r{index}", api_context=rng.randbytes(50_000)))
     assert journal.space.has_space("other")
     assert 0.6 < used_bytes / quota_bytes < 0.7
+
+
+async def test_key_lasts_as_long_as_an_outcome_that_outlives_the_retention(journal, store):
+    """Expiry is late beside stored responses, and after `retention_s` was raised."""
+    await finish_request(journal, build_work("r1", build_hash(0)))
+    await batch_usage(store)
+    await set_journal_time(store, 2 * RETENTION_S, journal)
+    await finish_request(journal, build_work("r2", build_hash(2)))
+    await batch_usage(store)  # It rewrites the bucket.
+    assert await journal.read_outcome("r1", "acme")
+    with pytest.raises(DuplicateKeyError):
+        await journal.create_request(build_work("again", build_hash(0)), RECORD, b"")
+    assert (await journal.read_claim(build_hash(0))).request_id == "r1"
+    await expire_batches(store, ExpiryBound(2))
+    assert await journal.read_claim(build_hash(0)) is None
+    await journal.create_request(build_work("again", build_hash(0)), RECORD, b"")
+
+
+async def test_batch_with_large_buckets_and_outcomes_fits_one_transaction():
+    store, rng = await MemoryStore.open(MemoryDatabase(0), 1 << 30), random.Random(0)
+    journal = create_journal(store)
+    hashes = [rng.randbytes(30) + index.to_bytes(2) for index in range(250)]
+    puts = [(keys.SESSION + b"a", b"")]
+    for key_hash in hashes:
+        bucket = {
+            rng.randbytes(16): claims.BucketClaim(rng.randbytes(25).hex(), rng.randbytes(32), 1e9)
+            for _ in range(250)
+        }
+        puts.append((claims.get_bucket_key(key_hash), encode_value(bucket)))
+    await store.transact(Transaction(puts=puts))
+    for index, key_hash in enumerate(hashes):
+        work = build_work(build_id(index), key_hash, api_context=rng.randbytes(15_900))
+        await finish_request(journal, work)
+    await batch_usage(store, select_prefix(keys.PENDING_USAGE, 251))
+    assert await list_keys(store, keys.PENDING_USAGE) == []
+    for index, key_hash in enumerate(hashes):
+        assert (await journal.read_claim(key_hash)).request_id == build_id(index)
+
+
+async def test_keys_beyond_a_full_bucket_keep_their_own_claims_until_expiry(journal, store):
+    indexes = range(0, 600, 2)
+    works = [build_work(build_id(index), build_hash(index)) for index in indexes]
+    await asyncio.gather(*(finish_request(journal, work) for work in works))
+    await batch_usage(store)
+    assert len(await list_keys(store, keys.IDEMPOTENCY)) == 300 - claims.MAX_BUCKET_CLAIMS
+    for index in indexes:
+        assert (await journal.read_claim(build_hash(index))).request_id == build_id(index)
+    await expire_batches(store, ExpiryBound(2))
+    assert not await journal.has_claims()

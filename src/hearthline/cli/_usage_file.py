@@ -3,19 +3,24 @@
 A checkpoint beside the file holds its valid length and each metro's cursor. It is replaced
 atomically after the records are on disk, so whatever follows that length is an interrupted append,
 which the next export truncates and fetches again.
+
+The files of one directory whose records were acknowledged form one series, in which a restore of
+the journal repeats no record.
 """
 
 import contextlib
 import fcntl
+import itertools
 import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
 from msgspec.structs import asdict, replace
 
+from hearthline.cli._usage_repeats import remove_repeats
 from hearthline.cli._usage_totals import read_rows
 from hearthline.config import ConfigError
 from hearthline.journal.records import UsageRecord
@@ -30,6 +35,12 @@ class _Checkpoint(msgspec.Struct):
     """By restored metro: the highest request ID whose record its journal may yield again."""
     warnings: list[str] = []
     """Those that no run has reported yet."""
+    journal_ids: dict[str, str] = {}
+    """By metro: that of its cursor, or empty after `reset_cursor`."""
+    acknowledged_ids: dict[str, str] = {}
+    """By metro: the highest request ID that an acknowledging run has appended."""
+    excesses: dict[str, UsageRecord] = {}
+    """See `remove_repeats`."""
 
 
 class UsageFile:
@@ -41,10 +52,11 @@ class UsageFile:
         self._lock = threading.Lock()
         self._checkpoint_path = checkpoint_path = path.with_name(f"{path.name}.checkpoint")
         size_bytes = os.fstat(file.fileno()).st_size
+        self._series = _read_series(path)
         if not checkpoint_path.exists():
             if size_bytes:
                 raise ConfigError(f"{path} is not empty, and has no {checkpoint_path.name}")
-            self._save_checkpoint(_Checkpoint(0, {}))
+            self._save_checkpoint(_continue_series(self._series.values()))
         self._checkpoint = msgspec.json.decode(checkpoint_path.read_bytes(), type=_Checkpoint)
         if size_bytes < self._checkpoint.size_bytes:
             raise ConfigError(
@@ -56,32 +68,58 @@ class UsageFile:
     def get_cursor(self, metro: str) -> int | None:
         return self._checkpoint.cursors.get(metro)
 
+    def get_journal_id(self, metro: str) -> str | None:
+        return self._checkpoint.journal_ids.get(metro)
+
     def reset_cursor(self, metro: str) -> None:
         """Start again at the oldest record of `metro`, and skip those that the file has."""
         with self._lock:
             checkpoint = self._checkpoint
             self._file.truncate(checkpoint.size_bytes)
             request_ids = (row.request_id for row in read_rows(self._path) if row.metro == metro)
-            repeatable_ids = checkpoint.repeatable_ids | {metro: max(request_ids, default="")}
+            earlier_ids = (each.acknowledged_ids.get(metro, "") for each in self._series.values())
+            highest_id = max(itertools.chain(request_ids, earlier_ids), default="")
             cursors = {name: cursor for name, cursor in checkpoint.cursors.items() if name != metro}
             self._save_checkpoint(
-                replace(checkpoint, cursors=cursors, repeatable_ids=repeatable_ids)
+                replace(
+                    checkpoint,
+                    cursors=cursors,
+                    repeatable_ids=checkpoint.repeatable_ids | {metro: highest_id},
+                    journal_ids=checkpoint.journal_ids | {metro: ""},
+                )
             )
 
-    def append_page(self, page: UsagePage) -> int:
+    def append_page(self, page: UsagePage, *, is_acknowledging: bool = True) -> int:
         """Return the number of new records. They are then durable, and may be acknowledged."""
         with self._lock:
             checkpoint = self._checkpoint
             self._file.truncate(checkpoint.size_bytes)  # Another thread's append may have failed.
+            excesses = dict(checkpoint.excesses)
+            records = self._drop_repeats(page, excesses)
             # `asdict` includes the fields that have their default value.
-            rows = [{"metro": page.metro, **asdict(each)} for each in self._drop_repeats(page)]
+            rows = [{"metro": page.metro, **asdict(each)} for each in records]
             content = msgspec.json.Encoder().encode_lines(rows)
             self._file.write(content)
             self._file.flush()
             os.fsync(self._file.fileno())
-            size_bytes = checkpoint.size_bytes + len(content)
-            cursors = checkpoint.cursors | {page.metro: page.next_cursor}
-            self._save_checkpoint(replace(checkpoint, size_bytes=size_bytes, cursors=cursors))
+            journal_ids = dict(checkpoint.journal_ids)
+            earlier_id = journal_ids.pop(page.metro, "")
+            if journal_id := page.journal_id or earlier_id:
+                journal_ids[page.metro] = journal_id
+            acknowledged_ids = dict(checkpoint.acknowledged_ids)
+            if is_acknowledging and records:
+                highest_id = max(each.request_id for each in records)
+                acknowledged_ids[page.metro] = max(acknowledged_ids.get(page.metro, ""), highest_id)
+            self._save_checkpoint(
+                replace(
+                    checkpoint,
+                    size_bytes=checkpoint.size_bytes + len(content),
+                    cursors=checkpoint.cursors | {page.metro: page.next_cursor},
+                    journal_ids=journal_ids,
+                    acknowledged_ids=acknowledged_ids,
+                    excesses=excesses,
+                )
+            )
         return len(rows)
 
     def add_warning(self, warning: str) -> None:
@@ -95,17 +133,47 @@ class UsageFile:
             self._save_checkpoint(replace(self._checkpoint, warnings=[]))
         return list(warnings)
 
-    def _drop_repeats(self, page: UsagePage) -> list[UsageRecord]:
+    def _drop_repeats(self, page: UsagePage, excesses: dict[str, UsageRecord]) -> list[UsageRecord]:
         bound = self._checkpoint.repeatable_ids.get(page.metro, "")
         if not (candidates := {r.request_id for r in page.records if r.request_id <= bound}):
             return page.records
-        rows = read_rows(self._path)
-        repeats = {(r.request_id, r.is_adjustment) for r in rows if r.request_id in candidates}
-        return [r for r in page.records if (r.request_id, r.is_adjustment) not in repeats]
+        lowest_id = min(candidates)
+        paths = [
+            path
+            for path, checkpoint in self._series.items()
+            if checkpoint.acknowledged_ids.get(page.metro, "") >= lowest_id
+        ]
+        rows = itertools.chain.from_iterable(map(read_rows, (*paths, self._path)))
+        exported = (row for row in rows if row.request_id in candidates)
+        return remove_repeats(page.records, exported, excesses)
 
     def _save_checkpoint(self, checkpoint: _Checkpoint) -> None:
         write_private_file(self._checkpoint_path, msgspec.json.encode(checkpoint))
         self._checkpoint = checkpoint
+
+
+def _read_series(own_path: Path) -> dict[Path, _Checkpoint]:
+    """Return the other complete files beside `own_path` that have acknowledged records."""
+    series = {}
+    for checkpoint_path in own_path.parent.glob("*.checkpoint"):
+        path = checkpoint_path.with_suffix("")
+        with contextlib.suppress(OSError, msgspec.DecodeError):  # It may be another program's.
+            checkpoint = msgspec.json.decode(checkpoint_path.read_bytes(), type=_Checkpoint)
+            is_complete = path.stat().st_size == checkpoint.size_bytes
+            if checkpoint.acknowledged_ids and is_complete and not path.samefile(own_path):
+                series[path] = checkpoint
+    return series
+
+
+def _continue_series(earlier: Iterable[_Checkpoint]) -> _Checkpoint:
+    """Return a new file's checkpoint. A restore can repeat records long after it was reported."""
+    checkpoint = _Checkpoint(0, {})
+    for each in earlier:
+        checkpoint.excesses |= each.excesses
+        for metro, request_id in each.repeatable_ids.items():
+            known_id = checkpoint.repeatable_ids.get(metro, "")
+            checkpoint.repeatable_ids[metro] = max(known_id, request_id)
+    return checkpoint
 
 
 @contextlib.contextmanager

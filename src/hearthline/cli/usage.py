@@ -18,7 +18,7 @@ from hearthline.router.admin.schema import MAX_USAGE_PAGE_RECORDS, Acknowledgeme
 _PAGES_PER_ACKNOWLEDGEMENT = 5
 _RESTORE_WARNING = (
     "its journal was restored or replaced. Records that were neither exported nor in the backup "
-    "are lost. This file repeats no record, but may repeat those of earlier files"
+    "are lost. This file repeats no record of its own or of the earlier files in its directory"
 )
 
 
@@ -54,31 +54,37 @@ def _export_metro(metro: MetroClient, usage_file: UsageFile, *, should_acknowled
     record_count = 0
     for page_number in itertools.count(1):
         page = _fetch_page(metro, usage_file)
-        if page.was_restored:
-            usage_file.add_warning(f"{metro.name}: {_RESTORE_WARNING}")
         if page.corrupt_batch_count:
             usage_file.add_warning(
                 f"{metro.name}: skipped {page.corrupt_batch_count} corrupt batches before cursor "
                 f"{page.next_cursor}; the journal keeps them under the prefix corrupt/"
             )
-        record_count += usage_file.append_page(page)
+        record_count += usage_file.append_page(page, is_acknowledging=should_acknowledge)
         is_due = not page.has_more or page_number % _PAGES_PER_ACKNOWLEDGEMENT == 0
         if should_acknowledge and is_due:
             acknowledgement = Acknowledgement(page.next_cursor)
-            metro.call_any_router("/usage/acknowledge", type(None), acknowledgement)
+            path = f"/usage/acknowledge?journal_id={page.journal_id}"
+            metro.call_any_router(path, type(None), acknowledgement)
         if not page.has_more:
             break
     return record_count
 
 
 def _fetch_page(metro: MetroClient, usage_file: UsageFile) -> UsagePage:
+    """A file that knows the journal's ID notices each restore itself, and so only once."""
     path, cursor = f"/usage?limit={MAX_USAGE_PAGE_RECORDS}", usage_file.get_cursor(metro.name)
-    if cursor is not None:
-        try:
-            return metro.call_any_router(f"{path}&cursor={cursor}", UsagePage)
-        except ConflictError:
-            usage_file.add_warning(f"{metro.name}: {_RESTORE_WARNING}")
-            usage_file.reset_cursor(metro.name)
+    journal_id = usage_file.get_journal_id(metro.name)
+    query = "" if cursor is None else f"&cursor={cursor}&journal_id={journal_id or ''}"
+    try:
+        page = metro.call_any_router(path + query, UsagePage)
+    except ConflictError:
+        page = None
+    if page and (journal_id is not None or not page.was_restored):
+        return page
+    usage_file.add_warning(f"{metro.name}: {_RESTORE_WARNING}")
+    if page and not page.journal_id:  # A router of release 0.7.0 would say so after a reset too.
+        return page
+    usage_file.reset_cursor(metro.name)
     return metro.call_any_router(path, UsagePage)
 
 

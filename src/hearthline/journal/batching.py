@@ -6,6 +6,7 @@ for several routers to run this at once.
 """
 
 import asyncio
+import itertools
 import math
 from collections.abc import Sequence
 
@@ -18,7 +19,7 @@ from hearthline.journal.batches import (
     get_batch_key,
     read_next_position,
 )
-from hearthline.journal.claims import plan_bucket_puts
+from hearthline.journal.claims import BucketPut, plan_bucket_puts
 from hearthline.journal.clock import MAX_STEP_S, decode_reading
 from hearthline.journal.corruption import decode_entry
 from hearthline.journal.packs import get_pack_key, plan_packing
@@ -32,7 +33,14 @@ from hearthline.journal.records import (
 from hearthline.journal.scans import select_after
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import Entry, KeyRange, Result, Store, Transaction
+from hearthline.journal.store import (
+    MAX_TRANSACTION_BYTES,
+    Entry,
+    KeyRange,
+    Result,
+    Store,
+    Transaction,
+)
 
 RESUME_HOLD_S = 30.0
 """How long a `Hold.RESUME` lasts, so that a resumed stream needs no second usage record."""
@@ -41,6 +49,8 @@ TEXT_RETENTION_S = 60.0
 
 _TEXT_EXPIRY_INTERVAL_S = 4
 """Texts that are due within one such interval share a `TEXT_EXPIRY` key."""
+_MAX_PACK_AND_BUCKET_BYTES = MAX_TRANSACTION_BYTES - (1 << 20)
+"""The rest is for the usage records and the keys of one page."""
 
 
 class UsageBatcher:
@@ -109,15 +119,20 @@ class UsageBatcher:
         hashes = [p.idempotency_hash for p in retained if p.idempotency_hash and has_format_2]
         packing, bucket_puts = await asyncio.gather(
             plan_packing(self._store, retained),
-            plan_bucket_puts(self._store, hashes, time_s, MAX_STEP_S + self._retention_s),
+            plan_bucket_puts(
+                self._store, hashes, position.number, time_s, MAX_STEP_S + self._retention_s
+            ),
         )
-        moved_keys = dict(packing.outcome_revisions) | {keys.IDEMPOTENCY + h: 0 for h in hashes}
+        pack_bytes = sum(len(value) for _, value in packing.puts)
+        bucket_puts = _select_fitting(bucket_puts, _MAX_PACK_AND_BUCKET_BYTES - pack_bytes)
+        moved_keys = dict(packing.outcome_revisions)
+        moved_keys |= {keys.IDEMPOTENCY + h: 0 for put in bucket_puts for h in put.hashes}
         expiry = ExpiryBatch(
             max(each.usage.finished_at for each in due.values()),
             [key for key, _ in packing.puts]
             + [key for key in _list_keys(retained) if key not in moved_keys],
             time_s + MAX_STEP_S,
-            [key for key, _ in bucket_puts],
+            [put.key for put in bucket_puts],
             self._margin_s if any(each.has_history for each in retained) else 0.0,
         )
         records = [p.usage for p in due.values() if p.usage.has_counts or not p.usage.is_adjustment]
@@ -131,7 +146,7 @@ class UsageBatcher:
                 *encode_usage_batch(position, records, read.cluster_id, has_format_2=has_format_2),
                 (get_batch_key(keys.EXPIRY_BATCH, position.number), encode_value(expiry)),
                 *packing.puts,
-                *bucket_puts,
+                *((put.key, put.value) for put in bucket_puts),
                 *_encode_text_expiries(list(due.values()), position.number),
             ],
             deletes=[
@@ -142,6 +157,11 @@ class UsageBatcher:
             is_quota_exempt=True,
             is_bulk=True,
         )
+
+
+def _select_fitting(puts: list[BucketPut], max_bytes: int) -> list[BucketPut]:
+    totals = itertools.accumulate(len(put.value) for put in puts)
+    return [put for put, total_bytes in zip(puts, totals, strict=True) if total_bytes <= max_bytes]
 
 
 def _list_keys(pending_values: Sequence[PendingUsage]) -> list[bytes]:

@@ -4,20 +4,26 @@ A new claim has its own key. The transaction that batches its request's usage mo
 `BUCKET_COUNT` values, because etcd's compaction delays commits in proportion to the number of keys.
 Only that transaction writes a bucket, and it drops the expired claims. A bucket expires with the
 last batch that wrote it. See journal/idempotency-buckets.md.
+
+A claim for which its bucket or its batch has no room keeps its own key.
 """
 
 from collections.abc import Sequence
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import msgspec
 
 from hearthline.journal import keys
+from hearthline.journal.batches import find_first_batch, get_batch_key
 from hearthline.journal.corruption import decode_entry
 from hearthline.journal.records import IdempotencyClaim, encode_value
 from hearthline.journal.store import Entry, Store, Transaction
 
 BUCKET_COUNT = 1 << 15
 """Part of the stored format."""
+
+MAX_BUCKET_CLAIMS = 256
+"""Bounds what a keyed request and a batch read, although a tenant can choose its keys' buckets."""
 
 _STORED_HASH_BYTES = 16
 
@@ -26,6 +32,20 @@ class BucketClaim(msgspec.Struct, array_like=True, frozen=True, gc=False):
     request_id: str
     body_hash: bytes
     expires_journal_s: float
+    batch_number: int | None = None
+    """After `expires_journal_s`, the claim lasts until this batch expires with the outcome."""
+
+    @property
+    def expiry_key(self) -> bytes | None:
+        number = self.batch_number
+        return None if number is None else get_batch_key(keys.EXPIRY_BATCH, number)
+
+
+class BucketPut(NamedTuple):
+    key: bytes
+    value: bytes
+    hashes: list[bytes]
+    """Of the claims that it adds."""
 
 
 Bucket: TypeAlias = dict[bytes, BucketClaim]
@@ -35,18 +55,18 @@ def get_bucket_key(idempotency_hash: bytes) -> bytes:
     return b"%b%04x" % (keys.CLAIM_BUCKET, int.from_bytes(idempotency_hash[-2:]) % BUCKET_COUNT)
 
 
-def find_bucket_claim(
-    entry: Entry | None, idempotency_hash: bytes, journal_time_s: float
-) -> IdempotencyClaim | None:
-    claim = _decode_bucket(entry).get(idempotency_hash[:_STORED_HASH_BYTES])
-    if claim and journal_time_s < claim.expires_journal_s:
-        return IdempotencyClaim(claim.request_id, claim.body_hash)
-    return None
+def find_bucket_claim(entry: Entry | None, idempotency_hash: bytes) -> BucketClaim | None:
+    """The claim may have expired."""
+    return _decode_bucket(entry).get(idempotency_hash[:_STORED_HASH_BYTES])
 
 
 async def plan_bucket_puts(
-    store: Store, hashes: Sequence[bytes], journal_time_s: float, lifetime_s: float
-) -> list[tuple[bytes, bytes]]:
+    store: Store,
+    hashes: Sequence[bytes],
+    batch_number: int,
+    journal_time_s: float,
+    lifetime_s: float,
+) -> list[BucketPut]:
     """Return the buckets of `hashes` with their claims added. Valid until the next batch."""
     if not hashes:
         return []
@@ -54,21 +74,33 @@ async def plan_bucket_puts(
     reads = [*bucket_keys, *(keys.IDEMPOTENCY + each for each in hashes)]
     result = await store.transact(Transaction(reads=reads, is_bulk=True))
     entries = {entry.key: entry for entry in result.entries}
-    buckets = {
-        key: {
-            stored_hash: claim
-            for stored_hash, claim in _decode_bucket(entries.get(key)).items()
-            if journal_time_s < claim.expires_journal_s
-        }
-        for key in bucket_keys
-    }
-    expires_journal_s = journal_time_s + lifetime_s
+    buckets = {key: _decode_bucket(entries.get(key)) for key in bucket_keys}
+    await _drop_expired_claims(store, list(buckets.values()), journal_time_s)
+    added_hashes: dict[bytes, list[bytes]] = {}
     for each in hashes:
-        entry = entries.get(keys.IDEMPOTENCY + each)
-        if entry and (claim := decode_entry(entry, IdempotencyClaim)):
-            moved = BucketClaim(claim.request_id, claim.body_hash, expires_journal_s)
-            buckets[get_bucket_key(each)][each[:_STORED_HASH_BYTES]] = moved
-    return [(key, encode_value(bucket)) for key, bucket in buckets.items()]
+        key, entry = get_bucket_key(each), entries.get(keys.IDEMPOTENCY + each)
+        claim = decode_entry(entry, IdempotencyClaim) if entry else None
+        if claim and len(buckets[key]) < MAX_BUCKET_CLAIMS:
+            buckets[key][each[:_STORED_HASH_BYTES]] = BucketClaim(
+                claim.request_id, claim.body_hash, journal_time_s + lifetime_s, batch_number
+            )
+            added_hashes.setdefault(key, []).append(each)
+    return [BucketPut(key, encode_value(buckets[key]), each) for key, each in added_hashes.items()]
+
+
+async def _drop_expired_claims(store: Store, buckets: list[Bucket], journal_time_s: float) -> None:
+    due = [
+        (bucket, stored_hash, claim.expiry_key)
+        for bucket in buckets
+        for stored_hash, claim in bucket.items()
+        if journal_time_s >= claim.expires_journal_s
+    ]
+    if not due:
+        return
+    oldest, _ = await find_first_batch(store, keys.EXPIRY_BATCH)
+    for bucket, stored_hash, expiry_key in due:
+        if not (oldest and expiry_key and expiry_key >= oldest.key):
+            del bucket[stored_hash]
 
 
 def _decode_bucket(entry: Entry | None) -> Bucket:

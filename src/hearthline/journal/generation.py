@@ -35,6 +35,12 @@ def is_registered(result: Result) -> bool:
     return generation is not None and generation.cluster_id == result.cluster_id
 
 
+def is_restored(result: Result) -> bool:
+    """Return whether the store has had another cluster ID. `result` has read the key."""
+    generation = decode_generation(result)
+    return generation is not None and (generation.is_restored or not is_registered(result))
+
+
 async def register_generation(store: Store, sessions: KeyRange, known_cluster_id: int) -> None:
     """`known_cluster_id` is that of the caller's latest session, or 0."""
     read = Transaction(reads=[keys.GENERATION, keys.NEXT_BATCH, sessions], is_urgent=True)
@@ -43,12 +49,12 @@ async def register_generation(store: Store, sessions: KeyRange, known_cluster_id
     # Release 0.7.0 stored a cluster ID only with each usage batch.
     position = decode_position(result.find_entry(keys.NEXT_BATCH))
     earlier_ids = {known_cluster_id, position.cluster_id if position else 0}
-    is_restored = bool(decode_generation(result)) or not earlier_ids <= {0, result.cluster_id}
+    has_changed = is_restored(result) or not earlier_ids <= {0, result.cluster_id}
     session_keys = [entry.key for entry in result.entries if entry.key.startswith(keys.SESSION)]
     write = Transaction(
         [(keys.GENERATION, result.get_revision(keys.GENERATION))],
-        [encode_generation(result.cluster_id, is_restored=is_restored)],
-        session_keys if is_restored else (),
+        [encode_generation(result.cluster_id, is_restored=has_changed)],
+        session_keys if has_changed else (),
         is_quota_exempt=True,
         is_urgent=True,
     )
@@ -57,8 +63,5 @@ async def register_generation(store: Store, sessions: KeyRange, known_cluster_id
 
 def predates_restore(entry: Entry, result: Result) -> bool:
     """`result` has read both `entry` and the `GENERATION` key."""
-    if not (generation := decode_generation(result)):
-        return False
-    if generation.cluster_id != result.cluster_id:
-        return True
-    return generation.is_restored and entry.revision <= result.get_revision(keys.GENERATION)
+    is_older = entry.revision <= result.get_revision(keys.GENERATION)
+    return is_restored(result) and (is_older or not is_registered(result))

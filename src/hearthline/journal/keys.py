@@ -45,6 +45,9 @@ EXPIRY_BATCH = b"expiry/"
 NEXT_BATCH = b"next-batch"
 """One key: the `BatchPosition` of the next batch, or in format 1 its number."""
 
+EXPORTED_CLUSTER = b"exported-cluster"
+"""One key: the cluster ID under which usage was last acknowledged."""
+
 REGISTRY_ENTRY = b"registry/"
 """Format 2, by shard, kind and name: a `RegistryEntry`."""
 

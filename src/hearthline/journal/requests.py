@@ -208,8 +208,10 @@ class RequestJournal(OutcomeStore):
         bucket_key = claims.get_bucket_key(idempotency_hash)
         result = await self._store.transact(Transaction(reads=[key, bucket_key]))
         if not (entry := result.find_entry(key)):
-            bucket = result.find_entry(bucket_key)
-            return claims.find_bucket_claim(bucket, idempotency_hash, self.state.time_s)
+            moved = claims.find_bucket_claim(result.find_entry(bucket_key), idempotency_hash)
+            if moved and await self._is_claim_current(moved):
+                return IdempotencyClaim(moved.request_id, moved.body_hash)
+            return None
         if claim := decode_entry(entry, IdempotencyClaim):
             return claim
         raise CorruptValueError("the idempotency claim is corrupt")
@@ -223,6 +225,13 @@ class RequestJournal(OutcomeStore):
         for key_range in split_prefix(keys.RECORD, metro, now):
             async for entries in read_pages(self._store, key_range):
                 yield [_decode_record(entry) for entry in entries]
+
+    async def _is_claim_current(self, claim: claims.BucketClaim) -> bool:
+        if self.state.time_s < claim.expires_journal_s:
+            return True
+        if not (key := claim.expiry_key):
+            return False
+        return (await self._store.transact(Transaction([(key, PRESENT)]))).is_applied
 
     def _create_request(
         self,
@@ -252,7 +261,7 @@ class RequestJournal(OutcomeStore):
             except StoreUnavailableError as error:
                 error.__traceback__ = None  # It would keep this frame, with the prompt.
                 raise QueueTimeoutError(f"the request was not sent: {error}") from None
-            expected |= {claim_key: ABSENT, bucket_key: self._check_key(result, key_hash)}
+            expected |= {claim_key: ABSENT, **self._check_key(result, key_hash, reads)}
         while True:
             conditions = list(expected.items())
             result = yield Transaction(
@@ -263,7 +272,7 @@ class RequestJournal(OutcomeStore):
                 self.space.add_bytes(info.tenant, len(work_value))
                 return VersionedRecord(info.request_id, record, revision, len(work_value))
             if key_hash:
-                expected[bucket_key] = self._check_key(result, key_hash)
+                expected |= self._check_key(result, key_hash, reads)
             if any(result.get_revision(key) != revision for key, revision in other_conditions):
                 raise ConditionFailedError
             # After an outage, or by a slow clock, the pack can exist without this request.
@@ -273,13 +282,25 @@ class RequestJournal(OutcomeStore):
             if conditions == list(expected.items()):
                 raise OwnershipLostError
 
-    def _check_key(self, result: Result, idempotency_hash: bytes) -> int:
-        """Return the revision of the key's bucket, or raise `DuplicateKeyError`."""
-        bucket = result.find_entry(claims.get_bucket_key(idempotency_hash))
-        claim = claims.find_bucket_claim(bucket, idempotency_hash, self.state.time_s)
-        if claim or result.find_entry(keys.IDEMPOTENCY + idempotency_hash):
+    def _check_key(
+        self, result: Result, idempotency_hash: bytes, reads: list[bytes]
+    ) -> dict[bytes, int]:
+        """Return the conditions on which the key is free, or raise `DuplicateKeyError`.
+
+        Adds to `reads` what the next check needs.
+        """
+        bucket_key = claims.get_bucket_key(idempotency_hash)
+        conditions = {bucket_key: result.get_revision(bucket_key)}
+        claim = claims.find_bucket_claim(result.find_entry(bucket_key), idempotency_hash)
+        is_claimed = claim and self.state.time_s < claim.expires_journal_s
+        if is_claimed or result.find_entry(keys.IDEMPOTENCY + idempotency_hash):
             raise DuplicateKeyError
-        return bucket.revision if bucket else ABSENT
+        if claim and (expiry_key := claim.expiry_key):
+            if result.find_entry(expiry_key):
+                raise DuplicateKeyError
+            conditions[expiry_key] = ABSENT
+            reads.append(expiry_key)
+        return conditions
 
     def _commit_outcome(
         self, current: VersionedRecord, outcome: Outcome, write: Transaction

@@ -1,10 +1,12 @@
 """Reading and deleting usage batches, by cursors that are valid in only one history of a journal.
 
-A cursor encodes a batch's number and the checksum of the batches before it. After a restore or a
-new bootstrap the numbers repeat with other records, and the old cursor is refused.
+After a restore or a new bootstrap, the batch numbers repeat with other records. So a caller passes
+the journal ID, which is the store's cluster ID, with its cursor. In format 2 the cursor also has a
+checksum of the batches before it, which protects a caller that passes none.
 """
 
 import asyncio
+import contextlib
 from typing import NamedTuple
 
 from hearthline.journal import keys
@@ -19,8 +21,10 @@ from hearthline.journal.batches import (
     parse_batch_number,
     read_batches,
 )
-from hearthline.journal.records import CorruptValueError, UsageRecord
-from hearthline.journal.store import Result, Store, Transaction
+from hearthline.journal.corruption import decode_entry
+from hearthline.journal.generation import is_restored
+from hearthline.journal.records import CorruptValueError, UsageRecord, encode_value
+from hearthline.journal.store import Result, Store, StoreFullError, Transaction
 
 _FORMAT_2_CURSOR_OFFSET = 10**15
 """A lower cursor is a batch number of format 1. Cursors stay below 2**53 for JSON parsers."""
@@ -45,21 +49,25 @@ class UsageBacklog(NamedTuple):
 class UsageReader:
     """Reads consecutive batches, a few at a time."""
 
-    def __init__(self, store: Store, number: int) -> None:
+    def __init__(self, store: Store, number: int, journal_id: str) -> None:
+        self.journal_id = journal_id
         self.has_more = True
         self.corrupt_batch_count = 0
         self.was_restored = False
-        """After `read_cursor`: whether a batch was from before a restore, or the first after it."""
+        """After `read_cursor`: whether no usage has been acknowledged since a restore."""
         self._cluster_ids: set[int] = set()
         self._store = store
         self._number = number
 
     @classmethod
-    async def open(cls, store: Store, cursor: int | None) -> "UsageReader":
+    async def open(cls, store: Store, cursor: int | None, journal_id: str = "") -> "UsageReader":
         """Start at `cursor`, or with None at the oldest batch."""
         if cursor is None:
-            return cls(store, (await read_usage_backlog(store)).start_number)
-        return cls(store, await _validate_cursor(store, cursor))
+            result = await _read_position(store, 0, journal_id)
+            number = (await read_usage_backlog(store)).start_number
+        else:
+            number, result = await _validate_cursor(store, cursor, journal_id)
+        return cls(store, number, _format_journal_id(result))
 
     async def read_records(self, batch_count: int = 8) -> list[UsageRecord]:
         store, count, records = self._store, batch_count, []
@@ -81,8 +89,13 @@ class UsageReader:
 
     async def read_cursor(self) -> int:
         """Return the cursor that follows the records read so far."""
-        result = await _read_position(self._store, self._number)
-        self.was_restored = not self._cluster_ids <= {0, result.cluster_id}
+        result = await _read_position(self._store, self._number, self.journal_id)
+        if exported_id := _find_exported_cluster(result):
+            self.was_restored = exported_id != result.cluster_id
+        elif is_restored(result):
+            self.was_restored = True
+        else:
+            self.was_restored = not self._cluster_ids <= {0, result.cluster_id}
         checksum = _find_checksum(result, self._number)
         if not checksum:
             return self._number
@@ -98,35 +111,55 @@ async def read_usage_backlog(store: Store) -> UsageBacklog:
     return UsageBacklog(parse_batch_number(entry), end_number, finished_at)
 
 
-async def discard_usage(store: Store, cursor: int) -> None:
+async def discard_usage(store: Store, cursor: int, journal_id: str = "") -> None:
     """Delete the usage records before `cursor`, which the caller has stored elsewhere."""
     try:
-        end_number = await _validate_cursor(store, cursor)
+        end_number, result = await _validate_cursor(store, cursor, journal_id)
     except CursorDeletedError:
         return
+    conditions = [(keys.GENERATION, result.get_revision(keys.GENERATION))]
     numbers = range((await read_usage_backlog(store)).start_number, end_number)
     for index in range(0, len(numbers), WINDOW_SIZE):
         window = numbers[index : index + WINDOW_SIZE]
         deletes = [get_batch_key(keys.USAGE_BATCH, number) for number in window]
-        await store.transact(Transaction(deletes=deletes, is_bulk=True))
+        await store.transact(Transaction(conditions, deletes=deletes, is_bulk=True))
+    if _find_exported_cluster(result) != result.cluster_id:
+        puts = [(keys.EXPORTED_CLUSTER, encode_value(result.cluster_id))]
+        with contextlib.suppress(StoreFullError):
+            await store.transact(Transaction(conditions, puts, is_quota_exempt=True))
 
 
-async def _validate_cursor(store: Store, cursor: int) -> int:
-    """Return the batch number of `cursor`."""
+async def _validate_cursor(store: Store, cursor: int, journal_id: str) -> tuple[int, Result]:
+    """Return the batch number of `cursor`, and the result of `_read_position`."""
     position = BatchPosition(cursor)
     if cursor >= _FORMAT_2_CURSOR_OFFSET:
         position = BatchPosition(*divmod(cursor - _FORMAT_2_CURSOR_OFFSET, CHECKSUM_MODULUS))
-    result = await _read_position(store, position.number)
+    result = await _read_position(store, position.number, journal_id)
     if _find_checksum(result, position.number) not in (position.checksum, None):
         raise CursorMismatchError(
             f"cursor {cursor} follows other records than this journal's batch {position.number}"
         )
-    return position.number
+    return position.number, result
 
 
-async def _read_position(store: Store, number: int) -> Result:
-    reads = [get_batch_key(keys.USAGE_BATCH, number), keys.NEXT_BATCH]
-    return await store.transact(Transaction(reads=reads, is_bulk=True))
+async def _read_position(store: Store, number: int, journal_id: str) -> Result:
+    batch_key = get_batch_key(keys.USAGE_BATCH, number)
+    reads = [batch_key, keys.NEXT_BATCH, keys.GENERATION, keys.EXPORTED_CLUSTER]
+    result = await store.transact(Transaction(reads=reads, is_bulk=True))
+    if journal_id not in ("", current_id := _format_journal_id(result)):
+        raise CursorMismatchError(
+            f"journal_id is {journal_id}, but a restore or a bootstrap changed it to {current_id}"
+        )
+    return result
+
+
+def _format_journal_id(result: Result) -> str:
+    return f"{result.cluster_id:x}"
+
+
+def _find_exported_cluster(result: Result) -> int | None:
+    entry = result.find_entry(keys.EXPORTED_CLUSTER)
+    return decode_entry(entry, int) if entry else None
 
 
 def _find_checksum(result: Result, number: int) -> int | None:

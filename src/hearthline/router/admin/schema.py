@@ -154,6 +154,8 @@ class UsagePage(msgspec.Struct):
     """Batches that the page skips because they cannot be decoded."""
     was_restored: bool = False
     """The records may have been exported before the journal was restored from a backup."""
+    journal_id: str = ""
+    """Changes with each restore and bootstrap. Pass it back together with `next_cursor`."""
 
 
 class Acknowledgement(msgspec.Struct, forbid_unknown_fields=True):

@@ -27,6 +27,7 @@ _MAX_PAGE_DURATION_S = 2.0
 
 class _UsageQuery(msgspec.Struct):
     cursor: UsageCursor | None = None
+    journal_id: str = ""
     limit: Annotated[int, msgspec.Meta(ge=1, le=MAX_USAGE_PAGE_RECORDS)] = 1
     """The page ends with the first read that reaches this count."""
 
@@ -36,7 +37,7 @@ def list_usage_routes(store: Store, metro: str, runtime: Runtime) -> list[web.Ro
         """Send a `UsagePage` one read at a time, so that reading and sending overlap."""
         query = msgspec.convert(dict(request.query), _UsageQuery, strict=False)
         timeout_at = runtime.get_time() + _MAX_PAGE_DURATION_S
-        reader = await UsageReader.open(store, query.cursor)
+        reader = await UsageReader.open(store, query.cursor, query.journal_id)
         batch_count = min(max(8, query.limit // PAGE_SIZE), _MAX_BATCHES_PER_READ)
         records, record_count = await reader.read_records(batch_count), 0
         response = web.StreamResponse(headers={"Content-Type": "application/json"})
@@ -59,7 +60,7 @@ def list_usage_routes(store: Store, metro: str, runtime: Runtime) -> list[web.Ro
 
     async def acknowledge_usage(request: web.Request) -> web.Response:
         acknowledgement = msgspec.json.decode(await request.read(), type=Acknowledgement)
-        await discard_usage(store, acknowledgement.cursor)
+        await discard_usage(store, acknowledgement.cursor, request.query.get("journal_id", ""))
         return web.json_response(None)
 
     return [web.get("/usage", get_usage), web.post("/usage/acknowledge", acknowledge_usage)]
@@ -69,7 +70,13 @@ async def _encode_page_end(reader: UsageReader, metro: str) -> bytes:
     """Return the JSON of the fields after `records`, without the opening brace."""
     cursor = await reader.read_cursor()
     page = UsagePage(
-        metro, [], cursor, reader.has_more, reader.corrupt_batch_count, reader.was_restored
+        metro,
+        [],
+        cursor,
+        reader.has_more,
+        reader.corrupt_batch_count,
+        reader.was_restored,
+        reader.journal_id,
     )
     fields = msgspec.structs.asdict(page)
     del fields["records"]

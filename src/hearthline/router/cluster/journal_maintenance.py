@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import itertools
+import logging
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 
 from msgspec.structs import replace
 
@@ -33,6 +34,8 @@ _MAX_BATCHING_DELAY_S = 30.0
 """From a request's creation. Nearly every request has finished by then."""
 _MAX_BATCHING_DELAY_FRACTION = 0.05
 """Of the retention, which starts with the batch, so an outcome expires up to the delay too late."""
+
+_logger = logging.getLogger(__name__)
 
 
 class JournalMaintenance:
@@ -84,7 +87,7 @@ class JournalMaintenance:
         self, step: Callable[[], Awaitable[None]], get_interval_s: Callable[[], float]
     ) -> None:
         while True:
-            with contextlib.suppress(StoreUnavailableError):
+            with contextlib.suppress(StoreUnavailableError), _log_unexpected_error():
                 await step()
             await asyncio.sleep(self._membership.get_poll_delay_s(get_interval_s()))
 
@@ -119,7 +122,8 @@ class JournalMaintenance:
         for _ in range(_OTHER_SLICES_PER_PASS):
             key_ranges.append(other_ranges[next(self._slice_counter) % len(other_ranges)])
         for key_range in key_ranges:
-            await self._batcher.batch_usage(key_range)
+            with _log_unexpected_error():
+                await self._batcher.batch_usage(key_range)
 
     async def _find_batching_bound(self, start_at: float, end_at: float) -> float:
         """Return `start_at` if a request created between the two is unfinished, else `end_at`.
@@ -143,10 +147,23 @@ class JournalMaintenance:
         if self._has_format_1_member:
             format_1_bound = now - self._retention_s
         bound = ExpiryBound(bound_s, format_1_bound)
-        await expire_texts(self._store, clock.time_s)
-        await expire_batches(self._store, bound)
+        with _log_unexpected_error():
+            await expire_texts(self._store, clock.time_s)
+        with _log_unexpected_error():
+            await expire_batches(self._store, bound)
         await expire_deferred_usage(self._store, bound, now)
 
     async def _reclaim_space(self) -> None:
         if self._should_free_space:
             await self._store.reclaim_space()
+
+
+@contextlib.contextmanager
+def _log_unexpected_error() -> Iterator[None]:
+    """The data that caused it stays in the journal, so an exit would repeat in every router."""
+    try:
+        yield
+    except StoreUnavailableError:
+        raise
+    except Exception:
+        _logger.exception("a step of the journal's maintenance failed")

@@ -1,0 +1,148 @@
+"""The export's totals and reports across real restores of an SQLite journal."""
+
+import asyncio
+import json
+from collections import Counter
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from hearthline.cli.usage import command
+from hearthline.journal import keys
+from hearthline.journal.store import Transaction
+from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
+from hearthline.router.admin.application import convert_errors
+from hearthline.router.admin.usage_routes import list_usage_routes
+from hearthline.runtime import Runtime
+from tests.support.records import (
+    RECORD,
+    batch_usage,
+    build_ending,
+    build_id,
+    build_work,
+    create_journal,
+    finish_request,
+    set_journal_time,
+)
+
+
+class Operator:
+    def __init__(self, store, directory):
+        self._store, self._directory = store, directory
+
+    def back_up_journal(self):
+        back_up_sqlite(self._directory / "journal.db", self._directory / "backup")
+
+    async def restore_journal(self):
+        restore_sqlite(self._directory / "backup", self._directory / "journal.db", True)
+        await self._store.transact(Transaction(puts=[(keys.SESSION + b"a", b"")]))
+
+    async def export_usage(self, name="a", *flags):
+        """Return the exit code."""
+        path, config_path = self._directory / f"{name}.jsonl", self._directory / "admin.toml"
+        arguments = ["export", str(path), "--admin-config", str(config_path), *flags]
+        result = await asyncio.to_thread(CliRunner().invoke, command, arguments)
+        assert result.exit_code == 0 or "restored or replaced" in result.stderr, result
+        return result.exit_code
+
+    def sum_tokens(self, pattern="*.jsonl"):
+        totals = Counter()
+        for path in self._directory.glob(pattern):
+            for row in map(json.loads, path.read_text().splitlines()):
+                totals[row["request_id"]] += row["completion_tokens"]
+        return totals
+
+
+@pytest.fixture
+async def operator(store, tmp_path):
+    application = web.Application(middlewares=[convert_errors])
+    application.add_routes(list_usage_routes(store, "denver", Runtime()))
+    (tmp_path / "token").write_text("token")
+    async with TestServer(application) as server:
+        metro = f'{{name = "denver", admin_urls = ["http://127.0.0.1:{server.port}"]}}'
+        (tmp_path / "admin.toml").write_text(f'token_path = "token"\nmetros = [{metro}]')
+        yield Operator(store, tmp_path)
+
+
+async def write_batches(store, indexes, format_version=2):
+    for index in indexes:
+        await finish_request(create_journal(store, format_version), build_work(build_id(index)))
+        await batch_usage(store, format_version=format_version)
+
+
+@pytest.mark.parametrize("later_count", [0, 1, 5])
+@pytest.mark.parametrize("format_version", [1, 2])
+@pytest.mark.parametrize("names", ["aaaa", "abbb", "abcd"])
+async def test_restore_is_reported_once_and_each_record_is_exported_once(
+    store, operator, names, format_version, later_count
+):
+    await write_batches(store, [0], format_version)
+    operator.back_up_journal()
+    await write_batches(store, [1, 2], format_version)
+    exit_codes = [await operator.export_usage(names[0])]
+    await operator.restore_journal()
+    await write_batches(store, range(3, 3 + later_count), format_version)
+    for index, name in enumerate(names[1:], 3 + later_count):
+        await write_batches(store, [index] if index > 3 else [], format_version)
+        exit_codes.append(await operator.export_usage(name))
+    indexes = [index for index in range(6 + later_count) if later_count or index != 3]
+    assert operator.sum_tokens() == {build_id(index): 1 for index in indexes}
+    assert exit_codes == [0, 1, 0, 0]
+
+
+async def test_restore_that_rebuilds_an_identical_batch_is_reported(store, journal, operator):
+    await finish_request(journal, build_work(build_id(0)))
+    operator.back_up_journal()
+    await batch_usage(store)
+    assert await operator.export_usage() == 0
+    await operator.restore_journal()
+    await batch_usage(store)
+    assert [await operator.export_usage() for _ in range(2)] == [1, 0]
+    assert operator.sum_tokens() == {build_id(0): 1}
+
+
+async def test_file_that_acknowledged_nothing_suppresses_no_record(store, operator):
+    await write_batches(store, [0])
+    operator.back_up_journal()
+    await operator.export_usage("copy", "--keep")
+    await operator.restore_journal()
+    await operator.export_usage()
+    assert operator.sum_tokens("a.jsonl") == {build_id(0): 1}
+
+
+@pytest.mark.parametrize("later_name", ["a", "b"])
+@pytest.mark.parametrize("second_fetch", ["never", "early", "late"])
+@pytest.mark.parametrize("first_fetch", ["never", "early", "late"])
+async def test_closed_stream_is_billed_once_in_whichever_history_it_is_fetched(
+    store, journal, operator, first_fetch, second_fetch, later_name
+):
+    """An early fetch is merged into the first record, and a late one is an adjustment."""
+    work = build_work(build_id(0))
+    outcome, usage = build_ending(work)
+    current = await journal.create_request(work, RECORD, b"")
+    partial, total = (replace(usage, completion_tokens=count) for count in (10, 120))
+    outcome = (
+        await journal.finalize_request(current, outcome, partial, deferred_usage=total)
+    ).outcome
+    operator.back_up_journal()
+
+    async def run_history(fetch, name):
+        await set_journal_time(store, 0.0, journal)
+        if fetch == "early":
+            await journal.record_delivery(outcome, 300.0)
+        await set_journal_time(store, 100.0, journal)
+        await batch_usage(store)
+        await operator.export_usage("a")
+        if fetch == "late":
+            await journal.record_delivery(outcome, 400.0)
+        await batch_usage(store)
+        await operator.export_usage(name)
+
+    await run_history(first_fetch, "a")
+    await operator.restore_journal()
+    await run_history(second_fetch, later_name)
+    is_fetched = {first_fetch, second_fetch} != {"never"}
+    assert operator.sum_tokens() == {build_id(0): 120 if is_fetched else 10}
