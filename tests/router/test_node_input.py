@@ -2,6 +2,7 @@
 
 import gc
 import weakref
+from unittest.mock import Mock
 
 import pytest
 
@@ -16,6 +17,7 @@ from hearthline.protocol.messages import (
     Grant,
     Hello,
     Prefix,
+    StopReason,
 )
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.requests.attempt import Attempt
@@ -47,13 +49,23 @@ def connect_node(fleet, gpu_count=1, **fields):
 
 
 async def test_output_limit_applies_to_chunks_as_reencoded(fleet):
-    node = connect_node(fleet)
-    Attempt(node, 1, None, float, 0.0, 0.0)
+    """An honest node counts them as the engine wrote them, so its link must stay open."""
+    node, listener = connect_node(fleet), Mock()
+    attempt = Attempt(node, 1, listener, float, 0.0, 0.0)
     # Each `{}` becomes `{"index":0,"function":{}}`.
     calls = b"{}," * (MAX_OUTPUT_BYTES // 20)
     chunk = Chunk(b'{"choices":[{"delta":{"tool_calls":[%b{}]}}]}' % calls)
+    node.handle_message(Events(1, 0, [chunk]))
+    _, loss = listener.handle_attempt_end.call_args.args
+    assert (loss.stop_reason, attempt.has_large_output) == (StopReason.OUTPUT_TOO_LARGE, True)
+    assert (attempt.events, node.receivers) == ([], {})
+
+
+async def test_node_that_sends_more_than_the_output_limit_breaks_the_protocol(fleet):
+    node = connect_node(fleet)
+    Attempt(node, 1, None, float, 0.0, 0.0)
     with pytest.raises(ProtocolError, match="output exceeds"):
-        node.handle_message(Events(1, 0, [chunk]))
+        node.handle_message(Events(1, 0, ["x" * MAX_OUTPUT_BYTES]))
 
 
 @pytest.mark.parametrize("fields", [{}, {"accepts_compression": True}])

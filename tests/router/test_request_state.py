@@ -2,6 +2,8 @@
 
 import random
 
+import pytest
+
 from hearthline.journal.records import Record
 from hearthline.protocol.events import TokenCounts
 from hearthline.protocol.messages import StopReason
@@ -162,6 +164,39 @@ def test_refusal_stands_if_no_second_node_takes_the_request():
     feed_events(state, create_loss(StopReason.INVALID_REQUEST), events.Committed(2))
     feed_events(state, events.Tick(0, True), now=SECOND_OPINION_TIMEOUT_S + 1)
     assert state.failure.code == "invalid_request"
+
+
+def test_two_unrelated_crashes_fail_nothing_after_an_adoption():
+    first_owner = start_request()
+    move_request(first_owner, create_loss(StopReason.ENGINE_CRASHED, token_count=100), "b")
+    adopter = RequestState(first_owner.record, 4, REQUEST_TIMEOUT_S)
+    feed_events(adopter, events.Adopted(), create_loss(StopReason.ENGINE_CRASHED, token_count=400))
+    assert adopter.phase is Phase.ABANDONING
+
+
+@pytest.mark.parametrize("is_adopted", [False, True])
+def test_output_of_another_node_disproves_a_refusal(is_adopted):
+    state = start_request()
+    move_request(state, create_loss(StopReason.CONTEXT_OVERFLOW), "b")
+    feed_events(state, create_loss(StopReason.RECLAIMED, token_count=90), events.Committed(4))
+    if is_adopted:
+        state = RequestState(state.record, 5, REQUEST_TIMEOUT_S)
+        feed_events(state, events.Adopted())
+    assert feed_events(state, events.Tick(0, True), now=SECOND_OPINION_TIMEOUT_S + 1) == []
+    feed_events(state, events.Offered("c", 1), events.Committed(6))
+    move_request(state, create_loss(StopReason.CONTEXT_OVERFLOW, has_other_node=False), "b")
+    assert state.phase is Phase.RUNNING
+
+
+def test_output_limit_needs_a_second_node_unless_the_router_has_seen_the_output():
+    state, claim = start_request(), create_loss(StopReason.OUTPUT_TOO_LARGE)
+    move_request(state, claim, "b")
+    assert state.phase is Phase.RUNNING
+    move_request(state, claim, "c")
+    assert state.failure == failures.OUTPUT_TOO_LARGE
+    state = start_request()
+    move_request(state, create_loss(StopReason.OUTPUT_TOO_LARGE, has_large_output=True), "b")
+    assert state.failure == failures.OUTPUT_TOO_LARGE
 
 
 class RandomDriver:

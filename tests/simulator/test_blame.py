@@ -11,7 +11,14 @@ from hearthline.protocol.messages import StopReason
 from hearthline.testbed.outcomes import get_last_call, get_status
 from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator.engine import SimulatedEngine
-from tests.support.simulator import METRO, create_cluster, create_request, run_requests
+from tests.support.simulator import (
+    METRO,
+    create_cluster,
+    create_request,
+    make_call,
+    run_requests,
+    submit_request,
+)
 
 
 def create_bad_request(index, arrival_ms, tenant):
@@ -139,3 +146,82 @@ def test_home_that_refuses_everything_fails_no_valid_request(monkeypatch, reason
     assert {get_status(record) for record in bad} == {"failed"}
     assert max(record.calls[0].ended_at - record.calls[0].started_at for record in bad) < 1
     assert len(requests) + len(bad) < run_counts.total() < 1.15 * len(requests)
+
+
+def count_crashes(cluster, tenant="tenant"):
+    router = next(iter(cluster.routers.values())).router
+    return router._counters.get_crash_count(tenant, router.runtime.get_time())
+
+
+def test_cancels_after_one_crash_count_it_at_most_once():
+    cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=3),))
+    home_id, home = max(cluster.homes.items(), key=lambda each: each[1].engines[0].config.slots)
+    (engine,), router_ids = home.engines, list(cluster.routers)
+
+    async def run_script():
+        next(other for other in cluster.homes.values() if other is not home).panel.set_budget(0)
+        await asyncio.sleep(4)
+        records = [
+            await submit_request(cluster, router_id, 900, is_background=True)
+            for router_id in [*router_ids, router_ids[0]]
+        ]
+        await asyncio.sleep(2)
+        for router in cluster.routers.values():
+            router.router.fleet.set_withheld(home_id, "test", True)
+        report_crash(engine)
+        await asyncio.sleep(1)
+        calls = [make_call(cluster, record, "cancel", router_ids[0]) for record in records]
+        assert {call.error_code for call in await asyncio.gather(*calls)} == {"request_cancelled"}
+        engine.start()
+        for router in cluster.routers.values():
+            router.router.fleet.set_withheld(home_id, "test", False)
+        await asyncio.sleep(5)
+        assert 0 < count_crashes(cluster) <= 1
+        assert (await submit_request(cluster, router_ids[0])).calls[0].result == "completed"
+
+    assert run_requests(cluster, [], run_script).leaks == {}
+
+
+def test_crashed_home_is_not_avoided_in_favour_of_a_drained_one(monkeypatch):
+    cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=1),))
+    (router_id,), drained_id = cluster.routers, next(iter(cluster.homes))
+
+    def crash_first_run(engine, label, connection):
+        if run_counts[label] == 1:
+            connection.refuse(StopReason.ENGINE_CRASHED, "killed by the test")
+        return run_counts[label] == 1
+
+    run_counts = intercept_runs(monkeypatch, crash_first_run)
+
+    async def run_script():
+        cluster.routers[router_id].router.fleet.set_withheld(drained_id, "test", True)
+        record = await submit_request(cluster, router_id, 200, is_background=True)
+        assert (await make_call(cluster, record, "fetch", router_id, 60)).result == "completed"
+
+    run_requests(cluster, [], run_script)
+
+
+def test_one_refusal_does_not_stand_while_another_home_is_merely_busy(monkeypatch):
+    cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=1),))
+    (router_id,), (broken_id, node_id) = cluster.routers, cluster.homes
+    (sound_engine,) = cluster.homes[node_id].engines
+
+    def refuse_run(engine, label, connection):
+        if engine is not sound_engine:
+            connection.refuse(StopReason.INVALID_REQUEST, "refused by the test")
+        return engine is not sound_engine
+
+    intercept_runs(monkeypatch, refuse_run)
+
+    async def run_script():
+        fleet = cluster.routers[router_id].router.fleet
+        fleet.set_withheld(broken_id, "test", True)
+        while len(sound_engine.outputs) < sound_engine.config.slots:
+            await submit_request(cluster, router_id, 3000, is_background=True)
+            await asyncio.sleep(0.3)
+        fleet.set_withheld(broken_id, "test", False)
+        record = await submit_request(cluster, router_id, 10, is_background=True)
+        call = await make_call(cluster, record, "fetch", router_id, 600)
+        assert (call.result, call.ended_at - call.started_at > 30) == ("completed", True)
+
+    run_requests(cluster, [], run_script)

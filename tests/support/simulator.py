@@ -61,6 +61,25 @@ async def submit_request(
     return record
 
 
+async def make_call(
+    cluster: SimulatedCluster,
+    record: RequestRecord,
+    kind: str,
+    router_id: str,
+    *arguments,
+    timeout_s: float | None = None,
+) -> Call:
+    """Call the transport's method `kind` for `record`, and disconnect after `timeout_s`."""
+    get_wall_time = cluster.runtime.get_wall_time
+    record.calls.append(call := Call(kind, router_id, get_wall_time()))
+    recorder, method = CallRecorder(record, call, get_wall_time), getattr(cluster.transport, kind)
+    with contextlib.suppress(ConnectionError, TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await method(router_id, record.tenant, record.request_id, *arguments, recorder)
+    call.ended_at = get_wall_time()
+    return call
+
+
 @dataclass
 class CheckedRun:
     history: History

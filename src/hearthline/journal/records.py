@@ -100,6 +100,8 @@ class AbandonedAttempt(Stored, frozen=True):
     abandoned_at: float
     """Wall time."""
     cause: str
+    token_count: int | None = None
+    """The tokens that it had generated, or None if release 0.7.0 or earlier wrote the record."""
 
 
 class Record(Stored, frozen=True):
@@ -240,9 +242,11 @@ class IdempotencyClaim(Stored, frozen=True):
     body_hash: bytes
 
 
-def extend_history(record: Record, cause: str, now: float) -> tuple[AbandonedAttempt, ...]:
+def extend_history(
+    record: Record, cause: str, now: float, token_count: int | None = None
+) -> tuple[AbandonedAttempt, ...]:
     """Return `record.abandoned_attempts` with the record's own attempt added."""
-    latest = AbandonedAttempt(record.attempt, record.node_id, now, cause)
+    latest = AbandonedAttempt(record.attempt, record.node_id, now, cause, token_count)
     return (*record.abandoned_attempts, latest)[-MAX_ABANDONED_ATTEMPTS:]
 
 

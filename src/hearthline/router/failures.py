@@ -84,6 +84,7 @@ ENGINE_CRASHED = Failure(
 OUTPUT_TOO_LARGE = Failure(
     400, "output_too_large", f"The output exceeds {MAX_OUTPUT_BYTES} bytes. Lower max_tokens."
 )
+INTERNAL_FAILURE = Failure(500, "internal_error", "The router failed to run the request.")
 TIMED_OUT = Failure(504, "request_timeout", "The request ran longer than the limit.")
 
 

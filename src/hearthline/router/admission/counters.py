@@ -41,8 +41,8 @@ class MetroCounters:
     def get_shares(self, model: str, is_flex: bool) -> SlotShares:
         return (self.flex_shares_by_model if is_flex else self.shares_by_model)[model]
 
-    def record_crash(self, tenant: str, now: float) -> None:
-        self._crashes.add_amount(tenant, 1, now)
+    def record_crash(self, tenant: str, now: float, weight: float = 1.0) -> None:
+        self._crashes.add_amount(tenant, weight, now)
 
     def get_crash_count(self, tenant: str, now: float) -> float:
         """Return how many of the tenant's recent requests have crashed engines."""

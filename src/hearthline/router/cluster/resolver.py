@@ -246,7 +246,7 @@ async def _query_owned_request(request: OwnedRequest, query: Query, sink: Sink |
     if query.operation is Operation.ABANDON:
         request.abandon()
         return Answer(request.info, None)
-    request.register_client()
+    request.register_client(is_known=query.operation is not Operation.DESCRIBE)
     if query.operation is Operation.DESCRIBE:
         if query.cursor:
             request.check_cursor(query.cursor)

@@ -5,7 +5,7 @@ import math
 import operator
 import random
 import statistics
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from hearthline.protocol.messages import GpuState
 from hearthline.router.fleet.node_link import Gpu
@@ -98,6 +98,12 @@ class Pool:
     @property
     def is_empty(self) -> bool:
         return not self._gpus_by_context
+
+    def iterate_gpus(self) -> Iterator[Gpu]:
+        return itertools.chain.from_iterable(self._gpus_by_context.values())
+
+    def is_usable(self, gpu: Gpu) -> bool:
+        return gpu in (self.local if gpu.node.is_local else self.neighbours).slots_by_gpu
 
     def update_gpu(self, gpu: Gpu, *, is_member: bool) -> None:
         node, context_tokens = gpu.node, gpu.info.context_tokens

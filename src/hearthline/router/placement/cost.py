@@ -194,8 +194,7 @@ class CostModel:
             for gpu in (*self.cached_tokens, *gpus.sample_gpus(sample_size, now, rng)):
                 if (
                     gpu in gpus.slots_by_gpu
-                    and gpu.info.context_tokens >= context_tokens
-                    and gpu.node.node_id not in demand.excluded_node_ids
+                    and demand.is_eligible(gpu, context_tokens)
                     and not (gpu.reserve_rank < min_rank and self._is_long(gpu))
                 ):
                     sample[gpu] = None

@@ -56,6 +56,14 @@ class Demand:
         """Return the least context to try. The estimate may be too high, so the largest will do."""
         return min(max(self.prompt.token_count, self.min_context_tokens), pool.max_context_tokens)
 
+    def is_eligible(self, gpu: Gpu, context_tokens: int) -> bool:
+        """`context_tokens` is the result of `get_context_tokens`."""
+        return (
+            gpu.info.context_tokens >= context_tokens
+            and gpu.node.node_id not in self.excluded_node_ids
+            and (self.may_spill or gpu.node.is_local)
+        )
+
 
 def compute_deadline_s(pool: Pool | None, prompt_tokens: int, mode: Mode) -> float:
     """Return the default first-token deadline. It follows hardware and links, never load."""

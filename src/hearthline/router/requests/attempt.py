@@ -14,7 +14,14 @@ from hearthline.protocol.events import (
     get_event_size,
     sanitize_usage,
 )
-from hearthline.protocol.messages import BYTES_PER_TOKEN, Cancel, Events, Finish, Stopped
+from hearthline.protocol.messages import (
+    BYTES_PER_TOKEN,
+    Cancel,
+    Events,
+    Finish,
+    Stopped,
+    StopReason,
+)
 from hearthline.router.fleet.node_link import NodeLink, NodeReply
 from hearthline.router.requests.events import AttemptLost, AttemptStopped, Completed
 from hearthline.router.requests.outcomes import Progress
@@ -42,6 +49,7 @@ class Attempt:
         "_handle",
         "_listener",
         "_output_bytes",
+        "_received_bytes",
         "_relayed_event_count",
         "_relayed_token_count",
         "_sanitizer",
@@ -82,6 +90,8 @@ class Attempt:
         self._get_time = get_time
         self._sanitizer = ChunkSanitizer()
         self._output_bytes = self._token_count = 0
+        self._received_bytes = 0
+        """As the node counts the output. The re-encoding can lengthen a chunk."""
         self._relayed_event_count = self._relayed_token_count = 0
         node.receivers[handle] = self
 
@@ -89,11 +99,21 @@ class Attempt:
     def was_relayed(self) -> bool:
         return self._relayed_event_count > 0
 
+    @property
+    def token_count(self) -> int:
+        return self._token_count or len(self.events)
+
+    @property
+    def has_large_output(self) -> bool:
+        return self._output_bytes > MAX_OUTPUT_BYTES // 2
+
     def end(self, result: Completed | AttemptLost | None) -> None:
         """Stop receiving, without telling the node. Only the first call has an effect."""
         if listener := self._listener:
             self._listener, self.ended_at = None, self._get_time()
             self.node.receivers.pop(self._handle, None)
+            if not isinstance(result, Completed):
+                self.streams = ()  # So `was_relayed` is final when the abandonment commits.
             if result:
                 listener.handle_attempt_end(self, result)
 
@@ -132,13 +152,9 @@ class Attempt:
         if sequence != len(self.events):
             raise ProtocolError(f"got event {sequence}, expected {len(self.events)}")
         for event in events:
-            # Counted after the re-encoding, which can lengthen a chunk's numbers.
-            if not isinstance(event, str):
-                event = self._sanitizer.sanitize_chunk(event, is_last=False)
-            self._output_bytes += get_event_size(event)
-            if self._output_bytes > MAX_OUTPUT_BYTES:
-                raise ProtocolError(_TOO_LARGE_MESSAGE)
-            self.events.append(event)
+            if (accepted := self._accept_event(event, is_last=False)) is None:
+                return
+            self.events.append(accepted)
         if self._token_count < token_count <= self._output_bytes:
             self._token_count = token_count
         self.relay_events()
@@ -153,11 +169,23 @@ class Attempt:
             raise ProtocolError("the last event has no finish_reason")
         counts = sanitize_usage(finish.usage, self.node.link.version)
         self._append_events(finish.sequence, finish.events[:-1], counts.completion_tokens)
-        last_event = self._sanitizer.sanitize_chunk(last_event, is_last=True)
-        self._output_bytes += get_event_size(last_event)
-        if self._output_bytes > MAX_OUTPUT_BYTES:
+        if accepted := self._accept_event(last_event, is_last=True):
+            self.end(Completed([*self.events, accepted], counts))
+
+    def _accept_event(self, event: Event, *, is_last: bool) -> Event | None:
+        """Return the sanitized `event`, or end the attempt if that exceeds the limit."""
+        self._received_bytes += (size_bytes := get_event_size(event))
+        if self._received_bytes > MAX_OUTPUT_BYTES:
             raise ProtocolError(_TOO_LARGE_MESSAGE)
-        self.end(Completed([*self.events, last_event], counts))
+        if not isinstance(event, str):
+            event = self._sanitizer.sanitize_chunk(event, is_last=is_last)
+            size_bytes = get_event_size(event)
+        self._output_bytes += size_bytes
+        if self._output_bytes <= MAX_OUTPUT_BYTES:
+            return event
+        reason = StopReason.OUTPUT_TOO_LARGE
+        self.end(AttemptLost(reason.name.lower(), _TOO_LARGE_MESSAGE, reason))
+        return None
 
 
 def _estimate_tokens(events: list[Event]) -> int:

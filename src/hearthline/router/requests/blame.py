@@ -1,5 +1,6 @@
 """What the ends of attempts show about homes and tenants, across requests."""
 
+import dataclasses
 from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
@@ -9,13 +10,19 @@ from hearthline.protocol.messages import StopReason
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import NodeLink
+from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.events import AttemptLost, Completed
-from hearthline.router.requests.retries import REFUSAL_REASONS
+from hearthline.router.requests.retries import is_refusal, list_crashes
 
 MAX_TENANT_CRASH_COUNT = 2.5
 """The count decays, so the third crashing request within a few minutes exceeds this."""
 
+_SAME_CRASH_S = 5.0
+"""Attempts that one home loses to a crash within this time share that crash."""
+_MAX_COUNTED_CRASHES = 4096
+_LATE_CRASH_WEIGHT = 0.25
+"""A client has reason to cancel a stream that a crash has cut, so that shows even less."""
 _NODE_FAULTS = frozenset({"engine_failed", "engine_crashed", "stalled", "slow", "cancelled"})
 _AVOIDED_CAUSES = _NODE_FAULTS | {"link_closed", "superseded", "unknown"}
 
@@ -26,6 +33,8 @@ class Blame:
         """They get each completed attempt, with the counts that its node claimed."""
         self._fleet = fleet
         self._admission = admission
+        self._counted_crashes: dict[tuple[str, str | None], float] = {}
+        """By tenant and node: the wall time of the last crash that a cancel has counted."""
         self._distrusted_node_ids: set[str] = set()
         """Each has refused a request that another completed, and has completed none since."""
 
@@ -46,13 +55,13 @@ class Blame:
         loss: AttemptLost,
         attempt: Attempt,
         info: RequestInfo,
-        refusing_ids: Sequence[str],
+        demand: Demand,
         now: float,
     ) -> AttemptLost:
         """Update the node's reputation, and return `loss` with the evidence for judging it."""
         node, reputation = attempt.node, attempt.node.reputation
-        if loss.stop_reason in REFUSAL_REASONS:
-            return self._record_refusal(loss, node, info.model, refusing_ids, now)
+        if is_refusal(loss):
+            return self._record_refusal(loss, node, demand, now)
         if loss.stop_reason is StopReason.PREEMPTED and not info.is_flex:
             loss = replace(loss, cause="engine_failed", stop_reason=StopReason.ENGINE_FAILED)
         if loss.cause in _NODE_FAULTS:
@@ -66,8 +75,31 @@ class Blame:
     def is_tenant_blocked(self, tenant: str, now: float) -> bool:
         return self._admission.get_crash_count(tenant, now) > MAX_TENANT_CRASH_COUNT
 
+    def record_proven_crash(self, tenant: str, now: float) -> None:
+        self._admission.record_crash(tenant, now)
+
+    def record_cancelled_suspect(
+        self, tenant: str, record: Record, token_count: int, router_count: int, now: float
+    ) -> None:
+        """Otherwise a tenant could crash engines without limit, by cancelling before each retry.
+
+        `token_count` is that of the current attempt. However many streams a crash has cut, the
+        `router_count` routers together count it at most once.
+        """
+        if not (crashes := list_crashes(record)) or token_count > (crashes[-1].token_count or 0):
+            return
+        crash, counted = crashes[-1], self._counted_crashes
+        key = tenant, crash.node_id
+        if key in counted and abs(crash.abandoned_at - counted[key]) < _SAME_CRASH_S:
+            return
+        counted[key] = crash.abandoned_at
+        if len(counted) > _MAX_COUNTED_CRASHES:
+            del counted[next(iter(counted))]
+        weight = _LATE_CRASH_WEIGHT if crash.token_count else 1.0
+        self._admission.record_crash(tenant, now, weight / max(1, router_count))
+
     def list_avoided_nodes(
-        self, model: str, record: Record, refusing_ids: Sequence[str], *, has_waited: bool
+        self, demand: Demand, record: Record, *, has_waited: bool
     ) -> tuple[str, ...]:
         """Return the nodes that have failed the request, provided that another could take it.
 
@@ -77,27 +109,37 @@ class Blame:
         history = record.abandoned_attempts
         causes = ("engine_crashed",) if has_waited else _AVOIDED_CAUSES
         node_ids = tuple(lost.node_id or "" for lost in history if lost.cause in causes)
-        is_avoidable = node_ids and self._has_usable_node(model, (*node_ids, *refusing_ids))
+        is_avoidable = node_ids and self.has_other_node(demand, node_ids, must_be_usable=True)
         return node_ids if is_avoidable else ()
 
-    def _has_usable_node(self, model: str, excluded_ids: Sequence[str]) -> bool:
+    def has_other_node(
+        self, demand: Demand, node_ids: Sequence[str] = (), *, must_be_usable: bool
+    ) -> bool:
+        """Return whether the search for `demand` may offer a node that is not in `node_ids`.
+
+        Without `must_be_usable`, a node also counts while it lacks power or a healthy engine.
+        """
+        if not (pool := self._fleet.get_pool(demand.model)):
+            return False
+        demand = dataclasses.replace(
+            demand, excluded_node_ids=(*demand.excluded_node_ids, *node_ids)
+        )
+        context_tokens = demand.get_context_tokens(pool)
         return any(
-            gpu.info.model == model and gpu.state.allowed_slots and not gpu.is_withheld
-            for node in self._fleet.nodes.values()
-            if node.node_id not in excluded_ids
-            for gpu in node.gpus
+            demand.is_eligible(gpu, context_tokens) and (not must_be_usable or pool.is_usable(gpu))
+            for gpu in pool.iterate_gpus()
         )
 
     def _record_refusal(
-        self, loss: AttemptLost, node: NodeLink, model: str, refusing_ids: Sequence[str], now: float
+        self, loss: AttemptLost, node: NodeLink, demand: Demand, now: float
     ) -> AttemptLost:
         """A trusted node loses no rank, or invalid requests could push the best nodes away."""
         if is_distrusted := node.node_id in self._distrusted_node_ids:
             node.reputation.record_fault(now)
-        has_other_node = self._has_usable_node(model, (node.node_id, *refusing_ids))
+        has_other_node = self.has_other_node(demand, (node.node_id,), must_be_usable=False)
         loss = replace(loss, is_node_distrusted=is_distrusted, has_other_node=has_other_node)
         context_tokens = max(gpu.info.context_tokens for gpu in node.gpus)
-        pool = self._fleet.get_pool(model)
+        pool = self._fleet.get_pool(demand.model)
         is_overflow = loss.stop_reason is StopReason.CONTEXT_OVERFLOW
         if is_overflow and pool and context_tokens < pool.max_context_tokens:
             return replace(loss, larger_context_tokens=context_tokens + 1)

@@ -9,7 +9,7 @@ import functools
 import logging
 import math
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Any, TypeVar
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
@@ -20,6 +20,7 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Adopt, Confirm, Grant, Priority
 from hearthline.router import failures
 from hearthline.router.admission.tickets import Ticket
+from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.reservations import Reservation
 from hearthline.router.placement.search import Cancellable
 from hearthline.router.requests import events
@@ -52,7 +53,23 @@ _STREAMING_TICK_INTERVAL_S = 1.0
 """Each timeout of a running attempt that has relayed an event is at least ten times as long."""
 
 _T = TypeVar("_T")
+_P = ParamSpec("_P")
 _logger = logging.getLogger(__name__)
+
+
+def _contain_errors(
+    method: Callable[Concatenate["OwnedRequest", _P], None],
+) -> Callable[Concatenate["OwnedRequest", _P], None]:
+    """An exception in `method` fails its request, and not the link or the loop that called it."""
+
+    @functools.wraps(method)
+    def call_method(request: "OwnedRequest", /, *args: _P.args, **kwargs: _P.kwargs) -> None:
+        try:
+            method(request, *args, **kwargs)
+        except Exception:
+            request.handle_exception()
+
+    return call_method
 
 
 class OwnedRequest:
@@ -96,6 +113,7 @@ class OwnedRequest:
         self._attempt: Attempt | None = None
         self._adoption_timeout_at = math.inf
         self._write: Write[Any] | None = None
+        self._has_write = False
         self._progress = Progress()
         self._outcome: Outcome | None = None
         self._usage: UsageRecord | None = None
@@ -113,13 +131,29 @@ class OwnedRequest:
             return
         try:
             for next_event in pending:
-                now = self._dependencies.runtime.get_time()
-                for effect in self.state.handle_event(next_event, now):
-                    _EFFECT_HANDLERS[type(effect)](self, effect, now)
+                self._apply_event(next_event)
         finally:
             pending.clear()
 
-    def register_client(self) -> None:
+    def handle_exception(self) -> None:
+        """Call this in an `except` block. The request ends with `INTERNAL_FAILURE`."""
+        _logger.exception("request failed", extra={"request_id": self.info.request_id})
+        self.handle_event(events.EffectFailed(self._has_write))
+
+    @_contain_errors
+    def _apply_event(self, event: events.RequestEvent) -> None:
+        if type(event) is events.EffectFailed:  # A later effect may have started a write.
+            event = events.EffectFailed(self._has_write)
+        elif type(event) in (events.Committed, events.CreationDropped):
+            self._has_write = False
+        now = self._dependencies.runtime.get_time()
+        for effect in self.state.handle_event(event, now):
+            try:
+                _EFFECT_HANDLERS[type(effect)](self, effect, now)
+            except Exception:
+                self.handle_exception()
+
+    def register_client(self, *, is_known: bool) -> None:
         """Note a query by ID or key. Raises `OwnershipLostError` if it has to be asked again.
 
         A repeat must not attach while the request can still be refused and lose its key.
@@ -127,7 +161,8 @@ class OwnedRequest:
         state = self.state
         if state.phase < Phase.CONFIRMING or state.failure is failures.NEVER_ACKNOWLEDGED:
             raise OwnershipLostError
-        self.record_client()
+        self._has_known_client |= is_known
+        self.handle_event(events.ClientSeen())
 
     def record_client(self) -> None:
         self._has_known_client = True
@@ -165,6 +200,7 @@ class OwnedRequest:
             self.readers.remove_reader(waiter)
             del waiter  # Its exception refers to this frame, which would make a reference cycle.
 
+    @_contain_errors
     def handle_tick(self, now: float, tick: events.Tick) -> None:
         if self._adoption_timeout_at < math.inf:
             self._send_adopt(events.SendAdopt(), now)
@@ -181,10 +217,15 @@ class OwnedRequest:
             waited_s = now - self._ticket.demand.started_at
             if waited_s > _CREATION_TIMEOUT_S:
                 self.handle_event(events.WriteStalled(waited_s))
+        is_refusal_due = self.state.phase is Phase.WAITING and now > self.state.timeout_at
+        blame = self._dependencies.blame
+        if is_refusal_due and blame.has_other_node(self._build_demand(), must_be_usable=True):
+            self.handle_event(events.OtherNodeSeen())
         self.handle_event(tick)
         if self.state.phase is Phase.RUNNING and self._attempt and self._attempt.was_relayed:
             self.tick_at = now + _STREAMING_TICK_INTERVAL_S
 
+    @_contain_errors
     def handle_first_event(self, now: float) -> None:
         info, demand = self.info, self._ticket.demand
         if (attempt := self._attempt) and not self._first_event:
@@ -195,33 +236,46 @@ class OwnedRequest:
             if now > demand.deadline_at:
                 self._dependencies.metrics.late_first_tokens.inc()
 
+    @_contain_errors
     def handle_attempt_end(
         self, attempt: Attempt, result: events.Completed | events.AttemptLost
     ) -> None:
         dependencies, retries, now = self._dependencies, self.state.retries, attempt.ended_at
-        refusing_ids = retries.refusing_node_ids if retries else ()
         if isinstance(result, events.AttemptLost):
-            wall_time = dependencies.runtime.get_wall_time()
-            result = replace(result, was_relayed=attempt.was_relayed, wall_time=wall_time)
-            result = dependencies.blame.record_loss(result, attempt, self.info, refusing_ids, now)
+            result = replace(
+                result,
+                was_relayed=attempt.was_relayed,
+                wall_time=dependencies.runtime.get_wall_time(),
+                token_count=result.token_count or attempt.token_count,
+                has_large_output=attempt.has_large_output,
+            )
+            demand = self._build_demand()
+            result = dependencies.blame.record_loss(result, attempt, self.info, demand, now)
         else:
+            refusing_ids = retries.refusing_node_ids if retries else ()
             dependencies.blame.record_completion(attempt, self._work, result, refusing_ids)
         self.handle_event(result)
 
+    def _build_demand(self) -> Demand:
+        """Return the request's demand, with what the refusals of nodes have shown."""
+        if not (retries := self.state.retries):
+            return self._ticket.demand
+        return dataclasses.replace(
+            self._ticket.demand,
+            min_context_tokens=retries.min_context_tokens,
+            excluded_node_ids=retries.refusing_node_ids,
+        )
+
     def _start_search(self, effect: events.StartSearch, now: float) -> None:
-        demand = self._ticket.demand
+        demand = self._build_demand()
         if self.state.is_keyed and not self.state.revision:
             self._ticket.expect_commit_before_grant()
             self._bucket_read = self._dependencies.journal.prefetch_bucket(
                 self.info.idempotency_hash
             )
         if retries := self.state.retries:
-            refusing_ids, blame = retries.refusing_node_ids, self._dependencies.blame
-            avoided_ids = blame.list_avoided_nodes(
-                self.info.model,
-                self.state.record,
-                refusing_ids,
-                has_waited=self._search is not None,
+            avoided_ids = self._dependencies.blame.list_avoided_nodes(
+                demand, self.state.record, has_waited=self._search is not None
             )
             self._search_restart_at = now + _AVOIDANCE_INTERVAL_S if avoided_ids else math.inf
             has_run = any(lost.cause != "rejected" for lost in self.state.record.abandoned_attempts)
@@ -230,12 +284,12 @@ class OwnedRequest:
                 deadline_at=math.inf if has_run else demand.deadline_at,
                 started_at=demand.started_at if self.info.is_flex else now,
                 priority=Priority.FLEX if self.info.is_flex else Priority.ACCEPTED,
-                min_context_tokens=retries.min_context_tokens,
-                excluded_node_ids=refusing_ids + avoided_ids,
+                excluded_node_ids=demand.excluded_node_ids + avoided_ids,
                 is_suspect=bool(retries.crash_count),
             )
         self._search = self._dependencies.placer.start_search(demand, self._handle_offer)
 
+    @_contain_errors
     def _handle_offer(self, offer: Reservation | None) -> None:
         dependencies, demand = self._dependencies, self._ticket.demand
         readiness, now = dependencies.readiness, dependencies.runtime.get_time()
@@ -323,10 +377,14 @@ class OwnedRequest:
         self._dependencies.runtime.spawn_task(self._transfer_request())
 
     async def _transfer_request(self) -> None:
-        is_taken = await self._dependencies.transfer_request(
-            self.info.request_id, self.state.revision
-        )
-        self.handle_event(events.OwnershipLost() if is_taken else events.TransferDeclined())
+        try:
+            is_taken = await self._dependencies.transfer_request(
+                self.info.request_id, self.state.revision
+            )
+        except Exception:
+            self.handle_exception()
+        else:
+            self.handle_event(events.OwnershipLost() if is_taken else events.TransferDeclined())
 
     def _create_record(self, effect: events.CreateRecord, now: float) -> None:
         delay_s = 0.0
@@ -355,6 +413,11 @@ class OwnedRequest:
         self._start_write(send, self._handle_record)
 
     def _handle_record(self, current: VersionedRecord) -> None:
+        self._record_commit(current)
+        self.handle_event(events.Committed(current.revision))
+
+    @_contain_errors
+    def _record_commit(self, current: VersionedRecord) -> None:
         if self._grant_timer:
             self._grant_timer.cancel()
             self._grant_timer = None
@@ -363,7 +426,6 @@ class OwnedRequest:
         if not self.state.revision:
             self._ticket.record_commit()
             self._work_bytes = current.work_bytes
-        self.handle_event(events.Committed(current.revision))
 
     def _report_overdue_grant(self) -> None:
         loop_lag, now = self._dependencies.fleet.loop_lag, self._dependencies.runtime.get_time()
@@ -379,9 +441,7 @@ class OwnedRequest:
         self._release_capacity(now)
         if self._attempt:
             self._progress = self._attempt.measure_progress()
-        # A keyed request runs without its forwarder's confirmation.
-        is_unconfirmed = self.is_forwarded and state.is_keyed
-        has_submitter = self.is_submitter_expected and not is_unconfirmed
+        has_submitter = self.is_submitter_expected and not self.is_forwarded
         has_reader = bool(self.readers.waiters) or has_submitter
         settlement = settle_request(
             self._work,
@@ -420,6 +480,7 @@ class OwnedRequest:
             self.handle_event,
             is_creation=not self.state.revision,
         )
+        self._has_write = True
 
     def _answer_submitter(self, effect: events.AnswerSubmitter, now: float) -> None:
         if self.answer.done():
@@ -447,7 +508,15 @@ class OwnedRequest:
             self.readers.fail_readers(lambda: RequestError(failure))
 
     def _blame_tenant(self, effect: events.BlameTenant, now: float) -> None:
-        self._dependencies.admission.record_crash(self.info.tenant, now)
+        blame, tenant = self._dependencies.blame, self.info.tenant
+        if not effect.is_proven:
+            token_count = self._attempt.token_count if self._attempt else 0
+            router_count = len(self._dependencies.membership.members)
+            blame.record_cancelled_suspect(
+                tenant, self.state.record, token_count, router_count, now
+            )
+            return
+        blame.record_proven_crash(tenant, now)
         fields = {"request_id": self.info.request_id, "tenant": self.info.tenant}
         _logger.warning("request is blamed for an engine crash", extra=fields)
 
@@ -466,15 +535,15 @@ class OwnedRequest:
 
     def _close_request(self, effect: events.Close, now: float) -> None:
         del self._table[self.info.request_id]
-        self._release_capacity(now)
+        if self.readers.waiters:
+            self.readers.fail_readers(OwnershipLostError)
         if self._write:
             self._write.stop()
+        self._release_capacity(now)
         if self._bucket_read:
             self._bucket_read.cancel()
         self._write = self._attempt = None
         self._ticket.release(self._progress.token_count)
-        if self.readers.waiters:
-            self.readers.fail_readers(OwnershipLostError)
 
     def _release_capacity(self, now: float) -> None:
         if self._search:
@@ -489,10 +558,11 @@ class OwnedRequest:
         record = self.state.record
         # Until the abandonment commits, an adopter may yet continue the attempt.
         is_uncommitted = self.state.phase is Phase.ABANDONING
-        if is_uncommitted and cursor.attempt in (None, record.attempt - 1, record.attempt):
+        if is_uncommitted and cursor.attempt in (None, record.attempt):
             return None
+        attempt = record.attempt - is_uncommitted
         return find_cursor_conflict(
-            cursor, self.info.request_id, record.attempt, was_restarted=record.was_restarted
+            cursor, self.info.request_id, attempt, was_restarted=record.was_restarted
         )
 
     def _take_hedge(self) -> bool:

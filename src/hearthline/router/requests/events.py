@@ -54,11 +54,13 @@ class AttemptLost(_Value, frozen=True):
     is_node_distrusted: bool = False
     """The node's last refusal was wrong, and it has completed nothing since."""
     has_other_node: bool = True
-    """After a refusal: whether a usable node of the model has not refused the request yet."""
+    """After a refusal: whether a node that could serve the request has not refused it yet."""
     larger_context_tokens: int = 0
     """After a context overflow: the least context worth trying, if some node has it."""
     token_count: int = 0
-    """As in `Stopped`."""
+    """As in `Stopped`, or else as far as the router has received the output."""
+    has_large_output: bool = False
+    """The router itself has received most of `MAX_OUTPUT_BYTES`."""
     is_tenant_blocked: bool = False
     """After a crash: whether the tenant has used up its crash budget."""
 
@@ -71,6 +73,17 @@ class AttemptStopped(_Value, frozen=True):
 
 class TransferDeclined(_Value, frozen=True):
     """No other router can reach the node either."""
+
+
+class OtherNodeSeen(_Value, frozen=True):
+    """A usable node has not refused the request yet, so the search only waits for a slot."""
+
+
+class EffectFailed(_Value, frozen=True):
+    """The router has raised an unexpected exception, so an awaited event may never come."""
+
+    has_write: bool
+    """Whether a write is in progress, which still ends with its own event."""
 
 
 class Committed(_Value, frozen=True):
@@ -129,6 +142,8 @@ RequestEvent: TypeAlias = (
     | AttemptLost
     | AttemptStopped
     | TransferDeclined
+    | OtherNodeSeen
+    | EffectFailed
     | Committed
     | GrantOverdue
     | WriteStalled
@@ -202,6 +217,9 @@ class FailReaders(_Value, frozen=True):
 
 class BlameTenant(_Value, frozen=True):
     """Draw on the tenant's crash budget."""
+
+    is_proven: bool
+    """Otherwise the request was cancelled as a suspect, before a retry could clear it."""
 
 
 class PublishOutcome(_Value, frozen=True):

@@ -4,7 +4,7 @@ Blame needs evidence from two engines. One refusal may be a broken home's, and o
 request's doing. Two crashes at different points of the output may be the doing of two others.
 """
 
-from hearthline.journal.records import Record, extend_history
+from hearthline.journal.records import AbandonedAttempt, Record, extend_history
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.messages import StopReason
 from hearthline.router import failures
@@ -12,18 +12,41 @@ from hearthline.router.requests.events import AttemptLost
 
 MAX_STARTED_ATTEMPTS = 5
 MAX_CRASH_COUNT = 3
-REFUSAL_REASONS = (StopReason.INVALID_REQUEST, StopReason.CONTEXT_OVERFLOW)
 
+_REFUSAL_REASONS = (
+    StopReason.INVALID_REQUEST,
+    StopReason.CONTEXT_OVERFLOW,
+    StopReason.OUTPUT_TOO_LARGE,
+)
+_REFUSAL_CAUSES = tuple(reason.name.lower() for reason in _REFUSAL_REASONS)
 _START_TOKENS = 32
 """Crashes within this many tokens all count as at the start of the output."""
 _CRASH_CAUSE = StopReason.ENGINE_CRASHED.name.lower()
 
 
+def is_refusal(loss: AttemptLost) -> bool:
+    """Return whether only the node's word shows that the request is at fault."""
+    return loss.stop_reason in _REFUSAL_REASONS and not _is_confirmed_overflow(loss)
+
+
+def list_crashes(record: Record) -> list[AbandonedAttempt]:
+    return [lost for lost in record.abandoned_attempts if lost.cause == _CRASH_CAUSE]
+
+
+def _is_confirmed_overflow(loss: AttemptLost) -> bool:
+    return loss.stop_reason is StopReason.OUTPUT_TOO_LARGE and loss.has_large_output
+
+
+def _disproves_refusals(cause: str, token_count: int | None) -> bool:
+    return bool(token_count) and cause not in _REFUSAL_CAUSES
+
+
 class RetryHistory:
-    """What a request's lost attempts have shown. An adopter recovers only the crashes."""
+    """What a request's lost attempts have shown. An adopter recovers no refusal."""
 
     __slots__ = (
-        "_crash_position",
+        "_crash_token_count",
+        "_has_generated",
         "_reclaimed_node_ids",
         "crash_count",
         "min_context_tokens",
@@ -32,8 +55,13 @@ class RetryHistory:
     )
 
     def __init__(self, record: Record) -> None:
-        self.crash_count = sum(lost.cause == _CRASH_CAUSE for lost in record.abandoned_attempts)
-        self._crash_position: int | None = None
+        crashes = list_crashes(record)
+        self.crash_count = len(crashes)
+        self._crash_token_count = crashes[-1].token_count if crashes else None
+        self._has_generated = any(
+            _disproves_refusals(lost.cause, lost.token_count) for lost in record.abandoned_attempts
+        )
+        """An engine has accepted the request, so a refusal before any output fails nothing."""
         self.min_context_tokens = 0
         self.refusal: Failure | None = None
         """A trusted node's refusal, which awaits a second node's."""
@@ -44,12 +72,16 @@ class RetryHistory:
         self, record: Record, loss: AttemptLost, *, is_adopted: bool
     ) -> Record | Failure:
         """Return the record of the next attempt, which has no node yet, or the outcome."""
+        if _disproves_refusals(loss.cause, loss.token_count):
+            self._has_generated, self.refusal = True, None
         if failure := self._find_request_fault(record, loss):
             return failure
         started_count = record.started_count - self._is_exempt(record, loss)
         if started_count >= MAX_STARTED_ATTEMPTS:
+            if self.refusal and len(self.refusing_node_ids) > 1:
+                return self.refusal
             cause = f"{loss.cause} {loss.message}"
-            return self.refusal or failures.describe_exhausted_attempts(started_count, cause)
+            return failures.describe_exhausted_attempts(started_count, cause)
         return Record(
             record.owner,
             record.attempt + 1,
@@ -57,7 +89,7 @@ class RetryHistory:
             started_count=started_count,
             was_restarted=record.was_restarted or loss.was_relayed or is_adopted,
             previous_node_id=record.node_id,
-            abandoned_attempts=extend_history(record, loss.cause, loss.wall_time),
+            abandoned_attempts=extend_history(record, loss.cause, loss.wall_time, loss.token_count),
         )
 
     def _is_exempt(self, record: Record, loss: AttemptLost) -> bool:
@@ -70,26 +102,32 @@ class RetryHistory:
 
     def _record_crash(self, loss: AttemptLost) -> bool:
         """Return whether the request is to blame."""
-        position, previous = max(loss.token_count, _START_TOKENS), self._crash_position
-        is_reproduced = self.crash_count > 0 and previous in (None, position)
-        self.crash_count, self._crash_position = self.crash_count + 1, position
+        count, previous = loss.token_count, self._crash_token_count
+        is_reproduced = previous is not None and (
+            count == previous or max(count, previous) <= _START_TOKENS
+        )
+        self.crash_count, self._crash_token_count = self.crash_count + 1, loss.token_count
         return is_reproduced or self.crash_count >= MAX_CRASH_COUNT or loss.is_tenant_blocked
 
     def _find_request_fault(self, record: Record, loss: AttemptLost) -> Failure | None:
-        if loss.stop_reason is StopReason.OUTPUT_TOO_LARGE:
+        if _is_confirmed_overflow(loss):
             return failures.OUTPUT_TOO_LARGE
         if loss.stop_reason is StopReason.ENGINE_CRASHED and self._record_crash(loss):
             return failures.ENGINE_CRASHED
-        if loss.stop_reason not in REFUSAL_REASONS:
+        if not is_refusal(loss):
             return None
         if loss.larger_context_tokens > self.min_context_tokens:
             self.min_context_tokens = loss.larger_context_tokens
             return None
-        if loss.stop_reason is StopReason.CONTEXT_OVERFLOW:
+        self.refusing_node_ids += (record.node_id or "",)
+        if self._has_generated and not loss.token_count:
+            return None
+        if loss.stop_reason is StopReason.OUTPUT_TOO_LARGE:
+            failure = failures.OUTPUT_TOO_LARGE
+        elif loss.stop_reason is StopReason.CONTEXT_OVERFLOW:
             failure = failures.describe_context_overflow(f"The prompt is too long: {loss.message}")
         else:
             failure = Failure(400, "invalid_request", f"The engine refused it: {loss.message}")
-        self.refusing_node_ids += (record.node_id or "",)
         if not loss.has_other_node or (self.refusal and not loss.is_node_distrusted):
             return failure
         if not loss.is_node_distrusted:

@@ -12,6 +12,7 @@ Invariants:
 - An acknowledged attempt is stopped at its node only after a commit that replaces it.
 - The next attempt is placed only once the node has stopped the last, or no router can reach it.
 - A request is acknowledged only if neither the router nor the journal made its first grant late.
+- An unexpected exception ends the request with an explicit failure.
 - A router that loses a write tells the node nothing about an acknowledged attempt.
 """
 
@@ -35,13 +36,11 @@ REQUEST_TIMEOUT_S = 3600.0
 READER_TIMEOUT_S = 30.0
 """How long a request outlives its client, and how long a client waits for a stalled commit."""
 SECOND_OPINION_TIMEOUT_S = 30.0
-"""A refusal stands if no other node takes the request within this time."""
+"""A refusal stands if no other node is usable for this long."""
 LINK_CLOSED = "link_closed"
 
 _REJECTION_TIMEOUT_S = 0.5
 """How long a router that stalled during a grant waits for the node to reject it."""
-_BLAMED_CODES = (failures.ENGINE_CRASHED.code, failures.CANCELLED.code)
-"""Otherwise a cancel after the first crash would evade the budget."""
 
 Effects: TypeAlias = Sequence[Effect]
 
@@ -327,10 +326,16 @@ def _finish_stop(state: RequestState, stop: events.AttemptStopped, now: float) -
 
 
 def _wait_for_node(state: RequestState, now: float) -> Effects:
-    has_refusal = state.retries and state.retries.refusal
     state.phase = Phase.WAITING
+    return [*_restart_refusal_timeout(state, None, now), events.StartSearch()]
+
+
+def _restart_refusal_timeout(
+    state: RequestState, event: events.OtherNodeSeen | None, now: float
+) -> Effects:
+    has_refusal = state.retries and state.retries.refusal
     state.timeout_at = now + SECOND_OPINION_TIMEOUT_S if has_refusal else math.inf
-    return [events.StartSearch()]
+    return ()
 
 
 def _assign_node(state: RequestState, offer: events.Offered, now: float) -> Effects:
@@ -401,9 +406,24 @@ def _limit_reader_wait(state: RequestState, stall: events.WriteStalled, now: flo
 
 def _finalize_request(state: RequestState, failure: Failure) -> Effects:
     state.phase, state.failure = Phase.FINALIZING, failure
-    if state.retries and state.retries.crash_count and failure.code in _BLAMED_CODES:
-        return [events.BlameTenant(), events.CommitOutcome(failure)]
+    is_proven = failure.code == failures.ENGINE_CRASHED.code
+    is_suspect = state.retries and state.retries.crash_count
+    if is_proven or (is_suspect and failure.code == failures.CANCELLED.code):
+        return [events.BlameTenant(is_proven), events.CommitOutcome(failure)]
     return [events.CommitOutcome(failure)]
+
+
+def _handle_failed_effect(state: RequestState, event: events.EffectFailed, now: float) -> Effects:
+    failure = failures.INTERNAL_FAILURE
+    if event.has_write:
+        if state.phase is not Phase.FINALIZING:
+            state.failure = state.failure or failure
+        return ()
+    if state.phase < Phase.CONFIRMING:
+        return _withdraw_request(state, failure)
+    if state.phase is Phase.FINALIZING and state.failure is failure:
+        return _disown_request(state, events.OwnershipLost(), now)  # A sweep adopts it again.
+    return _finalize_request(state, failure)
 
 
 def _finish_request(state: RequestState, commit: events.Committed, now: float) -> Effects:
@@ -425,6 +445,7 @@ _ANY_PHASE: _Row = {
     events.ClientSeen: _record_client,
     events.ClientLeft: _handle_departure,
     events.OwnershipLost: _disown_request,
+    events.EffectFailed: _handle_failed_effect,
 }
 _BETWEEN_WRITES: _Row = {**_ANY_PHASE, events.Failed: _fail_request, events.Tick: _check_timeouts}
 _DURING_WRITE: _Row = {
@@ -472,12 +493,17 @@ TRANSITIONS: dict[Phase, _Row] = {
     Phase.TRANSFERRING: {**_BETWEEN_WRITES, events.TransferDeclined: _continue_without_node},
     Phase.ABANDONING: {**_DURING_WRITE, events.Committed: _finish_abandonment},
     Phase.STOPPING: {**_BETWEEN_WRITES, events.AttemptStopped: _finish_stop},
-    Phase.WAITING: {**_BETWEEN_WRITES, events.Offered: _assign_node},
+    Phase.WAITING: {
+        **_BETWEEN_WRITES,
+        events.Offered: _assign_node,
+        events.OtherNodeSeen: _restart_refusal_timeout,
+    },
     Phase.ASSIGNING: {**_DURING_WRITE, events.Committed: _finish_assignment},
     Phase.FINALIZING: {
         events.Committed: _finish_request,
         events.WriteStalled: _limit_reader_wait,
         events.OwnershipLost: _disown_request,
+        events.EffectFailed: _handle_failed_effect,
     },
     Phase.DONE: {},
 }

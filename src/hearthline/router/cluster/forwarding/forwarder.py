@@ -1,7 +1,6 @@
 """Takes a client's new request to its metro, and reads it from there."""
 
 import asyncio
-import contextlib
 from collections.abc import Coroutine
 from http import HTTPStatus
 from typing import Any
@@ -27,10 +26,12 @@ from hearthline.router.cluster.queries import Answer, Operation, Query
 from hearthline.router.cluster.resolver import Resolver
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.interfaces import Cursor, RequestHandle, Sink, Submission
+from hearthline.router.requests.outcomes import was_refused
 from hearthline.runtime import Runtime
 
 _MAX_METRO_COUNT = 2
 """A request is refused once this many metros have refused it."""
+_MIN_CONFIRMATION_TIMEOUT_S = 0.5
 _ROUTER_FAILURE_CODES = frozenset(
     each.code
     for each in (
@@ -209,8 +210,14 @@ class Forwarder:
             router.address,
             response.info,
         )
-        if submission.mode is Mode.BACKGROUND:
-            await handle.confirm()
+        # A keyed request needs no confirmation, and a blocking call has no acknowledgement.
+        is_keyed = submission.idempotency_key is not None
+        if submission.mode is Mode.BACKGROUND or (
+            submission.mode is Mode.STREAMING and not is_keyed
+        ):
+            time_left_s = submission.received_at + ANSWER_TIMEOUT_S - get_time()
+            if not await handle.confirm(max(time_left_s, _MIN_CONFIRMATION_TIMEOUT_S)):
+                raise RequestError(failures.describe_unavailable_metro(router.metro))
         return handle
 
 
@@ -237,11 +244,21 @@ class _RemoteHandle:
         self._service = service
         self._address = address
 
-    async def confirm(self) -> None:
-        """A confirmation that fails may have arrived, so the client gets the ID in any case."""
-        with contextlib.suppress(RequestError):
-            if not await self._query_owner(Operation.DESCRIBE):
-                self.state = await self._service.describe(self.info.tenant, self.info.request_id)
+    async def confirm(self, timeout_s: float) -> bool:
+        """Return whether the owner has answered, after which the client may get its 200."""
+        is_confirmed = False
+        try:
+            async with asyncio.timeout(timeout_s):
+                if not await self._query_owner(Operation.DESCRIBE):
+                    info = self.info
+                    self.state = await self._service.describe(info.tenant, info.request_id)
+            is_confirmed = not (isinstance(self.state, Outcome) and was_refused(self.state))
+        except (RequestError, TimeoutError):
+            pass
+        finally:
+            if not is_confirmed:
+                self.abandon()  # The confirmation may have arrived.
+        return is_confirmed
 
     def abandon(self) -> None:
         self._runtime.spawn_task(self._query_owner(Operation.ABANDON))
