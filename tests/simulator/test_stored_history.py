@@ -12,11 +12,11 @@ HISTORY = b"the input of this turn"
 
 
 @pytest.mark.parametrize(
-    ("held_ratio", "metro", "is_expected"),
-    [(0, None, True), (1.4, None, False), (1.4, METRO, True)],
+    ("held_ratio", "metro"),
+    [(0, None), (1.4, None), (1.4, METRO)],
     ids=["first turn", "first turn of a large tenant", "later turn of a large tenant"],
 )
-def test_history_is_stored_until_a_delete(monkeypatch, held_ratio, metro, is_expected):
+def test_history_is_stored_until_a_delete(monkeypatch, held_ratio, metro):
     def create_submission(*arguments, **fields):
         return Submission(*arguments, **fields | {"route": Route(metro=metro)}, history=HISTORY)
 
@@ -31,9 +31,9 @@ def test_history_is_stored_until_a_delete(monkeypatch, held_ratio, metro, is_exp
 
     async def check_history():
         share_bytes = database.quota_bytes / len(cluster.routers)
-        program.router._journal.space.add_bytes("tenant", held_ratio * share_bytes)
+        program.router._journal.space.outcomes.add_bytes("tenant", held_ratio * share_bytes)
         request_id = (await submit_request(cluster, router_id, output_tokens=4)).request_id
-        assert is_stored() == is_expected
+        assert is_stored()
         await call_router(cluster, router_id, lambda r: r.service.delete("tenant", request_id))
         assert not is_stored()
 

@@ -4,6 +4,8 @@ A router advances it by compare-and-swap, by the monotonic time since it first s
 value, and by at most `MAX_STEP_S`. So it never runs fast, and it stops during a journal outage.
 """
 
+import math
+
 from hearthline.journal import keys
 from hearthline.journal.batches import ExpiryBatch, get_batch_key, read_next_position
 from hearthline.journal.corruption import decode_entry
@@ -32,11 +34,12 @@ class JournalClock:
     def __init__(self, store: Store, state: JournalState, runtime: Runtime) -> None:
         self.reading = ClockReading(0.0)
         self.unwritten_s = 0.0
-        """Time since `reading` in which the store answered reads but was too full for a put."""
+        """Time since `reading` and the last batch in which the store was too full for a put."""
         self._store = store
         self._state = state
         self._get_time = runtime.get_time
         self._entry: Entry | None = None
+        self._batch_revision = ABSENT
         self._seen_at = runtime.get_time()
 
     async def advance_time(self, *, has_format_1_member: bool, is_standby: bool = False) -> None:
@@ -61,14 +64,20 @@ class JournalClock:
         if result.is_applied:
             self._set_reading(Entry(keys.CLOCK, value, result.revision), reading)
 
-    async def read_expiry_time(self) -> ClockReading:
-        """Return the stored reading plus `unwritten_s`, so that expiry can free a full store."""
+    async def read_expiry_time(self) -> tuple[ClockReading, float]:
+        """Return the stored reading plus `unwritten_s`, so that expiry can free a full store.
+
+        The second value is the highest revision of a batch that has aged by `unwritten_s`.
+        """
         await self._read_clock()
-        return ClockReading(self.reading.time_s + self.unwritten_s, self.reading.format_1_seen_s)
+        reading = ClockReading(self.reading.time_s + self.unwritten_s, self.reading.format_1_seen_s)
+        return reading, self._batch_revision if self.unwritten_s else math.inf
 
     async def _read_clock(self) -> None:
-        entry = (await self._store.transact(Transaction(reads=[keys.CLOCK]))).find_entry(keys.CLOCK)
-        if entry != self._entry:
+        result = await self._store.transact(Transaction(reads=[keys.CLOCK, keys.NEXT_BATCH]))
+        if (revision := result.get_revision(keys.NEXT_BATCH)) != self._batch_revision:
+            self._batch_revision, self.unwritten_s = revision, 0.0
+        if (entry := result.find_entry(keys.CLOCK)) != self._entry:
             self._set_reading(entry, decode_reading(entry) or await self._recover_reading())
 
     def _set_reading(self, entry: Entry | None, reading: ClockReading) -> None:

@@ -21,6 +21,7 @@ class ExpiryBound(NamedTuple):
     """Values that committed before this have expired."""
     format_1_wall_time: float = -math.inf
     """The bound on `finished_at` for values of release 0.6.0, which have no journal time."""
+    max_batch_revision: float = math.inf
 
     def has_expired(self, journal_time_s: float | None, finished_at: float) -> bool:
         if journal_time_s is None:
@@ -31,7 +32,7 @@ class ExpiryBound(NamedTuple):
 async def expire_batches(store: Store, bound: ExpiryBound) -> None:
     """Delete the outcomes and claims of the oldest batches, up to the first that is not due."""
     entry, _ = await find_first_batch(store, keys.EXPIRY_BATCH)
-    while entry:
+    while entry and entry.revision <= bound.max_batch_revision:
         batch = decode_entry(entry, ExpiryBatch) or ExpiryBatch(0.0, [], -math.inf)
         batch_bound = bound._replace(journal_time_s=bound.journal_time_s - batch.margin_s)
         if not batch_bound.has_expired(batch.created_journal_s, batch.last_finished_at):

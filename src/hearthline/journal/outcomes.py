@@ -7,6 +7,7 @@ If that is already in a batch, the adjustment becomes a second usage record.
 
 import asyncio
 import weakref
+from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from typing import TypeAlias
 
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 
 from hearthline.journal import keys, packs
 from hearthline.journal.clock import MAX_STEP_S
+from hearthline.journal.config import DEFAULT_RETENTION_S
 from hearthline.journal.corruption import decode_entry
 from hearthline.journal.format_1_usage import DeferredUsage, bill_deferred_usage
 from hearthline.journal.records import (
@@ -28,11 +30,22 @@ from hearthline.journal.records import (
     encode_value,
 )
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
+from hearthline.journal.space import JournalSpace
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import ABSENT, Result, Store, StoreUnavailableError, Transaction
+from hearthline.journal.store import (
+    ABSENT,
+    Result,
+    Store,
+    StoreFullError,
+    StoreUnavailableError,
+    Transaction,
+)
 from hearthline.protocol.errors import Failure
 
+MAX_REMEMBERED_ERASURES = 100_000
+
 _MAX_CONFLICT_COUNT = 50
+_CONCURRENT_ERASURE_COUNT = 16
 
 _Puts: TypeAlias = list[tuple[bytes, bytes]]
 _Modify: TypeAlias = Callable[[Outcome, PendingUsage | None], tuple[Outcome, _Puts]]
@@ -97,11 +110,17 @@ def build_corrupt_outcome(info: RequestInfo, finished_at: float = 0.0) -> Outcom
 
 
 class OutcomeStore:
-    def __init__(self, store: Store, state: JournalState) -> None:
+    def __init__(
+        self, store: Store, state: JournalState, retention_s: float = DEFAULT_RETENTION_S
+    ) -> None:
         self.state = state
+        self.space = JournalSpace(state, retention_s)
         self._store = store
         self._pack_locks = weakref.WeakValueDictionary[bytes, asyncio.Lock]()
         """By pack key: concurrent rewrites of one pack would only conflict."""
+        self._erasures: OrderedDict[str, tuple[str, int]] = OrderedDict()
+        """By request ID, oldest first: the tenant, and the cluster ID that has the erasure."""
+        self._repeated_cluster_id = 0
 
     async def read_outcome(self, request_id: str, tenant: str) -> Outcome | None:
         """`tenant` must own `request_id`, because it stands in for that of a corrupt value."""
@@ -110,7 +129,7 @@ class OutcomeStore:
             return None
         outcome = decode_entry(stored, Outcome)
         if outcome and outcome.info.tenant:
-            return outcome
+            return _build_tombstone(outcome) if request_id in self._erasures else outcome
         return build_corrupt_outcome(build_unknown_info(request_id, tenant))
 
     async def record_delivery(self, outcome: Outcome, wall_time: float) -> bool:
@@ -138,7 +157,27 @@ class OutcomeStore:
 
     async def erase_outcome(self, outcome: Outcome) -> None:
         """Replace `outcome` with a tombstone, unless it has expired."""
+        if not self.space.has_rewrite_space(outcome.info.tenant):
+            raise StoreFullError("the tenant's deletes have used its share until a compaction")
+        await self._erase_text(outcome.info)
+        if len(self._erasures) > MAX_REMEMBERED_ERASURES:
+            self._erasures.popitem(last=False)
 
+    async def repeat_erasures(self) -> None:
+        """Erase what this router erased before a restore, the latest first."""
+        if (cluster_id := self.state.cluster_id) == self._repeated_cluster_id:
+            return
+        undone = [
+            build_unknown_info(request_id, tenant)
+            for request_id, (tenant, erased_id) in reversed(self._erasures.items())
+            if erased_id != cluster_id
+        ]
+        for index in range(0, len(undone), _CONCURRENT_ERASURE_COUNT):
+            group = undone[index : index + _CONCURRENT_ERASURE_COUNT]
+            await asyncio.gather(*map(self._erase_text, group))
+        self._repeated_cluster_id = cluster_id
+
+    async def _erase_text(self, info: RequestInfo) -> None:
         def erase_text(stored: Outcome, pending: PendingUsage | None) -> tuple[Outcome, _Puts]:
             puts = []
             if pending and pending.hold is not Hold.NONE:  # No delivery can follow.
@@ -146,7 +185,9 @@ class OutcomeStore:
                 puts.append((key, encode_value(replace(pending, hold=Hold.NONE), version=2)))
             return _build_tombstone(stored), puts
 
-        await self._rewrite_outcome(outcome.info, erase_text)
+        cluster_id = self.state.cluster_id
+        await self._rewrite_outcome(info, erase_text)
+        self._erasures[info.request_id] = info.tenant, cluster_id
 
     async def _rewrite_outcome(self, info: RequestInfo, modify: _Modify) -> bool:
         """Commit the result of the idempotent `modify`. Return False if it is absent or erased."""
@@ -173,9 +214,24 @@ class OutcomeStore:
             after, puts = modify(before, decode_entry(entry, PendingUsage) if entry else None)
             if after == before:
                 return not before.is_deleted
-            if (await self._store.transact(_plan_rewrite(result, after, puts))).is_applied:
+            write = _plan_rewrite(result, after, puts)
+            if (await self._store.transact(write)).is_applied:
+                self._count_rewrite(before, after, len(stored.value), write)
                 return True
         raise StoreUnavailableError(f"{_MAX_CONFLICT_COUNT} other rewrites of a pack came first")
+
+    def _count_rewrite(
+        self, before: Outcome, after: Outcome, stored_bytes: int, write: Transaction
+    ) -> None:
+        """The text of a `store: false` request stops counting with its delivery."""
+        info, outcomes = before.info, self.space.outcomes
+        if after.is_deleted:
+            self.space.rewrites.add_bytes(info.tenant, sum(len(value) for _, value in write.puts))
+        is_counted = info.is_stored or before.adjustment is not None
+        if is_counted and (after.is_deleted or not (info.is_stored or after.adjustment)):
+            freed_bytes = stored_bytes - len(encode_value(_build_tombstone(after))) * info.is_stored
+            decay = outcomes.compute_decay(info.created_journal_s or 0.0)
+            outcomes.add_bytes(info.tenant, -decay * freed_bytes)
 
 
 def _encode_delivery(delivery: PendingUsage, original: PendingUsage | None) -> _Puts:

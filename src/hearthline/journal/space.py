@@ -15,42 +15,73 @@ ADMISSION_QUOTA_FRACTION = 0.8
 FREE_SPACE_MULTIPLE = 4
 
 _DECAY_STEP_COUNT = 20
-"""The counts decay this many times in one retention period."""
+"""The counts decay this many times in one lifetime."""
 _MIN_COUNTED_BYTES = 256
+_HISTORY_LIFETIME_S = 120.0
+"""The longest time between two compactions."""
+_MIN_REWRITE_QUOTA_FRACTION = 0.02
+"""A tenant can still delete its data in a journal that takes no new requests."""
+
+
+class _Ledger:
+    """Bytes by tenant. Exponential decay over `lifetime_s` stands for their expiry."""
+
+    def __init__(self, lifetime_s: float) -> None:
+        self._lifetime_s = lifetime_s
+        self._bytes_by_tenant: dict[str, float] = {}
+        self._decayed_journal_s = 0.0
+
+    def get_bytes(self, tenant: str) -> float:
+        return self._bytes_by_tenant.get(tenant, 0.0)
+
+    def add_bytes(self, tenant: str, size_bytes: float) -> None:
+        self._bytes_by_tenant[tenant] = max(0.0, self.get_bytes(tenant) + size_bytes)
+
+    def compute_decay(self, since_journal_s: float) -> float:
+        return math.exp(min(0.0, since_journal_s - self._decayed_journal_s) / self._lifetime_s)
+
+    def apply_decay(self, time_s: float, max_bytes: float) -> None:
+        previous_s = self._decayed_journal_s
+        if abs(time_s - previous_s) >= self._lifetime_s / _DECAY_STEP_COUNT:
+            self._decayed_journal_s = time_s
+        decay = self.compute_decay(previous_s)
+        self._bytes_by_tenant = {
+            tenant: min(decay * size_bytes, max_bytes)
+            for tenant, size_bytes in self._bytes_by_tenant.items()
+            if size_bytes >= _MIN_COUNTED_BYTES or decay == 1
+        }
 
 
 class JournalSpace:
     def __init__(self, state: JournalState, retention_s: float) -> None:
+        self.prompts = _Ledger(retention_s)
+        self.outcomes = _Ledger(retention_s)
+        self.rewrites = _Ledger(_HISTORY_LIFETIME_S)
+        """Copies of packs, which etcd keeps until its next compaction."""
         self._state = state
-        self._retention_s = retention_s
-        self._limit_bytes = math.inf
-        self._bytes_by_tenant: dict[str, float] = {}
-        """Prompts and outcomes. Exponential decay over `retention_s` stands for their expiry."""
-        self._decayed_journal_s = 0.0
+        self._limit_bytes = self._rewrite_limit_bytes = math.inf
 
     def has_space(self, tenant: str) -> bool:
-        return self._bytes_by_tenant.get(tenant, 0.0) < self._limit_bytes
+        return self.prompts.get_bytes(tenant) + self.outcomes.get_bytes(tenant) < self._limit_bytes
 
-    def has_spare_space(self, tenant: str) -> bool:
-        """Return whether the tenant holds less than is free, and so may store optional data."""
-        return FREE_SPACE_MULTIPLE * self._bytes_by_tenant.get(tenant, 0.0) < self._limit_bytes
+    def has_outcome_space(self, tenant: str) -> bool:
+        """Return whether queued work may start. Its prompts do not count, since that frees them."""
+        return self.outcomes.get_bytes(tenant) < self._limit_bytes
+
+    def has_rewrite_space(self, tenant: str) -> bool:
+        return self.rewrites.get_bytes(tenant) < self._rewrite_limit_bytes
 
     def add_bytes(self, tenant: str, size_bytes: float) -> None:
-        total_bytes = self._bytes_by_tenant.get(tenant, 0.0) + size_bytes
-        self._bytes_by_tenant[tenant] = max(0.0, total_bytes)
+        self.outcomes.add_bytes(tenant, size_bytes)
 
     def compute_decay(self, since_journal_s: float) -> float:
-        return math.exp(min(0.0, since_journal_s - self._decayed_journal_s) / self._retention_s)
+        return self.outcomes.compute_decay(since_journal_s)
 
     def update_limit(self, status: StoreStatus, router_count: int) -> None:
         free_bytes = ADMISSION_QUOTA_FRACTION * status.quota_bytes - status.used_bytes
         self._limit_bytes = FREE_SPACE_MULTIPLE * free_bytes / max(1, router_count)
-        previous_s = self._decayed_journal_s
-        if abs(self._state.time_s - previous_s) >= self._retention_s / _DECAY_STEP_COUNT:
-            self._decayed_journal_s = self._state.time_s
-            decay = self.compute_decay(previous_s)
-            self._bytes_by_tenant = {
-                tenant: decay * size_bytes
-                for tenant, size_bytes in self._bytes_by_tenant.items()
-                if size_bytes >= _MIN_COUNTED_BYTES
-            }
+        rewrite_bytes = max(free_bytes, _MIN_REWRITE_QUOTA_FRACTION * status.quota_bytes)
+        self._rewrite_limit_bytes = rewrite_bytes / max(1, router_count)
+        # A delete through another router is not counted here, but shows in the space in use.
+        for ledger in (self.prompts, self.outcomes, self.rewrites):
+            ledger.apply_decay(self._state.time_s, max_bytes=status.used_bytes)

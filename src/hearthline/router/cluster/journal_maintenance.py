@@ -102,7 +102,8 @@ class JournalMaintenance:
             )
 
     async def _check_quota(self) -> None:
-        self._space.update_limit(await self._store.get_status(), len(self._membership.members))
+        status = await self._store.get_status()
+        self._space.update_limit(status, len(self._membership.members))
 
     async def _batch_usage(self) -> None:
         """Batch the newest usage that is due, ending holds, and in rotation two other slices."""
@@ -139,14 +140,14 @@ class JournalMaintenance:
     async def _expire_outcomes(self) -> None:
         if not self._should_free_space:
             return
-        clock, now = await self._clock.read_expiry_time(), self._runtime.get_wall_time()
-        bound_s = clock.time_s - self._retention_s
+        clock, max_batch_revision = await self._clock.read_expiry_time()
+        bound_s, now = clock.time_s - self._retention_s, self._runtime.get_wall_time()
         # Values of release 0.6.0 age from its last session. While it runs, its own rule applies to
         # them, because a long mixed deployment would otherwise fill the journal.
         format_1_bound = math.inf if clock.format_1_seen_s + MAX_STEP_S < bound_s else -math.inf
         if self._has_format_1_member:
             format_1_bound = now - self._retention_s
-        bound = ExpiryBound(bound_s, format_1_bound)
+        bound = ExpiryBound(bound_s, format_1_bound, max_batch_revision)
         with _log_unexpected_error():
             await expire_texts(self._store, clock.time_s)
         with _log_unexpected_error():

@@ -55,7 +55,7 @@ class RequestTable:
             return failures.JOURNAL_FULL
         if dependencies.blame.is_tenant_blocked(tenant, now):
             return failures.CRASH_LIMIT_EXCEEDED
-        history = submission.history and self._select_history(submission)
+        history = submission.history if dependencies.journal.state.has_format_2 else b""
         ticket = admission.admit_request(
             tenant,
             submission.model,
@@ -134,12 +134,6 @@ class RequestTable:
         for request in list(self.by_id.values()):
             if now >= request.tick_at:
                 request.handle_tick(now, with_reader if request.readers.waiters else without_reader)
-
-    def _select_history(self, submission: Submission) -> bytes:
-        """Most first turns are never continued, so their histories must not fill the journal."""
-        journal = self._dependencies.journal
-        is_affordable = submission.route.metro or journal.space.has_spare_space(submission.tenant)
-        return submission.history if is_affordable and journal.state.has_format_2 else b""
 
     def _create_state(
         self, info: RequestInfo, record: Record, revision: int, *, needs_confirmation: bool

@@ -1,0 +1,45 @@
+"""A tenant's share of the journal follows what it holds, and what its deletes write."""
+
+import random
+
+import pytest
+
+from hearthline.journal.store import StoreFullError, StoreStatus, Transaction
+from tests.support.records import batch_usage, build_id, build_work, create_journal, finish_request
+
+QUOTA_BYTES = 4_000_000
+
+
+async def update_limit(journal, store):
+    status = StoreStatus((await store.get_status()).used_bytes, QUOTA_BYTES)
+    journal.space.update_limit(status, router_count=1)
+
+
+@pytest.mark.parametrize("is_same_router", [True, False])
+async def test_deleted_outcomes_leave_the_share(journal, store, is_same_router):
+    deleter, rng = journal if is_same_router else create_journal(store), random.Random(0)
+    if is_same_router:  # Another tenant's data keeps the journal's size from showing the deletes.
+        await store.transact(Transaction(puts=[(b"other", rng.randbytes(2_700_000))]))
+    for index in range(100):
+        await finish_request(journal, build_work(f"r{index}", api_context=rng.randbytes(150_000)))
+        await deleter.erase_outcome(await deleter.read_outcome(f"r{index}", "acme"))
+        await update_limit(journal, store)
+        assert journal.space.has_space("acme")
+
+
+async def test_deletes_rewrite_no_more_than_the_free_space_between_compactions(journal, store):
+    rng, written_bytes = random.Random(0), 0
+    for index in range(60):
+        await finish_request(
+            journal, build_work(build_id(index), api_context=rng.randbytes(15_000))
+        )
+    await batch_usage(store)
+    await update_limit(journal, store)
+    with pytest.raises(StoreFullError):
+        for index in range(60):
+            await journal.erase_outcome(await journal.read_outcome(build_id(index), "acme"))
+            written_bytes += 15_000 * (59 - index)
+    assert 0 < written_bytes < 0.8 * QUOTA_BYTES
+    journal.state.time_s += 120
+    await update_limit(journal, store)
+    await journal.erase_outcome(await journal.read_outcome(build_id(59), "acme"))
