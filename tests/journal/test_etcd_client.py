@@ -170,3 +170,15 @@ async def test_outage_leaves_no_reference_cycle_with_a_prompt():
     leaked_errors = [item for item in gc.get_objects() if isinstance(item, StoreUnavailableError)]
     gc.enable()
     assert leaked_errors == []
+
+
+async def test_replies_that_are_always_late_count_once_a_heartbeat_has_seen_one(open_mock_store):
+    async def succeed_late(request):
+        await asyncio.sleep(1.1)
+        return await succeed(request)
+
+    store, _ = await open_mock_store(*[succeed_late] * 3)
+    with pytest.raises(StoreUnavailableError):
+        await store.transact(Transaction(is_urgent=True))
+    assert (await store.transact(Transaction(is_urgent=True))).is_applied
+    assert (await store.transact(Transaction())).is_applied

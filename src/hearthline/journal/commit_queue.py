@@ -30,7 +30,7 @@ class _Submission(msgspec.Struct):
     transaction: Transaction
     written_keys: set[bytes]
     size_bytes: int
-    expires_at: float
+    submitted_at: float
     future: asyncio.Future[Result]
 
 
@@ -50,12 +50,15 @@ class CommitQueue:
         get_stall_timeout_s: Callable[[], float],
         max_batch_transactions: int = MAX_BATCH_TRANSACTIONS,
         handle_idle: Callable[[], object] | None = None,
+        *,
+        get_timeout_s: Callable[[], float] = lambda: TRANSACTION_TIMEOUT_S,
     ) -> None:
         """`handle_idle` is called whenever the last unanswered transaction gets its result."""
         self.queued_bytes_by_tenant: dict[str, int] = {}
         """Bytes submitted since the queue was last empty."""
         self._max_batch_transactions = max_batch_transactions
         self._handle_idle = handle_idle
+        self._get_timeout_s = get_timeout_s
         self._commit_batch = commit_batch
         self._get_stall_timeout_s = get_stall_timeout_s
         self._loop = asyncio.get_running_loop()
@@ -76,8 +79,8 @@ class CommitQueue:
         if len(self._queue) >= MAX_QUEUED_TRANSACTIONS:
             raise StoreUnavailableError(f"{len(self._queue)} transactions are already queued")
         future: asyncio.Future[Result] = self._loop.create_future()
-        expires_at = self._loop.time() + TRANSACTION_TIMEOUT_S
-        self._queue.append(_Submission(transaction, written_keys, size_bytes, expires_at, future))
+        now = self._loop.time()
+        self._queue.append(_Submission(transaction, written_keys, size_bytes, now, future))
         queued_bytes = self.queued_bytes_by_tenant
         queued_bytes[transaction.tenant] = queued_bytes.get(transaction.tenant, 0) + size_bytes
         if transaction.max_delay_s < self._delay_s:
@@ -146,14 +149,14 @@ class CommitQueue:
                 self._handle_idle()
 
     def _take_batch(self) -> list[_Submission]:
-        now = self._loop.time()
+        now, timeout_s = self._loop.time(), self._get_timeout_s()
         batch: list[_Submission] = []
         written_keys: set[bytes] = set()
         size_bytes = 0
         while self._queue and len(batch) < self._max_batch_transactions:
             submission = self._queue[0]
-            if submission.expires_at < now:
-                error = QueueTimeoutError(f"timed out in the queue after {TRANSACTION_TIMEOUT_S} s")
+            if submission.submitted_at + timeout_s < now:
+                error = QueueTimeoutError(f"timed out in the queue after {timeout_s:.3g} s")
                 _resolve(self._queue.popleft(), error)
                 continue
             size_bytes += submission.size_bytes

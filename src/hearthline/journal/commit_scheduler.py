@@ -12,7 +12,8 @@ import asyncio
 import functools
 from collections.abc import Callable, Sequence
 
-from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S, CommitBatch, CommitQueue
+from hearthline.journal.answer_timeout import AnswerTimeout
+from hearthline.journal.commit_queue import CommitBatch, CommitQueue
 from hearthline.journal.store import (
     QueueTimeoutError,
     Result,
@@ -31,9 +32,13 @@ _MAX_TENANT_BATCH_TRANSACTIONS = 16
 class CommitScheduler:
     def __init__(self, commit_batch: CommitBatch, get_stall_timeout_s: Callable[[], float]) -> None:
         self._commit_batch = commit_batch
-        self._shared_queue = CommitQueue(commit_batch, get_stall_timeout_s)
-        self._bulk_queue = CommitQueue(commit_batch, _get_transaction_timeout_s)
-        self._urgent_queue = CommitQueue(commit_batch, _get_transaction_timeout_s)
+        self._timeout = AnswerTimeout()
+        self.get_timeout_s = get_timeout_s = self._timeout.get_timeout_s
+        """How long `commit_batch` should wait for its answer."""
+        create_queue = functools.partial(CommitQueue, get_timeout_s=get_timeout_s)
+        self._shared_queue = create_queue(commit_batch, get_stall_timeout_s)
+        self._bulk_queue = create_queue(commit_batch, get_timeout_s)
+        self._urgent_queue = create_queue(self._commit_heartbeat, get_timeout_s)
         self._tenant_queues: dict[str, CommitQueue] = {}
         """A queue exists only while it has transactions."""
         self._tenant_batch_slots = asyncio.Semaphore(MAX_CONCURRENT_TENANT_BATCHES)
@@ -48,6 +53,7 @@ class CommitScheduler:
 
     async def close(self) -> None:
         self._is_closed = True
+        self._timeout.reset()
         for queue in self._list_queues():
             await queue.close()
 
@@ -70,19 +76,24 @@ class CommitScheduler:
         if tenant not in self._tenant_queues:
             self._tenant_queues[tenant] = CommitQueue(
                 self._commit_tenant_batch,
-                _get_transaction_timeout_s,
+                self.get_timeout_s,
                 _MAX_TENANT_BATCH_TRANSACTIONS,
                 functools.partial(self._tenant_queues.pop, tenant),
+                get_timeout_s=self.get_timeout_s,
             )
         return self._tenant_queues[tenant]
+
+    async def _commit_heartbeat(self, batch: list[Transaction]) -> Sequence[Result | Exception]:
+        with self._timeout.measure_heartbeat(asyncio.get_running_loop().time):
+            return await self._commit_batch(batch)
 
     async def _commit_tenant_batch(self, batch: list[Transaction]) -> Sequence[Result | Exception]:
         """The semaphore is first in, first out, so the tenants' queues are served round-robin."""
         try:
-            async with asyncio.timeout(TRANSACTION_TIMEOUT_S):
+            async with asyncio.timeout(timeout_s := self.get_timeout_s()):
                 await self._tenant_batch_slots.acquire()
         except TimeoutError:
-            raise QueueTimeoutError(f"no batch slot in {TRANSACTION_TIMEOUT_S} s") from None
+            raise QueueTimeoutError(f"no batch slot in {timeout_s:.3g} s") from None
         try:
             return await self._commit_batch(batch)
         finally:
@@ -93,7 +104,3 @@ def create_failed_future(error: Exception) -> asyncio.Future[Result]:
     future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
     future.set_exception(error)
     return future
-
-
-def _get_transaction_timeout_s() -> float:
-    return TRANSACTION_TIMEOUT_S

@@ -38,7 +38,7 @@ from hearthline.journal.records import (
     Work,
     encode_value,
 )
-from hearthline.journal.scans import read_pages, split_prefix
+from hearthline.journal.scans import read_slices, split_prefix
 from hearthline.journal.space import JournalSpace
 from hearthline.journal.state import JournalState
 from hearthline.journal.store import (
@@ -222,9 +222,8 @@ class RequestJournal(OutcomeStore):
 
     async def scan_records(self, metro: str, now: float) -> AsyncIterator[list[VersionedRecord]]:
         """Yield every unfinished request, a page at a time. `now` is a wall time."""
-        for key_range in split_prefix(keys.RECORD, metro, now):
-            async for entries in read_pages(self._store, key_range):
-                yield [_decode_record(entry) for entry in entries]
+        async for entries in read_slices(self._store, split_prefix(keys.RECORD, metro, now)):
+            yield [_decode_record(entry) for entry in entries]
 
     async def _is_claim_current(self, claim: claims.BucketClaim) -> bool:
         if self.state.time_s < claim.expires_journal_s:

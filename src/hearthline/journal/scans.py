@@ -5,6 +5,7 @@ commits nothing meanwhile. In a store of millions of keys, compactions are minut
 deleted records apart, so no read may span them all. See journal/retention.md.
 """
 
+import asyncio
 import itertools
 import math
 from collections.abc import AsyncIterator, Sequence
@@ -18,6 +19,8 @@ PAGE_SIZE = 250
 SLICE_DURATION_S = 8.0
 _SLICE_COUNT = 24
 """Together, the slices span more than the longest time between two compactions."""
+_SLOW_READ_S = 0.4
+"""If a read takes this long anyway, visiting the deleted keys costs less than 23 more reads."""
 
 
 def split_prefix(prefix: bytes, metro: str, now: float) -> list[KeyRange]:
@@ -52,3 +55,19 @@ async def read_pages(store: Store, key_range: KeyRange) -> AsyncIterator[Sequenc
         entries = (await store.transact(Transaction(reads=[page]))).entries
         page = select_after(page, entries[-1].key) if len(entries) == page.limit else None
         yield entries
+
+
+async def read_slices(store: Store, slices: Sequence[KeyRange]) -> AsyncIterator[Sequence[Entry]]:
+    """Read the result of `split_prefix`. A slow store gets the remaining slices as one range."""
+    get_time, slow_count = asyncio.get_running_loop().time, 0
+    for key_range in slices:
+        # One slow read may be an election.
+        if is_merged := slow_count >= 2:
+            key_range = KeyRange(slices[-1].start, key_range.end, key_range.limit)
+        started_at, page_count = get_time(), 0
+        async for entries in read_pages(store, key_range):
+            page_count += 1
+            yield entries
+        if is_merged:
+            return
+        slow_count = slow_count + 1 if get_time() - started_at > page_count * _SLOW_READ_S else 0

@@ -3,7 +3,8 @@
 A router rewrites its session's key with each heartbeat. Another router deletes the key, by
 compare-and-swap, after watching it stay unchanged for `SESSION_TIMEOUT_S` on its own monotonic
 clock. Time during which the watcher could not reach the journal does not count, so an outage of
-the journal ends no session. An ended session is never resumed: its router starts a new one.
+the journal ends no session. A slow heartbeat counts only in part, so a slow journal ends none but
+those of dead routers. An ended session is never resumed: its router starts a new one.
 """
 
 import asyncio
@@ -36,7 +37,8 @@ MAX_SESSION_COUNT = 1000
 
 _HEARTBEAT_INTERVAL_S = 0.3
 _RETRY_INTERVAL_S = 0.1
-_MAX_HEARTBEAT_GAP_S = 1.2
+_MAX_OBSERVATION_STEP_S = 0.65
+"""What one heartbeat adds to the time watched. Others get four heartbeats' time to send theirs."""
 # Only this many routers read the sessions with every heartbeat, so that the journal's work does
 # not grow with the square of the router count.
 _WATCHER_COUNT = 5
@@ -86,7 +88,11 @@ class Membership:
         """Kept until a write is confirmed, because each write that timed out may yet commit."""
         self._renewed_at = -math.inf
         self._read_at = -math.inf
+        self._answered_at = -math.inf
+        self._observed_s = 0.0
+        """The time for which this router has watched the sessions. It never outruns the clock."""
         self._unchanged_since: dict[tuple[bytes, int], float] = {}
+        """By key and revision, in terms of `_observed_s`."""
 
     @property
     def is_session_certain(self) -> bool:
@@ -118,6 +124,7 @@ class Membership:
                 await self._send_heartbeat()
                 self._set_availability(True, "")
             except StoreUnavailableError as error:
+                self._unchanged_since.clear()
                 self._set_availability(False, str(error))
             is_healthy = self.is_journal_available and self.session_id
             retry_delay_s = self.get_poll_delay_s(_RETRY_INTERVAL_S)
@@ -167,8 +174,9 @@ class Membership:
             await self._send_heartbeat()
             return
         state.cluster_id = result.cluster_id
-        if self._runtime.get_time() - self._renewed_at > _MAX_HEARTBEAT_GAP_S:
-            self._unchanged_since.clear()
+        now = self._runtime.get_time()
+        self._observed_s += min(now - self._answered_at, _MAX_OBSERVATION_STEP_S)
+        self._answered_at = now
         self.session_id, self._renewed_at = session_id, started_at
         if clock := decode_reading(result.find_entry(keys.CLOCK)):
             self.journal_state.time_s = clock.time_s
@@ -177,19 +185,19 @@ class Membership:
         if should_read:
             self._read_at = started_at
             entries = [entry for entry in result.entries if entry.key not in _HEARTBEAT_KEYS]
-            self._update_members(entries, started_at)
+            self._update_members(entries)
         for listener in self.registry_listeners:
             listener(result.find_entry(keys.REGISTRY_HEAD), started_at)
 
-    def _update_members(self, entries: Sequence[Entry], read_started_at: float) -> None:
-        now = self._runtime.get_time()
+    def _update_members(self, entries: Sequence[Entry]) -> None:
+        now = self._observed_s
         versions = [(entry.key, entry.revision) for entry in entries]
         self._unchanged_since = {v: self._unchanged_since.get(v, now) for v in versions}
         if (members := _decode_members(entries)) != self.members:
             self.members = members
             self._handle_member_change()
         for version, since in self._unchanged_since.items():
-            if read_started_at - since >= SESSION_TIMEOUT_S:
+            if now - since >= SESSION_TIMEOUT_S:
                 self._runtime.spawn_task(self._expire_session(*version))
 
     async def _expire_session(self, key: bytes, revision: int) -> None:

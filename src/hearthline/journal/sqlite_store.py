@@ -16,7 +16,6 @@ from pathlib import Path
 from typing import Self, TypeVar
 
 from hearthline.config import ConfigError
-from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S
 from hearthline.journal.commit_scheduler import CommitScheduler
 from hearthline.journal.sqlite_file import SqliteFile
 from hearthline.journal.sqlite_repair import is_damage, rebuild_entries
@@ -47,10 +46,7 @@ class SqliteStore:
         self._quota_bytes = quota_bytes
         self._cluster_id = 0
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
-        self._scheduler = CommitScheduler(
-            lambda batch: self._run_in_thread(lambda: self._commit_or_split(batch)),
-            lambda: _STALL_TIMEOUT_S,
-        )
+        self._scheduler = CommitScheduler(self._send_batch, lambda: _STALL_TIMEOUT_S)
 
     @classmethod
     async def open(cls, path: Path, quota_bytes: int) -> Self:
@@ -74,15 +70,28 @@ class SqliteStore:
         await asyncio.to_thread(self._executor.shutdown)
         await asyncio.to_thread(self._file.connection.close)
 
-    async def _run_in_thread(self, function: Callable[[], _T]) -> _T:
+    async def _send_batch(self, batch: list[Transaction]) -> list[Result | Exception]:
+        is_urgent = batch[0].is_urgent
+        return await self._run_in_thread(lambda: self._commit_or_split(batch), is_urgent=is_urgent)
+
+    async def _run_in_thread(self, function: Callable[[], _T], *, is_urgent: bool = False) -> _T:
+        """Call `function` again while another process holds the write lock, until the timeout."""
         loop = asyncio.get_running_loop()
-        try:
-            async with asyncio.timeout(TRANSACTION_TIMEOUT_S):
-                return await loop.run_in_executor(self._executor, self._run_on_journal, function)
-        except TimeoutError:
-            raise StoreUnavailableError(f"SQLite took over {TRANSACTION_TIMEOUT_S} s") from None
-        except (OSError, sqlite3.Error) as error:
-            raise _convert_error(error) from error
+        started_at = loop.time()
+        while (timeout_s := self._scheduler.get_timeout_s(is_urgent=is_urgent)) > (
+            waited_s := loop.time() - started_at
+        ):
+            try:
+                async with asyncio.timeout(timeout_s - waited_s):
+                    return await loop.run_in_executor(
+                        self._executor, self._run_on_journal, function
+                    )
+            except TimeoutError:
+                break
+            except (OSError, sqlite3.Error) as error:
+                if getattr(error, "sqlite_errorcode", None) != sqlite3.SQLITE_BUSY:
+                    raise _convert_error(error) from error
+        raise StoreUnavailableError(f"SQLite took over {timeout_s:.3g} s")
 
     def _run_on_journal(self, function: Callable[[], _T]) -> _T:
         """Return only a result from the files that are still the journal afterwards."""

@@ -117,9 +117,10 @@ class Store(Protocol):
     def transact(self, transaction: Transaction) -> Awaitable[Result]:
         """Run `transaction` linearizably, even if it only reads.
 
-        Raises `StoreUnavailableError` after about one second without an answer. The store retries
-        within that time, so a transaction may run more than once: a caller makes its writes
-        conditional, and recognizes its own write in `conflict_reads`.
+        Raises `StoreUnavailableError` after a second without an answer, or after more while
+        heartbeats are slow (`AnswerTimeout`). The store retries within that time, so a transaction
+        may run more than once: a caller makes its writes conditional, and recognizes its own write
+        in `conflict_reads`.
         """
 
     async def get_status(self) -> StoreStatus:

@@ -33,8 +33,8 @@ MIN_HOLD_S = 0.02
 MAX_HOLD_S = 2.0
 MAX_QUEUE_LENGTH = 64
 """Per GPU. When it is full, a reservation displaces only one of a lower priority."""
-LATE_GRANT_S = 10.0
-"""How long after the end of its hold a pull can still be granted."""
+LATE_GRANT_S = 35.0
+"""How long after the end of its hold a pull can still be granted: the slowest commit, queued."""
 
 _GRANT_TOLERANCE_S = 0.1
 """A rejection costs the router about this long, so a smaller overrun is accepted."""
@@ -333,7 +333,10 @@ def _check_deadline(
     if max_overrun_ms is not None:
         job.start_deadline_at = job.deadline_at + max_overrun_ms / 1000
     # The router has allowed for a round trip within the hold; only time beyond it is lost.
-    extension_s = min(now, reservation.expires_at) - pulled_at + _GRANT_TOLERANCE_S
+    # Moved work has no deadline, and its next grant would wait for the same slow commit.
+    is_moved = reservation.message.priority is Priority.ACCEPTED
+    held_until = now if is_moved else min(now, reservation.expires_at)
+    extension_s = held_until - pulled_at + _GRANT_TOLERANCE_S
     time_left_s = job.deadline_at + extension_s - now
     first_token_s: float | None
     if job in scheduler.queue:

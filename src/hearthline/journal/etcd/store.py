@@ -117,14 +117,16 @@ class EtcdStore:
             size_bytes / _MIN_THROUGHPUT_BYTES_PER_S + batch[0].is_bulk * _BULK_PROCESSING_S
         )
         started_at, is_urgent = self._loop.time(), batch[0].is_urgent
-        deadline = started_at + TRANSACTION_TIMEOUT_S + transfer_s
+        get_timeout_s = self._scheduler.get_timeout_s
         timeout_s = self._get_try_timeout_s(is_urgent=is_urgent) + transfer_s
         error = StoreUnavailableError("no etcd member responded in time")
         tries: _Tries = {}
         failure_count, is_retry = 0, False
         body, earlier_commit = encode_batch(batch), self.witness.get_last_commit()
         try:
-            while (now := self._loop.time()) < deadline:
+            while (now := self._loop.time()) < (
+                deadline := started_at + get_timeout_s(is_urgent=is_urgent) + transfer_s
+            ):
                 endpoint = self._endpoints[0]
                 tries[endpoint.send(b"kv/txn", body)] = endpoint, now
                 done, _ = await asyncio.wait(

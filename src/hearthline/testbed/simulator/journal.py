@@ -5,12 +5,15 @@ which are tested on real processes. Timings follow measurements of etcd with Hea
 """
 
 import asyncio
+import contextlib
+import itertools
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
 
+from hearthline.journal.answer_timeout import AnswerTimeout
 from hearthline.journal.store import (
     Result,
     StoreFullError,
@@ -30,6 +33,7 @@ _CATCH_UP_RANGE_S = (1.0, 4.0)
 _MEDIAN_LATENCY_S = 0.005
 _LATENCY_SIGMA = 0.4
 _ATTEMPT_TIMEOUTS_S = (0.1, 0.1, 0.15, 0.25, 0.4)
+_LATE_ATTEMPT_TIMEOUT_S = 0.5
 _MAX_COMMIT_DELAY_S = 8.0
 _HELD_PROPOSAL_SHARE = 0.2
 """Of the proposals made without a leader, the share that the next leader commits."""
@@ -66,6 +70,9 @@ class SimulatedJournal:
         self.leader: Replica | None = self.replicas[hosts[0].name]
         self.fault_probability = 0.0
         """Share of calls in which a reply is lost or a proposal is delayed for seconds."""
+        self.commit_delay_s = 0.0
+        """Slow disks: proposals commit in groups, each of which takes this long."""
+        self.reply_delay_s_by_host: dict[str, float] = {}
         self.observers: list[Callable[[Process, Transaction, Result], None]] = []
         """Called with its sender when a transaction has run, before the sender can know."""
         self.process = Process(scheduler, f"{hosts[0].metro}-journal")
@@ -90,7 +97,9 @@ class SimulatedJournal:
 
     def propose(self, commit: Callable[[], None]) -> None:
         """Call `commit` now if there is a leader. Otherwise call it later, or never."""
-        if self._has_quorum():
+        if delay_s := self.commit_delay_s:
+            self.process.call_later(2 * delay_s - self.process.time() % delay_s, commit)
+        elif self._has_quorum():
             commit()
         elif self.process.runtime.rng.random() < _HELD_PROPOSAL_SHARE:
             self._held_proposals.append(commit)
@@ -157,6 +166,7 @@ class SimulatedStore:
         self._process = process
         self._rng = journal.process.runtime.rng
         self._batch_at = 0.0
+        self._timeout = AnswerTimeout()
 
     async def transact(self, transaction: Transaction) -> Result:
         # As in `CommitQueue`, a transaction that may wait joins the next batch.
@@ -165,7 +175,10 @@ class SimulatedStore:
             self._batch_at = max(now, self._batch_at + transaction.max_delay_s)
         if delay_s := min(self._batch_at - now, transaction.max_delay_s):
             await asyncio.sleep(delay_s)
-        return await self._call_journal(partial(self._apply_transaction, transaction))
+        is_urgent, apply = transaction.is_urgent, partial(self._apply_transaction, transaction)
+        measurement = self._timeout.measure_heartbeat(self._process.time)
+        with measurement if is_urgent else contextlib.nullcontext():
+            return await self._call_journal(apply, is_urgent=is_urgent)
 
     async def get_status(self) -> StoreStatus:
         return await self._call_journal(self._journal.database.get_status)
@@ -182,24 +195,37 @@ class SimulatedStore:
             observer(self._process, transaction, result)
         return result
 
-    async def _call_journal(self, operation: Callable[[], _T]) -> _T:
+    async def _call_journal(self, operation: Callable[[], _T], *, is_urgent: bool = False) -> _T:
         faulty_attempt_count = 0
         if self._rng.random() < self._journal.fault_probability:
             faulty_attempt_count = self._rng.choice((1, 2, len(_ATTEMPT_TIMEOUTS_S)))
-        for index, timeout_s in enumerate(_ATTEMPT_TIMEOUTS_S):
-            reply: asyncio.Future[_T | StoreFullError | None] = self._process.create_future()
-            self._send_attempt(operation, reply, is_faulty=index < faulty_attempt_count)
-            timer = self._process.call_later(timeout_s, _resolve_reply, reply, None)
+        reply: asyncio.Future[_T | StoreFullError | None]
+
+        def handle_answer(answer: object) -> None:
+            _resolve_reply(reply, answer)  # A late answer to an earlier attempt counts too.
+
+        timeouts_s = itertools.chain(_ATTEMPT_TIMEOUTS_S, itertools.repeat(_LATE_ATTEMPT_TIMEOUT_S))
+        waited_s = 0.0
+        for index, timeout_s in enumerate(timeouts_s):
+            if waited_s >= self._timeout.get_timeout_s(is_urgent=is_urgent):
+                break
+            reply, waited_s = self._process.create_future(), waited_s + timeout_s
+            self._send_attempt(operation, handle_answer, is_faulty=index < faulty_attempt_count)
+            timer = self._process.call_later(timeout_s, handle_answer, None)
             answer = await reply
             timer.cancel()
             if isinstance(answer, StoreFullError):
                 raise answer
             if answer is not None:
                 return answer
-        raise StoreUnavailableError(f"no answer in {sum(_ATTEMPT_TIMEOUTS_S):g} s")
+        raise StoreUnavailableError(f"no answer in {waited_s:g} s")
 
     def _send_attempt(
-        self, operation: Callable[[], object], reply: asyncio.Future[Any], *, is_faulty: bool
+        self,
+        operation: Callable[[], object],
+        handle_answer: Callable[[object], None],
+        *,
+        is_faulty: bool,
     ) -> None:
         if self._host.is_partitioned or self._rng.random() < self._host.loss:
             return
@@ -215,7 +241,8 @@ class SimulatedStore:
                 answer = error
             if not (is_faulty or self._host.is_partitioned):
                 due_at = self._process.time() + one_way_s
-                self._process.deliver_at(due_at, _resolve_reply, reply, answer)
+                due_at += journal.reply_delay_s_by_host.get(self._host.name, 0.0)
+                self._process.deliver_at(due_at, handle_answer, answer)
 
         proposed_at = self._process.time() + one_way_s + delay_s
         journal.process.deliver_at(proposed_at, journal.propose, commit)
