@@ -1,5 +1,6 @@
 """`hearthline deploy` on the example fleet file, without running the fleet."""
 
+import json
 import os
 import random
 import shutil
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from hearthline.config import ConfigError, load_config
+from hearthline.deployment import installer
 from hearthline.deployment.fleet_file import FleetFile
 from hearthline.router.config import RouterConfig
 from tests.support.generated_fleet import write_api_certificate
@@ -190,3 +192,89 @@ def test_units_are_sandboxed():
     paths = list(EXAMPLE_PATH.parent.glob("*.service"))
     command = ["systemd-analyze", "security", "--offline=true", "--threshold=30", *paths]
     assert subprocess.check_output(command, text=True).count("Overall exposure") == len(paths)
+
+
+@pytest.mark.parametrize("content", ["", "\n", "hla-12\n"])
+def test_empty_or_truncated_admin_token_is_refused(directory, content):
+    (directory / "generated/operators/admin/admin-token").write_text(content)
+    output, changed = regenerate_files(directory, exit_code=2)
+    assert "expected an admin token of at least" in output
+    assert changed == set()
+
+
+def test_machine_that_only_exports_usage_can_be_revoked(directory):
+    line = '  { name = "billing", exports_usage = true },\n'
+    regenerate_files(directory, ", exports_usage = true", "")
+    regenerate_files(directory, R2_LINE, R2_LINE + line)
+    assert "usage-export" in [t.name for t in load_router(directory, "denver/r1").admin_tokens]
+    regenerate_files(directory, line, "", "--revoke", "denver/billing")
+    assert "usage-export" not in [t.name for t in load_router(directory, "denver/r1").admin_tokens]
+    output, _ = regenerate_files(directory, "", "", "--revoke", "denver/biling", exit_code=2)
+    assert "no record of biling" in output
+
+
+def read_revocations(directory):
+    paths = directory.glob("generated/machines/denver/r1/router-0/*/trust.json")
+    return {number for path in paths for number in json.loads(path.read_text())["revoked"]}
+
+
+def restore_directory(backup, directory):
+    shutil.rmtree(directory)
+    shutil.copytree(backup, directory)
+
+
+def test_backup_of_the_authority_loses_no_revocation_and_no_certificate(directory, tmp_path):
+    backup = shutil.copytree(directory / "authority", tmp_path / "backup")
+    line = '  { name = "r3", router_count = 1 },\n'
+    regenerate_files(directory, R2_LINE, line, "--revoke", "denver/r2")
+    revoked = read_revocations(directory)
+    restore_directory(backup, directory / "authority")
+    regenerate_files(directory)
+    assert read_revocations(directory) == revoked != set()
+    regenerate_files(directory, line, "", "--revoke", "denver/r3")
+    assert len(read_revocations(directory) - revoked) == 2
+
+
+def test_backup_from_before_a_rotation_is_refused(directory, tmp_path):
+    backup = shutil.copytree(directory / "authority", tmp_path / "backup")
+    for step in ("add", "switch", "retire"):
+        invoke_command("credentials", "rotate-authority", step, directory / "authority")
+        regenerate_files(directory)
+    restore_directory(backup, directory / "authority")
+    output, changed = regenerate_files(directory, exit_code=2)
+    assert "restore a later backup" in output
+    assert changed == set()
+
+
+def test_machine_refuses_files_from_before_a_revocation(directory, tmp_path, monkeypatch):
+    monkeypatch.setattr(installer, "_run_command", lambda *command: None)
+    backup, root = shutil.copytree(directory, tmp_path / "backup"), tmp_path / "root"
+    (root / "etc/hearthline").mkdir(parents=True)
+    arguments = "deploy", "install", directory / "generated/machines/denver/r1", "--root", root
+    regenerate_files(directory, R2_LINE, "", "--revoke", "denver/r2")
+    invoke_command(*arguments)
+    revoked = read_revocations(directory)
+    restore_directory(backup, directory)
+    assert "revocations of" in invoke_command(*arguments, exit_code=2).stderr
+    for name in ("router-0/credentials/trust.json", "router-0/journal-credentials/trust.json"):
+        shutil.copy(root / "etc/hearthline" / name, arguments[2] / name)
+    regenerate_files(directory)
+    invoke_command(*arguments)
+    assert read_revocations(directory) == revoked
+
+
+@pytest.mark.parametrize("has_record", [True, False])
+@pytest.mark.parametrize("port", ["link = 9600", "enrolment = 9700"])
+def test_change_that_would_strand_homes_is_refused(directory, port, has_record):
+    ports = f"ports = {{ {port} }}, name = "
+    regenerate_files(directory, 'name = "r1"', f'{ports}"r1"')
+    if not has_record:  # As release 0.7.0 wrote it.
+        manifest = json.loads((path := directory / "generated/manifest.json").read_text())
+        del manifest["home_addresses"]
+        path.write_text(json.dumps(manifest))
+        regenerate_files(directory, port, port.replace("00", "50"))
+    output, changed = regenerate_files(directory, 'name = "r2"', f'{ports}"r2"', exit_code=2)
+    assert "--homes-updated denver" in output
+    assert changed == set()
+    regenerate_files(directory, "", "", "--homes-updated", "denver")
+    regenerate_files(directory)

@@ -38,12 +38,21 @@ def command() -> None:
     metavar="METRO/MACHINE",
     help="Revoke the credentials of a machine that has left the file. Repeatable.",
 )
-def generate_files(fleet_path: Path, revoked_ids: Sequence[str]) -> None:
+@click.option(
+    "--homes-updated",
+    "updated_metros",
+    multiple=True,
+    metavar="METRO",
+    help="No home of METRO needs the link or enrolment addresses that were removed. Repeatable.",
+)
+def generate_files(
+    fleet_path: Path, revoked_ids: Sequence[str], updated_metros: Sequence[str]
+) -> None:
     """Write all configuration, credentials and units. What is still correct is kept."""
     fleet = load_config(fleet_path, FleetFile)
     with convert_errors(f"cannot generate the files of {fleet_path}"):
         generator = Generator(fleet, fleet_path.parent)
-        changes = generator.generate_files(revoked_ids)
+        changes = generator.generate_files(revoked_ids, updated_metros)
     router_count = sum(len(site.routers) for site in fleet.sites)
     click.echo(
         f"Changed {len(changes.paths)} files in {generator.output_directory}, "

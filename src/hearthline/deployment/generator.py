@@ -16,10 +16,12 @@ from pathlib import Path
 import msgspec
 from cryptography import x509
 
-from hearthline.config import ConfigError
+from hearthline.config import ConfigError, load_config
 from hearthline.deployment import bundle, configs
+from hearthline.deployment.admin_config import AdminConfig
 from hearthline.deployment.configs import ADMIN_TOKEN_FILE
 from hearthline.deployment.fleet_file import Entry, FleetFile, Machine
+from hearthline.deployment.home_addresses import HomeAddresses, update_home_addresses
 from hearthline.deployment.revocation import revoke_holder
 from hearthline.journal.supervisor.credentials import (
     JOURNAL_HOSTNAME,
@@ -32,6 +34,7 @@ from hearthline.protocol.credentials import (
     CREDENTIAL_FILE,
     generate_admin_token,
     hash_secret,
+    read_admin_token,
 )
 from hearthline.protocol.files import update_private_file
 from hearthline.protocol.link import Identity, Role
@@ -46,6 +49,8 @@ class _Manifest(msgspec.Struct, frozen=True):
     machine_ids: list[str] = []
     paths: list[str] = []
     forwarding_weights: dict[str, float] = {}
+    home_addresses: list[HomeAddresses] | None = None
+    """Each set that tokens have held. Release 0.7.0 kept no record of them."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,22 +75,28 @@ class Generator:
             path.read_bytes() if path.exists() else b"{}", type=_Manifest
         )
 
-    def generate_files(self, revoked_ids: Collection[str]) -> Changes:
-        """Nothing is written before every configuration has been validated."""
+    def generate_files(
+        self, revoked_ids: Collection[str], updated_metros: Collection[str] = ()
+    ) -> Changes:
+        """Nothing is written before every configuration has been validated.
+
+        The homes of `updated_metros` no longer depend on the addresses of earlier tokens.
+        """
         fleet, previous = self._fleet, self._previous
         self._check_revocations(revoked_ids)
         self._check_authorities()
+        home_addresses = update_home_addresses(fleet, self._read_home_addresses(), updated_metros)
         self._add_configs()
         before = self._read_files(previous.paths)
+        self._recover_authorities()
         for machine_id in revoked_ids:
-            metro, _, name = machine_id.partition("/")
-            revoke_holder(self._authority_directory, metro, name)
+            self._revoke_machine(machine_id)
         self._write_credentials()
         for path, content in self._files.items():
             update_private_file(self.output_directory / path, content)
         paths = sorted([*self._files, *self._credential_paths])
         self._delete_files(set(previous.paths).difference(paths))
-        manifest = _Manifest(list(fleet.machines), paths, fleet.forwarding_weights)
+        manifest = _Manifest(list(fleet.machines), paths, fleet.forwarding_weights, home_addresses)
         update_private_file(self.output_directory / _MANIFEST_FILE, msgspec.json.encode(manifest))
         changed = sorted({path for path, _ in before.items() ^ self._read_files(paths).items()})
         replaced = set(changed).intersection(before, self._credential_paths)
@@ -114,12 +125,57 @@ class Generator:
                     f"{directory} lacks the authority of the credentials in {self.output_directory}"
                 )
 
+    def _read_home_addresses(self) -> list[HomeAddresses]:
+        if self._previous.home_addresses is not None:
+            return self._previous.home_addresses
+        paths = sorted(self.output_directory.glob("operators/*/admin.toml"))
+        metros = load_config(paths[0], AdminConfig).metros if paths else ()
+        return [HomeAddresses(m.name, m.link_addresses, m.enrolment_addresses) for m in metros]
+
+    def _recover_authorities(self) -> None:
+        """An authority's directory may be from a backup, and lack what it has published since."""
+        trust_lists: dict[Path, dict[bytes, Path]] = {}
+        for name in self._previous.paths:
+            if (path := self.output_directory / name).name == TRUST_FILE and path.exists():
+                directory = self._select_authority_directory(name)
+                trust_lists.setdefault(directory, {})[path.read_bytes()] = path
+        for directory, paths in trust_lists.items():
+            for path in paths.values():
+                Authority.load(directory).merge_trust_list(path)
+
+    def _select_authority_directory(self, path: str) -> Path:
+        """Return the directory of the authority that wrote the output file `path`."""
+        parts = Path(path).parts
+        if parts[0] == "machines" and len(parts) > 4 and parts[-2] == "journal-credentials":
+            return get_journal_authority_directory(self._authority_directory, parts[1])
+        return self._authority_directory
+
+    def _revoke_machine(self, machine_id: str) -> None:
+        """Its token needs no record: that is revoked by its absence from the routers' files."""
+        metro, _, name = machine_id.partition("/")
+        paths = [
+            path
+            for path in self._previous.paths
+            if path.startswith(f"machines/{machine_id}/")
+            and path.endswith((CREDENTIAL_FILE, AUTHORITY_KEY_FILE))
+        ]
+        # A backup of the authority may be older than the machine's present certificates.
+        unrecorded = [
+            certificate
+            for path, content in self._read_files(paths).items()
+            if Authority.load(self._select_authority_directory(path)).has_issued(
+                certificate := x509.load_pem_x509_certificate(content)
+            )
+        ]
+        needs_record = bool(paths) or machine_id not in self._previous.machine_ids
+        revoke_holder(self._authority_directory, metro, name, unrecorded, needs_record=needs_record)
+
     def _add_configs(self) -> None:
         fleet, tokens = self._fleet, []
         admin_config = configs.format_admin_config(fleet)
         for directory, (name, scope) in self._list_token_directories().items():
             path = self.output_directory / directory / ADMIN_TOKEN_FILE
-            secret = path.read_text().strip() if path.exists() else generate_admin_token()
+            secret = read_admin_token(path) if path.exists() else generate_admin_token()
             tokens.append(AdminToken(name, scope, hash_secret(secret)))
             self._files[f"{directory}/{ADMIN_TOKEN_FILE}"] = f"{secret}\n".encode()
             self._files[f"{directory}/admin.toml"] = admin_config

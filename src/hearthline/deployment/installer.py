@@ -11,11 +11,16 @@ from functools import partial
 from pathlib import Path
 from typing import Literal
 
+import msgspec
+from cryptography import x509
+
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment import bundle
 from hearthline.protocol.addresses import split_address
+from hearthline.protocol.certificates import is_signed_by
+from hearthline.protocol.credentials import AUTHORITY_FILE
 from hearthline.protocol.files import update_private_file, write_private_file
-from hearthline.protocol.trust import TRUST_FILE
+from hearthline.protocol.trust import TRUST_FILE, TrustList
 from hearthline.router.config import RouterConfig
 
 _READY_TIMEOUT_S = 300.0
@@ -40,6 +45,7 @@ class Installer:
     def install_bundle(self, files: bundle.Bundle, *, should_restart: bool) -> None:
         """Running routers and HAProxy reload. With `should_restart`, services restart in turn."""
         units = files[bundle.UNITS_FILE].decode().split()
+        self._check_trust_lists(files)
         previous_units = self._read_installed("units")
         if removed := [unit for unit in previous_units if unit not in units]:
             _run_command("systemctl", *self._root_flags or ["--now"], "disable", *removed)
@@ -63,6 +69,24 @@ class Installer:
                 self._restart_unit(unit)
             elif unit == bundle.HAPROXY_UNIT or unit.startswith(bundle.ROUTER_UNIT_PREFIX):
                 _run_command("systemctl", "reload", unit)
+
+    def _check_trust_lists(self, files: bundle.Bundle) -> None:
+        """Refuse a bundle from before a revocation that this machine has, under the same root."""
+        for name in [each for each in files if Path(each).name == AUTHORITY_FILE]:
+            trust_name = Path(name).with_name(TRUST_FILE).as_posix()
+            if not (path := self.config_directory / trust_name).exists():
+                continue
+            installed = msgspec.json.decode(path.read_bytes(), type=TrustList)
+            roots = x509.load_pem_x509_certificates(installed.authorities.encode())
+            new_roots = x509.load_pem_x509_certificates(files[name])
+            lost = set(installed.revoked)
+            if trust_name in files:
+                lost -= set(msgspec.json.decode(files[trust_name], type=TrustList).revoked)
+            if lost and any(is_signed_by(root, new_roots) for root in roots):
+                raise ConfigError(
+                    f"the new files lack {len(lost)} revocations of {path}; copy that file to "
+                    f"{trust_name} in this machine's generated directory, and run `generate` again"
+                )
 
     def _write_system_files(self, files: bundle.Bundle) -> None:
         config_name = f"hearthline-{self._kind}.conf"

@@ -11,7 +11,12 @@ from hearthline.protocol.trust import TRUST_FILE
 
 
 def revoke_holder(
-    authority_directory: Path, metro: str, holder: str, unrecorded: Sequence[x509.Certificate] = ()
+    authority_directory: Path,
+    metro: str,
+    holder: str,
+    unrecorded: Sequence[x509.Certificate] = (),
+    *,
+    needs_record: bool = True,
 ) -> dict[Path, int]:
     """Return the number of the holder's certificates by trust list, the fleet's list first."""
     authorities = [Authority.load(authority_directory)]
@@ -27,7 +32,7 @@ def revoke_holder(
         }
         for authority in authorities
     }
-    if not any(issued.values()):
+    if needs_record and not any(issued.values()):
         raise ValueError(f"{authority_directory} has no record of {holder} in {metro}")
     for authority, certificates in issued.items():
         authority.revoke_certificates(certificates)

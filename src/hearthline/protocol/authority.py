@@ -72,14 +72,14 @@ class Authority:
         identity: Identity,
         hosts: Iterable[str] = (),
         lifetime: datetime.timedelta = CREDENTIAL_LIFETIME,
-        generation: int = 0,
+        serial_number: int | None = None,
     ) -> bytes:
         """Return the PEM certificate for `public_key`, followed by an issuer's own.
 
         `hosts` are the names and IP addresses of a journal replica or of a router's admin port.
         """
         builder = certificates.start_credential(identity, public_key, hosts, lifetime)
-        serial_number = generation << SERIAL_RANDOM_BITS | secrets.randbits(SERIAL_RANDOM_BITS)
+        serial_number = serial_number or secrets.randbits(SERIAL_RANDOM_BITS)
         certificate_pem = self._sign_certificate(builder.serial_number(serial_number))
         return certificate_pem if self.is_root else certificate_pem + self.certificate_pem
 
@@ -143,6 +143,29 @@ class Authority:
         if numbers := [f"{each.serial_number:x}" for each in revoked if not self.is_revoked(each)]:
             self._publish_trust_list(numbers)
 
+    def merge_trust_list(self, path: Path) -> None:
+        """Take over the revocations of a list that this authority published, or raise `ValueError`.
+
+        A directory that was restored from a backup lacks the later ones.
+        """
+        published = msgspec.json.decode(path.read_bytes(), type=TrustList)
+        own = self._read_trust_list() or TrustList(0, "", ())
+        roots = [root for _, root in self._read_roots()]
+        published_roots = x509.load_pem_x509_certificates(published.authorities.encode())
+        is_ahead = published.version > own.version
+        if is_ahead and _list_subjects(published_roots) != _list_subjects(roots):
+            raise ValueError(
+                f"{self.directory} is older than the `rotate-authority` step in {path}; "
+                "restore a later backup"
+            )
+        if is_ahead or not set(published.revoked).issubset(own.revoked):
+            fields, roots_pem = published.encode_signed_fields(), encode_certificates(roots)
+            try:
+                certificates.verify_signatures(published.signatures, fields, roots_pem.decode())
+            except ValueError as error:
+                raise ValueError(f"{path}: {error}") from error
+            self._publish_trust_list(published.revoked, published.version)
+
     def rotate_root(self, step: RotationStep) -> None:
         self._check_root()
         path = self.directory / AUTHORITY_KEY_FILE
@@ -188,7 +211,9 @@ class Authority:
         path = self.directory / TRUST_FILE
         return msgspec.json.decode(path.read_bytes(), type=TrustList) if path.exists() else None
 
-    def _publish_trust_list(self, added_revocations: Iterable[str] = ()) -> None:
+    def _publish_trust_list(
+        self, added_revocations: Iterable[str] = (), seen_version: int = 0
+    ) -> None:
         self._check_root()
         self._key, self.certificate = _read_key_file(self.directory / AUTHORITY_KEY_FILE)
         previous, roots = self._read_trust_list() or TrustList(0, "", ()), self._read_roots()
@@ -196,7 +221,7 @@ class Authority:
         if len(revoked) > MAX_REVOCATION_COUNT:
             raise ValueError(f"a trust list holds at most {MAX_REVOCATION_COUNT} revocations")
         # With the time, a list from a restored backup of this directory is still the newest.
-        version = max(previous.version + 1, int(time.time()))
+        version = max(previous.version + 1, seen_version + 1, int(time.time()))
         authority_pem = encode_certificates(certificate for _, certificate in roots).decode()
         fields = TrustList(version, authority_pem, revoked).encode_signed_fields()
         signatures = tuple(key.sign(fields, certificates.SIGNATURE_ALGORITHM) for key, _ in roots)
@@ -243,6 +268,10 @@ def write_credentials(
 ) -> None:
     write_private_file(credentials_directory / AUTHORITY_FILE, authority_pem)
     write_private_file(credentials_directory / CREDENTIAL_FILE, certificate_pem + encode_key(key))
+
+
+def _list_subjects(roots: Iterable[x509.Certificate]) -> list[x509.Name]:
+    return [root.subject for root in roots]
 
 
 def _read_key_file(path: Path) -> tuple[ec.EllipticCurvePrivateKey, x509.Certificate]:

@@ -18,6 +18,8 @@ CREDENTIAL_FILE = "credential.pem"
 ROUTER_HOSTNAME = "router.hearthline.invalid"
 """The name in every router's certificate. Verifying it lets a router change its address."""
 
+_MIN_ADMIN_TOKEN_LENGTH = 20
+
 
 def create_client_context(credentials_directory: Path, authority_pem: str = "") -> ssl.SSLContext:
     return _create_context(ssl.PROTOCOL_TLS_CLIENT, credentials_directory, authority_pem)
@@ -64,6 +66,19 @@ def generate_api_key() -> str:
 
 def generate_admin_token() -> str:
     return f"hla-{secrets.token_hex(24)}"
+
+
+def read_admin_token(path: Path) -> str:
+    """Raises `OSError`, or `ValueError` unless the file holds one token."""
+    token = path.read_text(encoding="utf-8-sig").strip()
+    if not (token.isascii() and token.isprintable()):
+        raise ValueError(f"{path} must hold one admin token and nothing else")
+    if len(token) < _MIN_ADMIN_TOKEN_LENGTH:
+        raise ValueError(
+            f"{path} has {len(token)} characters, expected an admin token of at least "
+            f"{_MIN_ADMIN_TOKEN_LENGTH}"
+        )
+    return token
 
 
 def hash_secret(secret: str) -> str:

@@ -7,15 +7,22 @@ from pathlib import Path
 
 def write_private_file(path: Path, content: bytes, owner: tuple[int, int] | None = None) -> None:
     """Replace `path` atomically and durably with a file that only its owner can read."""
+    new_directories = [directory for directory in path.parents if not directory.exists()]
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as file:
-        if owner:
-            os.fchown(file.fileno(), *owner)
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    Path(file.name).replace(path)
-    sync_directory(path.parent)
+    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=".")
+    try:
+        with os.fdopen(descriptor, "wb") as file:
+            if owner:
+                os.fchown(descriptor, *owner)
+            file.write(content)
+            file.flush()
+            os.fsync(descriptor)
+        Path(temporary_name).replace(path)
+    except BaseException:
+        Path(temporary_name).unlink(missing_ok=True)
+        raise
+    for created in (path, *new_directories):
+        sync_directory(created.parent)
 
 
 def update_private_file(path: Path, content: bytes) -> None:
