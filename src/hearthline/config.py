@@ -1,5 +1,6 @@
 """Loading of TOML configuration files into typed structures."""
 
+import hashlib
 import tomllib
 from collections.abc import Mapping
 from pathlib import Path
@@ -9,8 +10,9 @@ import msgspec
 
 Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
 Address = Annotated[str, msgspec.Meta(pattern=r"^\S+:\d{1,5}$")]
-SecretHash = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
-"""The SHA-256 of a key or token."""
+_EMPTY_HASH = f"{hashlib.sha256().hexdigest()}(?#the hash of an empty secret)"
+SecretHash = Annotated[str, msgspec.Meta(pattern=rf"^(?!{_EMPTY_HASH})[0-9a-f]{{64}}\Z")]
+"""The SHA-256 of a key or token that is not empty."""
 PositiveInt = Annotated[int, msgspec.Meta(gt=0)]
 PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]
 

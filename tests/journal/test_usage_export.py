@@ -32,7 +32,7 @@ async def export_usage(store, tmp_path):
     application = web.Application(middlewares=[convert_errors])
     application.add_routes(list_usage_routes(store, "denver", Runtime()))
     config_path, path = tmp_path / "admin.toml", tmp_path / "usage.jsonl"
-    (tmp_path / "token").write_text("token")
+    (tmp_path / "token").write_text("token" * 5)
 
     async def export_usage():
         arguments = ["export", str(path), "--admin-config", str(config_path)]

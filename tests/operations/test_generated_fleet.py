@@ -187,7 +187,9 @@ def post_json(connection, path="/v3/kv/put", body='{"key": "dGVzdA=="}'):
 
 def sign_credential(issuer_directory, output_directory, identity):
     key, authority_pem = generate_key(), (output_directory / "authority.pem").read_bytes()
-    chain_pem = Authority.load(issuer_directory).sign_key(key.public_key(), identity, generation=9)
+    chain_pem = Authority.load(issuer_directory).sign_key(
+        key.public_key(), identity, serial_number=9 << 80
+    )
     write_credentials(output_directory, key, chain_pem, authority_pem)
 
 

@@ -272,3 +272,37 @@ def test_interrupted_enrolment_can_be_repeated(cluster, tmp_path):
         enrol_home(config_path, token, exit_code=2)
     enrol_home(config_path, token)
     assert "shed" in read_certificate(config_path.with_name("credentials")).subject.rfc4514_string()
+
+
+async def test_home_with_a_slow_clock_installs_the_only_certificate_that_it_requested(
+    cluster, tmp_path
+):
+    config_path = write_home_config(cluster, tmp_path, "loft")
+    issue_expired_credential(cluster, config_path, "loft", expired_days=-100)
+    config, times = load_config(config_path, NodeConfig), [time.time() - 7200]
+    renewal = Renewal(config, Runtime(get_wall_time=lambda: times[-1]))
+    for _ in range(5):
+        with pytest.raises(EnrolmentError, match="this home's clock says"):
+            await renewal.renew_if_due()
+    times.append(times[0] + 7200)
+    assert await renewal.renew_if_due()
+    serial_number = read_certificate(config.credentials_directory).serial_number
+    assert read_registry(cluster)["issued_serial_numbers"]["loft"] == f"{serial_number:x}"
+
+
+async def test_renewal_that_is_not_installed_leaves_the_recorded_expiry(cluster, tmp_path):
+    config_path = write_home_config(cluster, tmp_path, "vault")
+    issue_expired_credential(cluster, config_path, "vault", expired_days=-10)
+    config = load_config(config_path, NodeConfig)
+    renewal = Renewal(config, Runtime())
+    with mock.patch("hearthline.node.enrolment.write_credentials", side_effect=OSError("full")):
+        for _ in range(2):
+            with pytest.raises(OSError, match="full"):
+                await renewal.renew_if_due()
+    expires_at = read_certificate(config.credentials_directory).not_valid_after_utc.timestamp()
+    assert read_registry(cluster)["homes"]["vault"]["expires_at"] == expires_at
+
+
+def read_registry(cluster):
+    url = f"{cluster.description.routers[0].admin_url}/registry"
+    return json.loads(call_url(url, cluster.description.admin_token)[1])

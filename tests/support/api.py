@@ -119,7 +119,7 @@ class ScriptedService:
         return ScriptedHandle(self, await self.describe(submission.tenant, REQUEST_ID))
 
     async def describe(
-        self, tenant: str, request_id: str, cursor: Cursor | None = None
+        self, tenant: str, request_id: str, cursor: Cursor | None = None, key_hash: str = ""
     ) -> RequestInfo:
         submission = self.submissions[-1]
         return RequestInfo(
@@ -139,7 +139,9 @@ class ScriptedService:
         write_new_events(cursor, sink, self.attempt, self.events[:-1])
         return await self.fetch(tenant, request_id, None)
 
-    async def fetch(self, tenant: str, request_id: str, wait_s: float | None) -> Outcome:
+    async def fetch(
+        self, tenant: str, request_id: str, wait_s: float | None, key_hash: str = ""
+    ) -> Outcome:
         if wait_s == 0 and not self.is_finished.is_set():
             raise RequestError(failures.PENDING)
         self.is_waiting.set()

@@ -4,6 +4,7 @@ import functools
 import http.client
 import ssl
 import urllib.error
+import urllib.parse
 import urllib.request
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +19,8 @@ from click.core import ParameterSource
 from hearthline.cli._options import state_directory_option
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment.admin_config import AdminConfig
-from hearthline.journal.registry import Change
+from hearthline.journal.registry import Change, split_change
+from hearthline.protocol.credentials import read_admin_token
 from hearthline.protocol.trust import TrustStore, create_https_context
 
 _CALL_TIMEOUT_S = 5.0
@@ -134,11 +136,9 @@ def find_metro(metros: Sequence[MetroClient], name: str) -> MetroClient:
 def _load_deployment(config_path: Path) -> list[MetroClient]:
     config = load_config(config_path, AdminConfig)
     try:
-        token = config.token_path.read_text(encoding="utf-8-sig").strip()
+        token = read_admin_token(config.token_path)
     except (OSError, ValueError) as error:
         raise ConfigError(f"{config_path}: `token_path`: {error}") from error
-    if not (token.isascii() and token.isprintable()):
-        raise ConfigError(f"{config.token_path} must hold one admin token and nothing else")
     try:
         trust = TrustStore(config.trust_directory) if config.trust_directory else None
         context = create_https_context(trust.authority_pem, trust.is_revoked) if trust else None
@@ -180,7 +180,8 @@ def fetch_from_metros(
 def apply_change(
     metros: Sequence[MetroClient], change: Change, retry_hint: str = "Repeat the command"
 ) -> None:
-    post_to_metros(metros, "/registry", change, retry_hint)
+    body, query = split_change(change)
+    post_to_metros(metros, f"/registry?{urllib.parse.urlencode(query)}", body, retry_hint)
 
 
 def post_to_metros(

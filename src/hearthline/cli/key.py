@@ -1,5 +1,7 @@
 """`hearthline key`."""
 
+import time
+
 import click
 
 from hearthline.cli import _admin
@@ -49,7 +51,8 @@ def _add_key(
 ) -> None:
     api_key = generate_api_key()
     fields = {"tenant": tenant, "key_hash": hash_secret(api_key) if key_hash is None else key_hash}
-    change = load_config(None, AddKey, fields | {"revokes_others": revokes_others})
+    options = {"revokes_others": revokes_others, "issued_at": time.time()}
+    change = load_config(None, AddKey, fields | options)
     if key_hash is None:
         # Printed first, because after a partial failure the key is valid in some metros.
         click.echo(api_key)

@@ -64,7 +64,8 @@ def add_model(metros: list[MetroClient], name: str, replace: bool, **flags: Any)
     lists = _fetch_lists(metros)
     current = next((item.models[name] for item in lists if name in item.models), Model())
     settings = {} if replace else msgspec.to_builtins(current)
-    _set_model(metros, lists, name, load_config(None, Model, settings | flags))
+    model = load_config(None, Model, settings | flags)
+    _set_model(metros, lists, name, model, None if replace else [*flags, "is_removed"])
 
 
 @command.command("remove")
@@ -149,11 +150,22 @@ def _fetch_lists(metros: list[MetroClient]) -> list[ModelList]:
     return [result for _, result in results if isinstance(result, ModelList)]
 
 
-def _set_model(metros: list[MetroClient], lists: list[ModelList], name: str, model: Model) -> None:
+def _set_model(
+    metros: list[MetroClient],
+    lists: list[ModelList],
+    name: str,
+    model: Model,
+    changed_fields: list[str] | None = None,
+) -> None:
     claimed = sorted(
         {key for item in lists if not item.has_entries for key in item.models} - {name}
     )
-    fields = {"name": name, "model": model, "claimed_names": claimed}
+    fields = {
+        "name": name,
+        "model": model,
+        "claimed_names": claimed,
+        "changed_fields": changed_fields,
+    }
     _admin.apply_change(metros, load_config(None, SetModel, fields))
     if claimed:
         click.echo(f"Also catalogued the models that homes served until now: {claimed}", err=True)

@@ -8,7 +8,7 @@ the stored format, which `registry_entries.py` derives from them.
 """
 
 import abc
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Mapping
 from typing import Annotated, TypeAlias
 
 import msgspec
@@ -19,17 +19,27 @@ from hearthline.journal.models import Model, Quarantine
 from hearthline.journal.records import Stored
 from hearthline.journal.routing import TABLE_ENTRY, ForwardingTable
 from hearthline.protocol.engine_request import ModelName
-from hearthline.protocol.link import Identity
+from hearthline.protocol.link import GENERATIONS_PER_ENROLMENT, SERIAL_RANDOM_BITS, Identity
 
 GRANT_KINDS = ("tenants", "api_keys", "tokens")
 """The kinds that count toward the limit on the registry's size."""
-LOCAL_KINDS = ("tokens", "homes", "forwarding", "settled_metros", "routing_times")
+LOCAL_KINDS = (
+    "tokens",
+    "homes",
+    "issued_serial_numbers",
+    "forwarding",
+    "settled_metros",
+    "routing_times",
+)
 """The kinds that are not replicated to other metros."""
 KEY_ID_LENGTH = 12
 """A key's ID is this many leading digits of its hash."""
 
 _FINGERPRINTS_PER_HOME = 4
 """A link keeps the certificate with which it opened, through several renewals."""
+_MAX_COMMAND_SKEW_S = 60.0
+"""A command's `issued_at` that differs more than this from the router's clock is ignored."""
+_MIN_TIME_STEP_S = 0.001
 _Weight = Annotated[float, msgspec.Meta(ge=1e-3, le=1e6)]
 _RateLimit = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 
@@ -47,6 +57,16 @@ class Tenant(Stored, frozen=True):
 class ApiKey(Stored, frozen=True):
     tenant: str
     is_revoked: bool = False
+    created_at: float = 0.0
+    """Wall time of the command, later than every rotation that its metro knew. 0 if unknown."""
+
+
+class KeyRotation(Stored, frozen=True):
+    """It revokes the tenant's other keys that were created earlier, in every metro."""
+
+    rotated_at: float
+    """Wall time of the command. It rises with each rotation."""
+    key_hash: str
 
 
 class EnrolmentToken(Stored, frozen=True):
@@ -71,6 +91,8 @@ class Registry(msgspec.Struct, omit_defaults=True):
     tenants: dict[str, Tenant] = {}
     api_keys: dict[str, ApiKey] = {}
     """By hash. A revoked key stays, so that a router's configuration cannot seed it again."""
+    key_rotations: dict[str, KeyRotation] = {}
+    """By tenant: the latest."""
     tokens: dict[str, EnrolmentToken] = {}
     """By hash."""
     revoked_homes: set[str] = set()
@@ -78,6 +100,10 @@ class Registry(msgspec.Struct, omit_defaults=True):
     quarantined_homes: dict[str, Quarantine] = {}
     models: dict[str, Model] = {}
     homes: dict[str, HomeCertificate] = {}
+    used_serial_numbers: dict[str, str] = {}
+    """By METRO/ID, in hexadecimal: the latest certificate that a home has used in any metro."""
+    issued_serial_numbers: dict[str, str] = {}
+    """By home, in hexadecimal: the highest that this metro has issued."""
     home_fingerprints: dict[str, tuple[str, ...]] = {}
     """By home: its latest certificates. They stay valid if their issuer is revoked."""
     forwarding: dict[str, ForwardingTable] = {}
@@ -98,21 +124,69 @@ class Registry(msgspec.Struct, omit_defaults=True):
             raise RegistryError(f"there is no tenant {name}")
         return self.tenants[name]
 
+    def set_fields(self, kind: str, name: str, value: Stored, field_names: Collection[str]) -> None:
+        """Assign `value`. Only its `field_names` outrank earlier changes in other metros."""
+        getattr(self, kind)[name] = value
+
     def check_home(self, node_id: str) -> None:
         if node_id in self.revoked_homes:
             raise RegistryError(f"home {node_id} was revoked; enrol it under a new ID")
 
     def check_certificate(self, home: Identity) -> None:
         self.check_home(home.name)
-        latest = self.homes.get(home.name)
-        if latest and _rank_certificate(home) < (latest.generation, latest.serial_number):
+        if _get_ordered_serial_number(home) < self._get_used_serial_number(home):
             raise RegistryError(f"another machine has used a later certificate for {home.name}")
+
+    def is_replaced(self, home: Identity) -> bool:
+        """Return whether a later enrolment's certificate was used. A renewal's does not count."""
+        used_generation = self._get_used_serial_number(home) >> SERIAL_RANDOM_BITS
+        step = GENERATIONS_PER_ENROLMENT
+        return home.generation // step < used_generation // step
+
+    def is_unrecorded_use(self, home: Identity) -> bool:
+        used = self.used_serial_numbers.get(_format_home_name(home), "0")
+        return _get_ordered_serial_number(home) > int(used, 16)
+
+    def record_use(self, home: Identity) -> None:
+        if self.is_unrecorded_use(home):
+            self.used_serial_numbers[_format_home_name(home)] = f"{home.serial_number:x}"
+
+    def allocate_serial_number(self, home: Identity, random_bits: int, *, is_renewal: bool) -> int:
+        """Return a number that outranks `home`, and the earlier ones of its own generation.
+
+        That of an enrolment outranks every earlier certificate, and their future renewals.
+        """
+        issued = int(self.issued_serial_numbers.get(home.name, "0"), 16)
+        if is_renewal:
+            generation = home.generation + 1
+        else:
+            generation = max(issued, self._get_used_serial_number(home)) >> SERIAL_RANDOM_BITS
+            generation += GENERATIONS_PER_ENROLMENT - generation % GENERATIONS_PER_ENROLMENT
+        if issued >> SERIAL_RANDOM_BITS == generation:
+            serial_number = issued + 1
+        else:  # The top bit stays clear, which leaves room for the increments.
+            serial_number = generation << SERIAL_RANDOM_BITS | random_bits >> 1
+        self.issued_serial_numbers[home.name] = f"{max(issued, serial_number):x}"
+        return serial_number
+
+    def has_unused_renewal(self, home: Identity) -> bool:
+        """Return whether a successor of this certificate was issued already."""
+        issued = int(self.issued_serial_numbers.get(home.name, "0"), 16)
+        return issued >> SERIAL_RANDOM_BITS == home.generation + 1
+
+    def _get_used_serial_number(self, home: Identity) -> int:
+        """Release 0.7.0 records a use only in `homes`."""
+        local = self.homes.get(home.name)
+        shared = self.used_serial_numbers.get(_format_home_name(home), "0")
+        return max(int(shared, 16), int(local.serial_number or "0", 16) if local else 0)
 
     def is_newer_certificate(self, home: Identity) -> bool:
         latest = self.homes.get(home.name)
         return not latest or _rank_certificate(home) > (latest.generation, latest.serial_number)
 
     def record_certificate(self, home: Identity) -> None:
+        """Record the use of a certificate of this metro."""
+        self.record_use(home)
         if self.is_newer_certificate(home):
             self.homes[home.name] = HomeCertificate(*_rank_certificate(home), home.expires_at)
 
@@ -144,6 +218,14 @@ def _rank_certificate(home: Identity) -> tuple[int, str]:
     return home.generation, f"{home.serial_number:x}" if home.generation else ""
 
 
+def _get_ordered_serial_number(home: Identity) -> int:
+    return home.serial_number if home.generation else 0
+
+
+def _format_home_name(home: Identity) -> str:
+    return f"{home.metro}/{home.name}"
+
+
 class _Change(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     @abc.abstractmethod
     def apply(self, registry: Registry, now: float) -> None:
@@ -157,7 +239,10 @@ class CreateTenant(_Change, frozen=True):
 
     def apply(self, registry: Registry, now: float) -> None:
         tenant = Tenant(self.weight, self.requests_per_s)
-        if registry.tenants.setdefault(self.name, tenant) != tenant:
+        if self.name not in registry.tenants:
+            # In a metro that missed the first command, a repeat must not undo a later update.
+            registry.set_fields("tenants", self.name, tenant, ())
+        elif registry.tenants[self.name] != tenant:
             raise RegistryError(f"tenant {self.name} exists with other limits")
 
 
@@ -169,25 +254,58 @@ class UpdateTenant(_Change, frozen=True):
     requests_per_s: _RateLimit | None = None
 
     def apply(self, registry: Registry, now: float) -> None:
-        tenant = registry.get_tenant(self.name)
-        rate_limit = tenant.requests_per_s if self.requests_per_s is None else self.requests_per_s
-        registry.tenants[self.name] = Tenant(self.weight or tenant.weight, rate_limit)
+        values = {"weight": self.weight, "requests_per_s": self.requests_per_s}
+        changed = {name: value for name, value in values.items() if value is not None}
+        tenant = replace(registry.get_tenant(self.name), **changed)
+        registry.set_fields("tenants", self.name, tenant, changed)
 
 
 class AddKey(_Change, frozen=True):
     tenant: Name
     key_hash: SecretHash
     revokes_others: bool = False
+    issued_at: float | None = None
+    """The command's wall time, by which all metros give concurrent rotations one order."""
 
     def apply(self, registry: Registry, now: float) -> None:
         registry.get_tenant(self.tenant)
-        key = ApiKey(self.tenant)
-        if registry.api_keys.setdefault(self.key_hash, key) != key:
+        known = registry.api_keys.get(self.key_hash)
+        if known and not self._is_valid(known):
             key_id = self.key_hash[:KEY_ID_LENGTH]
             raise RegistryError(f"key {key_id} was revoked, or belongs to another tenant")
-        for key_hash in registry.list_candidate_keys(self.tenant) if self.revokes_others else ():
-            if registry.api_keys[key_hash] == key and key_hash != self.key_hash:
-                registry.api_keys[key_hash] = replace(key, is_revoked=True)
+        latest = registry.key_rotations.get(self.tenant)
+        other_keys = {
+            key_hash: key
+            for key_hash in (
+                registry.list_candidate_keys(self.tenant) if self.revokes_others else ()
+            )
+            if self._is_valid(key := registry.api_keys[key_hash]) and key_hash != self.key_hash
+        }
+        is_rotated = latest and latest.key_hash == self.key_hash and not other_keys
+        if known and (is_rotated or not self.revokes_others):
+            return
+        created_at = self._select_time(latest, now)
+        registry.api_keys[self.key_hash] = ApiKey(self.tenant, created_at=created_at)
+        if self.revokes_others:
+            registry.key_rotations[self.tenant] = KeyRotation(created_at, self.key_hash)
+        for key_hash, key in other_keys.items():
+            registry.api_keys[key_hash] = replace(key, is_revoked=True)
+
+    def _is_valid(self, key: ApiKey) -> bool:
+        return key.tenant == self.tenant and not key.is_revoked
+
+    def _select_time(self, latest: KeyRotation | None, now: float) -> float:
+        rotated_at = latest.rotated_at if latest else 0.0
+        if self.issued_at is not None and abs(self.issued_at - now) <= _MAX_COMMAND_SKEW_S:
+            now = self.issued_at
+            if self.revokes_others and 0 < rotated_at - now <= 2 * _MAX_COMMAND_SKEW_S:
+                raise RegistryError(
+                    f"a rotation of {self.tenant} that began {rotated_at - now:.3f} s later has "
+                    "applied, so only its key is valid"
+                )
+            if now > rotated_at:
+                return now
+        return max(now, rotated_at + _MIN_TIME_STEP_S)
 
 
 class RevokeKey(_Change, frozen=True):
@@ -253,11 +371,21 @@ class SetModel(_Change, frozen=True):
     model: Model
     claimed_names: tuple[ModelName, ...] = ()
     """The models that were served without a catalogue, and must stay served."""
+    changed_fields: tuple[str, ...] | None = None
+    """With None, all. The other fields of `model` apply only to a model that is not catalogued."""
 
     def apply(self, registry: Registry, now: float) -> None:
+        if unknown := set(self.changed_fields or ()).difference(Model.__struct_fields__):
+            raise RegistryError(f"a model has no field {min(unknown)}")
         for name in self.claimed_names:
-            registry.models.setdefault(name, Model())
-        registry.models[self.name] = self.model
+            if name not in registry.models:
+                registry.set_fields("models", name, Model(), ())
+        current = registry.models.get(self.name, self.model)
+        if self.changed_fields is None or current.is_removed:
+            registry.models[self.name] = self.model
+        else:
+            changed = {name: getattr(self.model, name) for name in self.changed_fields}
+            registry.set_fields("models", self.name, replace(current, **changed), changed)
 
 
 Change: TypeAlias = (
@@ -272,3 +400,20 @@ Change: TypeAlias = (
     | SetModel
     | MergeForwardingTable
 )
+
+_QUERY_FIELDS = ("issued_at", "changed_fields")
+"""They travel in the URL's query, because release 0.7.0 refuses a body with an unknown field."""
+
+
+def split_change(change: Change) -> tuple[dict[str, object], dict[str, str]]:
+    """Return the JSON body and the query of the admin port's `POST /registry`."""
+    body = msgspec.to_builtins(change)
+    values = {name: body.pop(name) for name in _QUERY_FIELDS if name in body}
+    return body, {name: msgspec.json.encode(value).decode() for name, value in values.items()}
+
+
+def decode_change(body: bytes, query: Mapping[str, str]) -> Change:
+    fields = msgspec.json.decode(body, type=dict[str, object])
+    fields |= {name: msgspec.json.decode(query[name]) for name in _QUERY_FIELDS if name in query}
+    change: Change = msgspec.convert(fields, Change)
+    return change

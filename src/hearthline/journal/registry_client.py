@@ -1,7 +1,7 @@
 """A router's access to the registry: a copy that follows the store, and changes based on it.
 
-The copy never loses an entry of format 2 or a revocation. If the store does, as in a restore from a
-backup, `write_missing_entries` puts them back.
+The copy never loses an entry of format 2, a tenant, a key or a revocation. If the store does, as in
+a restore from a backup, `write_missing_entries` puts them back.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hearthline.journal import keys
 from hearthline.journal.corruption import decode_entry
 from hearthline.journal.records import CorruptValueError, encode_value
-from hearthline.journal.registry import GRANT_KINDS, Registry, RegistryError
+from hearthline.journal.registry import GRANT_KINDS, ApiKey, EnrolmentToken, Registry, RegistryError
 from hearthline.journal.registry_entries import (
     FORMAT_1_VERSION,
     INITIAL_VERSION,
@@ -65,6 +65,13 @@ class RegistryClient:
         self.current = self.cache.registry
         """One object for the life of the router, updated in place. Do not modify it."""
         self.is_loaded = False
+        self.cluster_id = 0
+        """Of the store at the last complete read. A restore changes it."""
+        self.has_new_cluster = asyncio.Event()
+        """Set by the first read, and by each change of `cluster_id`."""
+        self.cluster_seen_at = -math.inf
+        """When that cluster first answered, which may be long before the read was complete."""
+        self._answering_cluster_id: int | None = None
         self._store = store
         self._state = state
         self._runtime = runtime
@@ -99,6 +106,8 @@ class RegistryClient:
     def confirm_head(self, entry: Entry | None, read_at: float) -> bool:
         """Return whether the head `entry`, read from `read_at` on, shows that nothing changed."""
         if not entry or self._lock.locked() or math.isinf(self._state.registry_read_at):
+            return False
+        if self._state.cluster_id != self.cluster_id:  # A backup may have the same head.
             return False
         head = decode_entry(entry, RegistryHead)
         if not head or (head, entry.revision) != (self._head, self._revision):
@@ -144,6 +153,11 @@ class RegistryClient:
                 raise RegistryError(f"routers {', '.join(router_ids)} still run release 0.6.0")
             await switch_to_format_2(self._store, registry, revision, self._create_nonce())
         raise StoreUnavailableError(f"{_MAX_CONFLICT_COUNT} other registry changes came first")
+
+    def _set_cluster_id(self, cluster_id: int) -> None:
+        if cluster_id != self.cluster_id or not self.is_loaded:
+            self.cluster_id = cluster_id
+            self.has_new_cluster.set()
 
     def _handle_read(self) -> None:
         """Called after each complete read."""
@@ -207,6 +221,9 @@ class RegistryClient:
             start, count = self._head.sequence + 1, _LOG_ITEMS_PER_READ
             reads.append(KeyRange(get_log_key(start), get_log_key(start + count), count))
         result = await self._store.transact(Transaction(reads=reads, max_delay_s=max_delay_s))
+        if result.cluster_id != self._answering_cluster_id:
+            self._answering_cluster_id = result.cluster_id
+            self.cluster_seen_at = self._runtime.get_time()
         if not (head_entry := result.find_entry(keys.REGISTRY_HEAD)):
             return await self._follow_format_1()
         if not (head := decode_entry(head_entry, RegistryHead)):
@@ -225,6 +242,7 @@ class RegistryClient:
                 await asyncio.sleep(0)
         if self._head == head:
             self._revision = head_entry.revision
+            self._set_cluster_id(result.cluster_id)
             return True
         if self._head == previous_head:
             self._head, self._scanned_shard_count, self._format_1_registry = head, 0, Registry()
@@ -247,7 +265,7 @@ class RegistryClient:
                     entry_id = each.key[len(get_shard_prefix(0)) :].decode(errors="replace")
                     self._corrupt_ids.append(entry_id)
             for entry in (each for each in known if each.entry_id not in cache.revisions):
-                if entry.version == FORMAT_1_VERSION and not entry.is_revocation:
+                if entry.version == FORMAT_1_VERSION and not _is_permanent(entry):
                     cache.remove_entry(entry.kind, entry.name)
                 else:
                     cache.unwritten[entry.entry_id] = entry
@@ -259,8 +277,12 @@ class RegistryClient:
         known_revision = self._revision if was_format_1 and not self._head else ABSENT
         read = Transaction([(key, known_revision)], conflict_reads=[key])
         result = await self._store.transact(read)
+        is_restored = self.is_loaded and result.cluster_id != self.cluster_id
         if result.is_applied and known_revision != ABSENT:
-            return True
+            if is_restored:  # The same revision may have another value.
+                result = await self._store.transact(Transaction(reads=[key]))
+            else:
+                return True
         entry, revision = result.find_entry(key), result.get_revision(key)
         if entry and entry.value == FORMAT_2_MARKER:
             await self._replace_head(ABSENT)
@@ -270,8 +292,9 @@ class RegistryClient:
         if self._head or not (entry or await self._list_format_1_routers()):
             await switch_to_format_2(self._store, registry, revision, self._create_nonce())
             return False
+        self._merge_format_1(registry, is_older=is_restored and revision < self._revision)
         self._format_1_registry, self._revision = registry, revision
-        self._merge_format_1(registry)
+        self._set_cluster_id(result.cluster_id)
         return True
 
     def _decode_format_1(self, entry: Entry | None) -> Registry:
@@ -281,14 +304,20 @@ class RegistryClient:
             raise CorruptValueError("the registry is corrupt, so any key may have been revoked")
         return self._format_1_registry
 
-    def _merge_format_1(self, registry: Registry) -> None:
+    def _merge_format_1(self, registry: Registry, *, is_older: bool) -> None:
+        """With `is_older`, the stored `registry` is from a backup, and this copy's values apply."""
         cache, previously_unwritten = self.cache, self.cache.unwritten
         cache.unwritten = {}
+        stored_changes = list_differences(self._format_1_registry, registry)
+        changed_ids = {format_entry_id(kind, name) for kind, name, _ in stored_changes}
         for kind, name, value in list(list_differences(self.current, registry)):
-            known = cache.get_entry(kind, name)
-            is_pending = value is None and format_entry_id(kind, name) in previously_unwritten
-            if known and (known.is_revocation or is_pending):
-                cache.unwritten[known.entry_id] = known
+            known, entry_id = cache.get_entry(kind, name), format_entry_id(kind, name)
+            is_pending = entry_id in previously_unwritten and entry_id not in changed_ids
+            is_kept = (is_older or is_pending) and not _is_final(value)
+            if known and (is_kept or _outranks_format_1(known, value)):
+                cache.unwritten[entry_id] = known
+            elif is_older and kind == "drained_homes":
+                cache.add_unwritten(RegistryEntry.create(kind, name, FORMAT_1_VERSION, None))
             elif value is None:
                 cache.remove_entry(kind, name)
             else:
@@ -308,6 +337,25 @@ class RegistryClient:
 
     def _create_nonce(self) -> bytes:
         return self._runtime.generate_secret(8)
+
+
+def _is_permanent(entry: RegistryEntry) -> bool:
+    """Return whether no change of any release deletes `entry`."""
+    return entry.is_revocation or entry.kind in ("tenants", "api_keys")
+
+
+def _is_final(value: object) -> bool:
+    """Return whether `value` is a revoked key or a used token."""
+    if isinstance(value, EnrolmentToken):
+        return bool(value.public_key)
+    return isinstance(value, ApiKey) and value.is_revoked
+
+
+def _outranks_format_1(known: RegistryEntry, stored_value: object) -> bool:
+    """Return whether only the loss of a write can have turned `known` into `stored_value`."""
+    if isinstance(stored_value, EnrolmentToken):
+        return not _is_final(stored_value)
+    return known.is_revocation or (stored_value is None and _is_permanent(known))
 
 
 def _select_page(entries: list[RegistryEntry]) -> list[RegistryEntry]:

@@ -2,19 +2,31 @@
 
 Of two entries with the same kind and name, the one with the higher `rank` applies. So copies can be
 merged in any order, and no merge undoes a revocation. A deleted entry stays as a tombstone.
+Tenants and models are merged field by field.
 """
 
 import hashlib
 import typing
 import zlib
-from collections.abc import Callable, Iterable, Iterator, MutableMapping
+from collections.abc import Callable, Collection, Iterable, Iterator, MutableMapping
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.journal import keys
+from hearthline.journal.records import Stored
 from hearthline.journal.registry import KEY_ID_LENGTH, LOCAL_KINDS, ApiKey, Registry
+from hearthline.journal.registry_fields import (
+    FIELD_KINDS,
+    Fields,
+    decode_field_versions,
+    encode_fields,
+    list_fields,
+    merge_fields,
+)
 from hearthline.journal.store import ABSENT
+from hearthline.protocol.link import SERIAL_RANDOM_BITS
 
 SHARD_COUNT = 256
 """Part of the stored format. A scan reads whole shards, for the reason given in `scans.py`."""
@@ -24,6 +36,14 @@ FORMAT_1_VERSION = -1
 INITIAL_VERSION = 0
 """Of an entry that no command has changed since it came from a router's file or from format 1."""
 
+_CREATION_VERSION = INITIAL_VERSION + 1
+"""Of the fields that a command gave only as the starting values of a new entry."""
+
+_VERSION_BY_VALUE: dict[str, Callable[[Any], int]] = {
+    "key_rotations": lambda rotation: int(1e6 * rotation.rotated_at),
+    "used_serial_numbers": lambda number: int(number, 16) >> SERIAL_RANDOM_BITS,
+}
+"""For these kinds the highest value applies, whenever a metro wrote it."""
 _KEY_INDEX_SIZE = 1 << 12
 _SETTING_KINDS = ("tenants", "drained_homes", "quarantined_homes", "models")
 """An operator can change an entry of these kinds back to an earlier value."""
@@ -45,6 +65,8 @@ class RegistryEntry(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
     def __post_init__(self) -> None:
         self.decode_value()  # An entry with an invalid value must itself fail to decode.
+        if self.has_fields:
+            decode_field_versions(self.value)
 
     @classmethod
     def create(cls, kind: str, name: str, version: int, value: object) -> "RegistryEntry":
@@ -64,6 +86,23 @@ class RegistryEntry(msgspec.Struct, array_like=True, frozen=True, gc=False):
     @property
     def is_replicated(self) -> bool:
         return self.kind not in LOCAL_KINDS
+
+    @property
+    def has_fields(self) -> bool:
+        return self.kind in FIELD_KINDS and bool(self.value)
+
+    def decode_fields(self) -> Fields:
+        return list_fields(self.decode_value(), decode_field_versions(self.value), self.version)
+
+    def merge(self, other: "RegistryEntry") -> "RegistryEntry":
+        """Return the higher-ranking entry, or a new one if the other has a later field."""
+        lower, higher = (self, other) if self.rank <= other.rank else (other, self)
+        if lower.version > INITIAL_VERSION and lower.has_fields and higher.has_fields:
+            fields = higher.decode_fields()
+            if (merged := merge_fields(fields, lower.decode_fields())) != fields:
+                value = encode_fields(VALUE_TYPES[self.kind], merged)
+                return RegistryEntry(self.kind, self.name, higher.version + 1, value)
+        return higher
 
     def compute_digest(self) -> int:
         """An initial value may differ between metros, so only its existence counts."""
@@ -142,19 +181,24 @@ class RegistryCache:
         if revision <= self.revisions.get(entry_id, ABSENT):
             return
         self.revisions[entry_id] = revision
-        if (known := self.get_entry(entry.kind, entry.name)) and known.rank > entry.rank:
+        known = self.get_entry(entry.kind, entry.name)
+        merged = known.merge(entry) if known else entry
+        if merged is entry:
+            self.set_entry(entry)
+        elif merged is known:
             self.unwritten[entry_id] = known
         else:
-            self.set_entry(entry)
+            self.add_unwritten(merged)
 
     def merge_remote(self, entry: RegistryEntry) -> bool:
         """Return whether another metro's `entry` applies here. Initial values replace nothing."""
         known = self.get_entry(entry.kind, entry.name)
         is_change = entry.version > INITIAL_VERSION or entry.is_revocation
-        if is_newer := entry.is_replicated and (
-            not known or (is_change and entry.rank > known.rank)
-        ):
-            self.add_unwritten(entry)
+        if not entry.is_replicated or (known and not is_change):
+            return False
+        merged = known.merge(entry) if known else entry
+        if is_newer := merged != known:
+            self.add_unwritten(merged)
         return is_newer
 
     def request_rewrites(self, entry_ids: Iterable[str]) -> None:
@@ -165,7 +209,7 @@ class RegistryCache:
 
     def add_unwritten(self, entry: RegistryEntry) -> None:
         self.set_entry(entry)
-        self.unwritten[entry.entry_id] = entry
+        self.unwritten.setdefault(entry.entry_id, entry)  # A rotation may have revoked it.
 
     def set_entry(self, entry: RegistryEntry) -> None:
         entry_id, value = entry.entry_id, entry.decode_value()
@@ -180,6 +224,27 @@ class RegistryCache:
         if entry.kind in VALUE_TYPES:
             set_value(self.registry, entry.kind, entry.name, value)
             self.changed_kinds.add(entry.kind)
+        if entry.kind == "api_keys":
+            self._apply_rotation(entry.name)
+        elif entry.kind == "key_rotations":
+            for key_hash in _select_hashes(self._key_index, entry.name).copy():
+                self._apply_rotation(key_hash)
+
+    def _apply_rotation(self, key_hash: str) -> None:
+        """Revoke a key that is older than its tenant's rotation, whose metro did not have it."""
+        key = self.registry.api_keys.get(key_hash)
+        if not key or key.is_revoked:
+            return
+        rotation = self.registry.key_rotations.get(key.tenant)
+        if not rotation or rotation.key_hash == key_hash:
+            return
+        entry = self.get_entry("api_keys", key_hash)
+        assert entry
+        # A key of release 0.7.0 has only its version. A seed has no known age, and stays valid.
+        if 0 < (key.created_at or entry.version / 1000) < rotation.rotated_at:
+            revoked = replace(key, is_revoked=True)
+            version = max(INITIAL_VERSION, entry.version) + 1
+            self.add_unwritten(RegistryEntry.create("api_keys", key_hash, version, revoked))
 
     def remove_entry(self, kind: str, name: str) -> None:
         """Leave no tombstone, as format 1 has none."""
@@ -208,7 +273,12 @@ class RegistryCache:
         for (kind, name), value in values.items():
             known = self.get_entry(kind, name)
             version = max(known.version + 1 if known else 1, int(1000 * wall_time))
-            entries.append(RegistryEntry.create(kind, name, version, value))
+            if kind in _VERSION_BY_VALUE and value:
+                version = _VERSION_BY_VALUE[kind](value)
+            entry = RegistryEntry.create(kind, name, version, value)
+            if (field_names := draft.assigned_fields.get((kind, name))) is not None:
+                entry = _set_field_versions(entry, known, field_names)
+            entries.append(entry)
         return entries
 
     def _index_key(self, key_hash: str, key: ApiKey | None) -> None:
@@ -224,6 +294,11 @@ class RegistryCache:
 
 class _Draft(Registry):
     key_index: list[list[str]] = msgspec.field(default_factory=list)
+    assigned_fields: dict[tuple[str, str], Collection[str]] = msgspec.field(default_factory=dict)
+
+    def set_fields(self, kind: str, name: str, value: Stored, field_names: Collection[str]) -> None:
+        super().set_fields(kind, name, value, field_names)
+        self.assigned_fields[kind, name] = field_names
 
     def list_candidate_keys(self, key_id_or_tenant: str) -> Iterable[str]:
         hashes = dict.fromkeys(_select_hashes(self.key_index, key_id_or_tenant))
@@ -274,6 +349,17 @@ class _Overlay(MutableMapping[str, object]):
 
     def __len__(self) -> int:
         return sum(1 for _ in self)
+
+
+def _set_field_versions(
+    entry: RegistryEntry, known: RegistryEntry | None, field_names: Collection[str]
+) -> RegistryEntry:
+    """Give `field_names` the version of `entry`. The other fields keep theirs."""
+    earlier = known.decode_fields() if known and known.has_fields else {}
+    versions = {name: field.version for name, field in earlier.items()}
+    versions |= dict.fromkeys(field_names, entry.version)
+    fields = list_fields(entry.decode_value(), versions, _CREATION_VERSION)
+    return replace(entry, value=encode_fields(VALUE_TYPES[entry.kind], fields))
 
 
 def _select_hashes(key_index: list[list[str]], term: str) -> list[str]:

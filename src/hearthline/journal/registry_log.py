@@ -11,7 +11,7 @@ import msgspec
 
 from hearthline.journal import keys
 from hearthline.journal.records import Stored, encode_value
-from hearthline.journal.registry import Registry, RegistryError
+from hearthline.journal.registry import GRANT_KINDS, Registry, RegistryError
 from hearthline.journal.registry_entries import (
     INITIAL_VERSION,
     RegistryEntry,
@@ -27,7 +27,8 @@ MAX_FORMAT_1_BYTES = 1 << 20
 """Compressed, which is about 22,000 keys. Beyond it, no tenant, key or token is added."""
 FORMAT_2_MARKER = encode_value({}, version=2)
 
-_FORMAT_1_KINDS = ("tenants", "api_keys", "tokens", "revoked_homes", "drained_homes")
+_FORMAT_1_KINDS = (*GRANT_KINDS, "key_rotations", "revoked_homes", "drained_homes")
+"""An older router drops `key_rotations`, which matters only to the replication of format 2."""
 
 
 class RegistryHead(Stored, frozen=True):

@@ -53,6 +53,8 @@ _RENEWAL_LIFETIME_SHARE = 1 / 3
 """Renewing this early lets a home be switched off for two thirds of a lifetime."""
 _MAX_CHECK_INTERVAL_S = 3600.0
 _MIN_RETRY_DELAY_S = 5.0
+_MIN_POSTPONEMENT_S = 86_400.0
+"""How long a home waits for a certificate to become valid, even if its present one has expired."""
 
 _logger = logging.getLogger(__name__)
 
@@ -150,7 +152,8 @@ class Renewal:
     """Replaces a certificate only with one that is valid by this home's clock.
 
     One that is not valid yet is kept in memory, so a home still renews if its clock stays behind
-    the issuer's.
+    the issuer's. It requests no other meanwhile, because the registry keeps the fingerprints of
+    only the latest few.
     """
 
     def __init__(
@@ -161,7 +164,7 @@ class Renewal:
         self._config = config
         self._runtime = runtime
         self._trust = trust or TrustStore(config.credentials_directory)
-        self._postponed: list[_Credential] = []
+        self._postponed: _Credential | None = None
 
     async def renew_if_due(self) -> bool:
         config, runtime, trust = self._config, self._runtime, self._trust
@@ -176,15 +179,18 @@ class Renewal:
         signing_root = x509.load_pem_x509_certificate(trust.authority_pem.encode())
         if is_young and is_signed_by(chain[-1], [signing_root]):
             return False
-        key = generate_key()
-        request = sign_renewal(_encode_public_key(key), chain, read_key(path))
-        issued = await _obtain_credential(
-            config, runtime, trust.authority_pem, trust.is_revoked, key, request
-        )
-        credential = _select_credential([issued, *self._postponed], runtime.get_wall_time())
-        self._postponed = [credential]
-        credential.install(config, trust.authority_pem, runtime.get_wall_time())
-        self._postponed = []
+        credential, self._postponed = self._postponed, None
+        if not credential:
+            key = generate_key()
+            request = sign_renewal(_encode_public_key(key), chain, read_key(path))
+            credential = await _obtain_credential(
+                config, runtime, trust.authority_pem, trust.is_revoked, key, request
+            )
+        now = runtime.get_wall_time()
+        wait_s = credential.certificate.not_valid_before_utc.timestamp() - now
+        if 0 < wait_s <= max(_MIN_POSTPONEMENT_S, self.expires_at.timestamp() - now):
+            self._postponed = credential
+        credential.install(config, trust.authority_pem, now)
         return True
 
 

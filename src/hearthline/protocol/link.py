@@ -20,6 +20,8 @@ Message: TypeAlias = NodeMessage | PeerMessage | TrustUpdate
 
 SERIAL_RANDOM_BITS = 64
 """A certificate's serial number is its generation, followed by this many random bits."""
+GENERATIONS_PER_ENROLMENT = 1 << 12
+"""An enrolment starts at a multiple of this, which no renewal of an earlier machine reaches."""
 _MAX_GENERATION = 1 << 32
 
 

@@ -34,6 +34,7 @@ from hearthline.router.cluster.peers import Peers
 from hearthline.router.cluster.recovery import Recovery, transfer_request
 from hearthline.router.cluster.registry_follower import RegistryFollower
 from hearthline.router.cluster.registry_replication import RegistryReplication
+from hearthline.router.cluster.registry_verification import RegistryVerification
 from hearthline.router.cluster.resolver import Resolver
 from hearthline.router.config import RouterConfig
 from hearthline.router.fleet.fleet import Fleet
@@ -67,7 +68,9 @@ class Router:
         self.config = config
         self.runtime = runtime
         self.store = store
-        self.tenants = Tenants()
+        self.tenants = Tenants(
+            lambda: self.verification.is_verified, lambda: membership.is_registry_current
+        )
         self.metrics = Metrics()
         member = Member(config.router_id, config.advertised_link_address or config.link_address)
         self.membership = membership = Membership(
@@ -142,6 +145,10 @@ class Router:
             self._metros,
         )
         self._replication = RegistryReplication(self.registry, membership, self.peers, runtime)
+        self.verification: RegistryVerification = RegistryVerification(
+            config, store, self.registry, self._replication, membership, fleet, runtime.get_time
+        )
+        self.verification.listeners.append(self.homes.check_early_links)
         self.peers.handlers[Method.FORWARDING] = self.service.forwarder.owner.answer_invocation
         self.peers.handlers[Method.TRANSFER] = recovery.answer_transfer
         self.peers.handlers[Method.REGISTRY] = self._replication.answer_pull
@@ -170,6 +177,7 @@ class Router:
         loops = (
             self.registry.run(),
             self._replication.run(),
+            self.verification.run(),
             self.membership.run(),
             self._recovery.run(),
             self.auditor.run(),
@@ -187,6 +195,7 @@ class Router:
                 self.fleet,
                 self.registry,
                 self.membership.journal_state,
+                self.tenants.is_verified,
             ),
             self.forwarding.run(),
             self._metros.run(),
@@ -203,7 +212,7 @@ class Router:
     def accept_link(self, link: Link) -> LinkHandler:
         if link.peer.role is Role.ROUTER:
             return self.peers.accept_link(
-                link, self._resolver.answer_peer, self._counters.record_remote_counters
+                link, self.service.answer_peer, self._counters.record_remote_counters
             )
         node = self.fleet.accept_link(link)
         if link.peer.role is Role.NODE:

@@ -55,7 +55,11 @@ async def serve_router(
             router.metrics.registry.register(create_replica_collector(store))
             api_context = _create_api_context(config)
             api_server = await _serve_api(stack, router, api_context)
-            network.trust.is_recorded = lambda home: router.registry.current.has_fingerprint(home)
+            network.trust.is_recorded = lambda home: (
+                not router.homes.has_verified_registry
+                or router.registry.current.has_fingerprint(home)
+            )
+            router.homes.is_trust_revoked = network.trust.is_revoked
             views = Views(router)
             await _serve_admin_ports(stack, router, views, network)
             link_listener = network.listen(config.link_address, router.accept_link)

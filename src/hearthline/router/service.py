@@ -15,7 +15,7 @@ from hearthline.router.admission.tenants import Tenants
 from hearthline.router.cluster.forwarding.forwarder import Forwarder
 from hearthline.router.cluster.forwarding.metros import RemoteMetros
 from hearthline.router.cluster.forwarding.table import TableReplica
-from hearthline.router.cluster.queries import Operation, Query
+from hearthline.router.cluster.queries import Answer, Operation, Query
 from hearthline.router.cluster.resolver import Resolver
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
@@ -51,6 +51,7 @@ class RouterService:
         self._fleet = dependencies.fleet
         self._metrics = dependencies.metrics
         self._lookup_budget = LookupBudget(dependencies.runtime)
+        self._metro = metro
         self._tenants = tenants
         self._requests = requests
         self._resolver = resolver
@@ -59,6 +60,7 @@ class RouterService:
     @property
     def is_ready(self) -> bool:
         can_forward = self.forwarder.is_ready and not self._readiness.is_withdrawn
+        can_forward = can_forward and self._tenants.is_verified()
         return self.is_locally_ready or (can_forward and not self._readiness.is_starting)
 
     @property
@@ -66,6 +68,7 @@ class RouterService:
         return (
             not self._readiness.is_withdrawn
             and self._membership.is_registry_current
+            and self._tenants.is_verified()
             and self._readiness.is_discovery_complete
             and self._membership.is_journal_available
             and any(not node.health.is_unresponsive for node in self._fleet.nodes.values())
@@ -84,6 +87,19 @@ class RouterService:
             return self._tenants.authenticate(api_key)
         except RequestError as error:
             raise failures.create_client_error(error.failure, self._runtime.add_jitter) from None
+
+    async def answer_peer(self, query: Query, sink: Sink, peer_metro: str) -> Answer:
+        """The registry of the caller's metro may lack a revocation."""
+        if query.key_hash and peer_metro != self._metro:
+            try:
+                self._tenants.check_forwarded_key(query.key_hash, query.tenant)
+                if not self._membership.is_registry_current:
+                    raise RequestError(failures.JOURNAL_UNAVAILABLE)
+            except RequestError as error:
+                raise failures.create_client_error(
+                    error.failure, self._runtime.add_jitter
+                ) from None
+        return await self._resolver.answer_peer(query, sink, peer_metro)
 
     @property
     def is_draining(self) -> bool:
@@ -193,7 +209,11 @@ class RouterService:
         # A forwarder may never get this answer, so only its read of the request is billed.
         is_delivery = not submission.needs_confirmation
         query = Query(
-            Operation.DESCRIBE, submission.tenant, claim.request_id, is_delivery=is_delivery
+            Operation.DESCRIBE,
+            submission.tenant,
+            claim.request_id,
+            is_delivery=is_delivery,
+            key_hash=submission.key_hash,
         )
         answer = await self._resolver.resolve_query(query)
         if answer.outcome and was_refused(answer.outcome):
@@ -201,9 +221,9 @@ class RouterService:
         return _Handle(self, answer.info, answer.outcome or answer.info, None)
 
     async def describe(
-        self, tenant: str, request_id: str, cursor: Cursor | None = None
+        self, tenant: str, request_id: str, cursor: Cursor | None = None, key_hash: str = ""
     ) -> RequestInfo | Outcome:
-        query = Query(Operation.DESCRIBE, tenant, request_id, cursor)
+        query = Query(Operation.DESCRIBE, tenant, request_id, cursor, key_hash=key_hash)
         answer = await self._resolver.resolve_query(query)
         if cursor and answer.outcome:
             if answer.outcome.failure:
@@ -223,14 +243,22 @@ class RouterService:
             raise RequestError(failure) from None
         return outcome
 
-    async def fetch(self, tenant: str, request_id: str, wait_s: float | None) -> Outcome:
-        return await self.resolve_outcome(Query(Operation.FETCH, tenant, request_id, wait_s=wait_s))
+    async def fetch(
+        self, tenant: str, request_id: str, wait_s: float | None, key_hash: str = ""
+    ) -> Outcome:
+        return await self.resolve_outcome(
+            Query(Operation.FETCH, tenant, request_id, wait_s=wait_s, key_hash=key_hash)
+        )
 
-    async def cancel(self, tenant: str, request_id: str) -> Outcome:
-        return await self.resolve_outcome(Query(Operation.CANCEL, tenant, request_id))
+    async def cancel(self, tenant: str, request_id: str, key_hash: str = "") -> Outcome:
+        return await self.resolve_outcome(
+            Query(Operation.CANCEL, tenant, request_id, key_hash=key_hash)
+        )
 
-    async def delete(self, tenant: str, request_id: str) -> None:
-        await self._resolver.resolve_query(Query(Operation.DELETE, tenant, request_id))
+    async def delete(self, tenant: str, request_id: str, key_hash: str = "") -> None:
+        await self._resolver.resolve_query(
+            Query(Operation.DELETE, tenant, request_id, key_hash=key_hash)
+        )
 
     def _create_refusal(self, failure: Failure, tenant: str) -> RequestError:
         self._metrics.record_refusal(failure, tenant)

@@ -74,7 +74,7 @@ def _check_scope(request: web.Request, scope: Scope) -> None:
 
 def _find_token(request: web.Request, config: RouterConfig) -> AdminToken:
     scheme, _, secret = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
-    token_hash = hash_secret(secret) if scheme.lower() == "bearer" else ""
+    token_hash = hash_secret(secret) if scheme.lower() == "bearer" and secret else ""
     for token in config.admin_tokens:
         if token.hash == token_hash:
             return token

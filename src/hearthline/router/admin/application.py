@@ -9,7 +9,7 @@ from aiohttp.typedefs import Handler
 from prometheus_client import ProcessCollector
 from prometheus_client.aiohttp import make_aiohttp_handler
 
-from hearthline.journal.registry import Change, RegistryError
+from hearthline.journal.registry import RegistryError, decode_change
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.usage_export import CursorDeletedError, CursorMismatchError
 from hearthline.protocol.request_ids import parse_metro
@@ -155,7 +155,7 @@ class _Endpoints:
         return _create_response(None)
 
     async def _change_registry(self, request: web.Request) -> web.Response:
-        change: Change = msgspec.json.decode(await request.read(), type=Change)
+        change = decode_change(await request.read(), request.query)
         check_change_scope(request, change)
         now = self._router.runtime.get_wall_time()
         await self._router.registry.update(lambda registry: change.apply(registry, now))

@@ -6,6 +6,7 @@ from the token's entry in the registry or from the certificate that is being ren
 
 import datetime
 import logging
+import secrets
 
 import msgspec
 from aiohttp import web
@@ -23,7 +24,7 @@ from hearthline.protocol.authority import Authority
 from hearthline.protocol.certificates import get_metro, is_signed_by, verify_chain
 from hearthline.protocol.credentials import hash_secret, read_peer_identity
 from hearthline.protocol.enrolment import ENROL_PATH, RENEW_PATH, CertificateRequest, verify_renewal
-from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.link import SERIAL_RANDOM_BITS, Identity, Role
 from hearthline.protocol.trust import TrustStore
 from hearthline.router.config import EnrolmentConfig
 from hearthline.router.core import Router
@@ -73,6 +74,8 @@ class _Issuer:
         token_hash, now = hash_secret(body.token_secret), router.runtime.get_wall_time()
         registry = await self._read_registry()
         self._check_issuer()
+        if not body.token_secret:
+            raise web.HTTPForbidden(text="the enrolment token is empty")
         registry.check_token(token_hash, body.public_key, now)
         if (node_id := registry.tokens[token_hash].node_id) in router.fleet.nodes:
             raise web.HTTPForbidden(
@@ -81,27 +84,19 @@ class _Issuer:
         await router.registry.update(
             lambda latest: latest.redeem_token(token_hash, body.public_key, now)
         )
-        # The previous machine may hold an unused certificate of the next generation.
-        latest = registry.homes.get(node_id)
-        generation = 2 + (latest.generation if latest else 0)
-        return await self._issue_certificate(node_id, public_key, generation)
+        return await self._issue_certificate(node_id, public_key)
 
     async def renew_certificate(self, request: web.Request) -> web.Response:
         body, public_key = await _read_request(request)
         peer = self._authenticate_home(request, body)
         (await self._read_registry()).check_certificate(peer)
+        has_revoked_issuer = peer.issuer_serial_number in self._trust.revoked_serial_numbers
+        if has_revoked_issuer and not self._router.homes.has_verified_registry:
+            raise web.HTTPServiceUnavailable(text="this router has not verified its registry yet")
         if self._trust.is_revoked(peer):
             raise web.HTTPForbidden(text=f"the issuer of {peer.name}'s certificate is revoked")
         self._check_issuer()
-        expires_at = self._router.runtime.get_wall_time() + self._lifetime.total_seconds()
-
-        def record_renewal(registry: Registry) -> None:
-            registry.record_certificate(peer)
-            registry.homes[peer.name] = replace(registry.homes[peer.name], expires_at=expires_at)
-
-        if self._router.membership.journal_state.has_format_2:
-            await self._router.registry.update(record_renewal)
-        return await self._issue_certificate(peer.name, public_key, peer.generation + 1, peer)
+        return await self._issue_certificate(peer.name, public_key, peer)
 
     def _authenticate_home(self, request: web.Request, body: CertificateRequest) -> Identity:
         """A protocol 1 home presents its certificate in the TLS handshake, not in `body`."""
@@ -141,12 +136,12 @@ class _Issuer:
         self,
         node_id: str,
         public_key: ec.EllipticCurvePublicKey,
-        generation: int,
         previous: Identity | None = None,
     ) -> web.Response:
         identity = Identity(Role.NODE, node_id, self._router.config.metro)
+        serial_number = await self._allocate_serial_number(identity, previous)
         chain_pem = self._authority.sign_key(
-            public_key, identity, lifetime=self._lifetime, generation=generation
+            public_key, identity, lifetime=self._lifetime, serial_number=serial_number
         )
         if not self._authority.is_root:
             chain = x509.load_pem_x509_certificates(chain_pem)
@@ -158,6 +153,32 @@ class _Issuer:
         cause = "renewed" if previous else "enrolled"
         _logger.info("certificate issued", extra={"node": node_id, "cause": cause})
         return web.Response(body=chain_pem, content_type="application/x-pem-file")
+
+    async def _allocate_serial_number(self, home: Identity, previous: Identity | None) -> int:
+        """Also record the use of `previous`, and the expiry that the home will probably have."""
+        expires_at = self._router.runtime.get_wall_time() + self._lifetime.total_seconds()
+        random_bits, serial_number = secrets.randbits(SERIAL_RANDOM_BITS), 0
+
+        def record_issue(registry: Registry) -> None:
+            nonlocal serial_number
+            if previous:
+                registry.check_certificate(previous)
+                registry.record_certificate(previous)
+                # A home that asks again with the same certificate has not installed the new one.
+                is_repeat = registry.has_unused_renewal(previous)
+                registry.homes[home.name] = replace(
+                    registry.homes[home.name],
+                    expires_at=previous.expires_at if is_repeat else expires_at,
+                )
+            serial_number = registry.allocate_serial_number(
+                previous or home, random_bits, is_renewal=previous is not None
+            )
+
+        if self._router.membership.journal_state.has_format_2:
+            await self._router.registry.update(record_issue)
+        else:  # Format 1 stores nothing about certificates.
+            record_issue(Registry())
+        return serial_number
 
 
 async def _read_request(

@@ -131,8 +131,10 @@ class ChatEndpoints(Endpoints):
             status = get_failure_status(state.failure.code) if state.failure else "completed"
         return _encode_json({"id": request_id, "object": "chat.completion.state", "status": status})
 
-    async def _fetch_state(self, tenant: str, request_id: str, wait_s: float) -> Outcome:
-        return await self._service.fetch(tenant, request_id, wait_s)
+    async def _fetch_state(
+        self, tenant: str, request_id: str, wait_s: float, key_hash: str
+    ) -> Outcome:
+        return await self._service.fetch(tenant, request_id, wait_s, key_hash)
 
     async def _create_fetch_response(self, state: RequestInfo | Outcome) -> Response:
         assert isinstance(state, Outcome)

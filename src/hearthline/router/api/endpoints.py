@@ -123,7 +123,7 @@ class Endpoints(abc.ABC):
 
     @abc.abstractmethod
     async def _fetch_state(
-        self, tenant: str, request_id: str, wait_s: float
+        self, tenant: str, request_id: str, wait_s: float, key_hash: str
     ) -> RequestInfo | Outcome:
         """Read for a retrieval that is not streamed."""
 
@@ -173,7 +173,7 @@ class Endpoints(abc.ABC):
                 received_at=self._runtime.get_time(),
                 idempotency_key=idempotency_key,
                 body_hash=refusal.body_hash,
-                key_hash=hash_secret(_get_api_key(request)),
+                key_hash=hash_api_key(request),
                 route=refusal.route,
             )
             if handle := await self._service.find_repeat(repeat):
@@ -191,7 +191,7 @@ class Endpoints(abc.ABC):
             return await self._create_fetch_response(state)
         _check_framing(request)
         cursor = self._create_cursor(query)
-        state = await self._service.describe(tenant, request_id, cursor)
+        state = await self._service.describe(tenant, request_id, cursor, hash_api_key(request))
         hold_state(request, state)
         await self._serve_stream(request, state, cursor, query.starting_after)
         return None
@@ -204,23 +204,23 @@ class Endpoints(abc.ABC):
         wait_s = self.default_wait_s if wait_s is None else wait_s
         if wait_s:
             try:
-                return await self._service.fetch(tenant, request_id, 0)
+                return await self._service.fetch(tenant, request_id, 0, hash_api_key(request))
             except RequestError as error:
                 if error.failure.code != failures.PENDING.code:
                     raise
             request.connection.release_query_slot()
-        return await self._fetch_state(tenant, request_id, wait_s)
+        return await self._fetch_state(tenant, request_id, wait_s, hash_api_key(request))
 
     async def _handle_cancel(self, request: Request) -> Response:
         tenant = authenticate(self._service, request)
-        outcome = await self._service.cancel(tenant, request.path_parameter)
+        outcome = await self._service.cancel(tenant, request.path_parameter, hash_api_key(request))
         hold_state(request, outcome)
         return await self._create_state_response(outcome)
 
     async def _handle_delete(self, request: Request) -> Response:
         tenant = authenticate(self._service, request)
         request_id = request.path_parameter
-        await self._service.delete(tenant, request_id)
+        await self._service.delete(tenant, request_id, hash_api_key(request))
         fields = {"id": request_id, "object": self.deleted_object, "deleted": True}
         return Response(msgspec.json.encode(fields))
 
@@ -256,7 +256,7 @@ class Endpoints(abc.ABC):
             api_context=parsed.api_context,
             idempotency_key=headers.idempotency_key,
             body_hash=self._hash_request(fields) if headers.idempotency_key else b"",
-            key_hash=hash_secret(_get_api_key(request)),
+            key_hash=hash_api_key(request),
             route=_compute_route(tenant, parsed) if needs_digest else Route(metro=parsed.metro),
             history=parsed.history,
             is_drain_exempt=request.connection.is_reused,
@@ -353,6 +353,10 @@ class Endpoints(abc.ABC):
 
 def authenticate(service: RequestService, request: Request) -> str:
     return service.authenticate(_get_api_key(request))
+
+
+def hash_api_key(request: Request) -> str:
+    return hash_secret(_get_api_key(request))
 
 
 def _get_api_key(request: Request) -> str:

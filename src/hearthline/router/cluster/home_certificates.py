@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+from collections.abc import Callable
 
 from hearthline.journal.registry import Registry
 from hearthline.journal.registry_client import RegistryClient
@@ -16,19 +17,27 @@ _INTERVAL_S = 2.0
 
 
 async def record_certificates(
-    metro: str, runtime: Runtime, fleet: Fleet, registry: RegistryClient, state: JournalState
+    metro: str,
+    runtime: Runtime,
+    fleet: Fleet,
+    registry: RegistryClient,
+    state: JournalState,
+    is_verified: Callable[[], bool],
 ) -> None:
     while True:
         await asyncio.sleep(runtime.add_jitter(_INTERVAL_S))
-        peers = (node.link.peer for node in fleet.nodes.values())
+        current = registry.current
         unrecorded = [
-            p for p in peers if p.metro == metro and registry.current.is_newer_certificate(p)
+            peer
+            for peer in (node.link.peer for node in fleet.nodes.values())
+            if current.is_unrecorded_use(peer)
+            or (peer.metro == metro and current.is_newer_certificate(peer))
         ]
-        if unrecorded and state.has_format_2:
+        if unrecorded and state.has_format_2 and is_verified():
             with contextlib.suppress(StoreUnavailableError):
-                await registry.update(functools.partial(_record_peers, unrecorded))
+                await registry.update(functools.partial(_record_peers, metro, unrecorded))
 
 
-def _record_peers(peers: list[Identity], registry: Registry) -> None:
+def _record_peers(metro: str, peers: list[Identity], registry: Registry) -> None:
     for peer in peers:
-        registry.record_certificate(peer)
+        (registry.record_certificate if peer.metro == metro else registry.record_use)(peer)

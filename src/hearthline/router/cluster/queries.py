@@ -31,6 +31,8 @@ class Query(msgspec.Struct):
     """From the router that forwarded the request. The callee answers from memory or not at all."""
     unreachable_addresses: tuple[str, ...] = ()
     """The routers of the callee's metro to which the caller has lost its links."""
+    key_hash: str = ""
+    """Of a client's new call. The metro that holds the request checks the API key again."""
 
 
 class Answer(msgspec.Struct, frozen=True):

@@ -60,8 +60,8 @@ class RegistryReplication:
             metros = list(self.metro_addresses)
             if metros and membership.is_first_member and membership.journal_state.has_format_2:
                 metro = metros[index % len(metros)]
-                with contextlib.suppress(StoreUnavailableError, PeerUnavailableError):
-                    await self._pull_entries(metro, rng.choice(self.metro_addresses[metro]))
+                with contextlib.suppress(PeerUnavailableError):
+                    await self.pull_entries(metro, rng.choice(self.metro_addresses[metro]))
 
     async def answer_pull(self, payload: bytes) -> bytes:
         if not self._membership.journal_state.has_format_2:
@@ -86,7 +86,7 @@ class RegistryReplication:
                 byte_count += len(entry.value)
         return _Differences(entries, SHARD_COUNT)
 
-    async def _pull_entries(self, metro: str, address: str) -> None:
+    async def pull_entries(self, metro: str, address: str) -> None:
         cache, index, offset = self._registry.cache, 0, 0
         while index < SHARD_COUNT:
             body = msgspec.msgpack.encode(_Digests(index, cache.digests, offset))
@@ -99,6 +99,8 @@ class RegistryReplication:
                 )
                 return
             if entry_count := sum(map(cache.merge_remote, reply.entries)):
-                await self._registry.write_missing_entries()
+                # The copy has the entries in any case, and the follower repeats the write.
+                with contextlib.suppress(StoreUnavailableError):
+                    await self._registry.write_missing_entries()
                 _logger.info("registry replicated", extra={"metro": metro, "entries": entry_count})
             index, offset = max((index, offset + 1), (reply.next_index, reply.next_offset))

@@ -2,10 +2,14 @@
 
 import enum
 import logging
+from collections.abc import Callable
 
 from hearthline.journal.registry import Registry, RegistryError
-from hearthline.protocol.link import Link
+from hearthline.protocol.link import Identity, Link
 from hearthline.router.fleet.fleet import Fleet
+from hearthline.router.fleet.node_link import NodeLink
+
+_UNVERIFIED_REASON = "unverified"
 
 _logger = logging.getLogger(__name__)
 
@@ -36,6 +40,13 @@ class Homes:
         self._drained_ids: set[str] = set()
         self.revoked_ids: set[str] = set()
         self._registry = Registry()
+        self.is_trust_revoked: Callable[[Identity], bool] = lambda home: False
+        self._early_links: dict[str, Link] | None = {}
+        """By ID, until the registry is first verified. They get no work, and may yet be refused.
+
+        An earlier refusal could be wrong, and would make the home back off for minutes.
+        """
+        fleet.node_listeners.append(self._check_open_link)
 
     def apply_registry(self, registry: Registry) -> None:
         self._registry, self.revoked_ids = registry, registry.revoked_homes
@@ -45,8 +56,25 @@ class Homes:
         self._drained_ids = set(registry.drained_homes)
         self.close_revoked_links()
 
+    @property
+    def has_verified_registry(self) -> bool:
+        return self._early_links is None
+
+    def check_early_links(self) -> None:
+        links, self._early_links = self._early_links or {}, None
+        for node_id, link in links.items():
+            self.admit_link(link)
+            self._fleet.set_withheld(node_id, _UNVERIFIED_REASON, False)
+
     def admit_link(self, link: Link) -> None:
+        if self._early_links is not None:
+            if (earlier := self._early_links.get(link.peer.name, link)) is not link:
+                earlier.close("the node opened a newer link")
+            self._early_links[link.peer.name] = link
+            self._fleet.set_withheld(link.peer.name, _UNVERIFIED_REASON, True)
         try:
+            if self.is_trust_revoked(link.peer):
+                raise RegistryError(f"the issuer of {link.peer.name}'s certificate is revoked")
             self._registry.check_certificate(link.peer)
         except RegistryError as error:
             _logger.warning("link refused", extra={"node": link.peer.name, "error": str(error)})
@@ -55,11 +83,13 @@ class Homes:
             self.metros[link.peer.name] = link.peer.metro
 
     def close_revoked_links(self) -> None:
-        """Called periodically too, because a link joins the fleet only with its `Hello`."""
-        if not self.revoked_ids.isdisjoint(self._fleet.nodes):
-            for node in self._fleet.nodes.values():
-                if node.node_id in self.revoked_ids:
-                    self.admit_link(node.link)
+        for node in self._fleet.nodes.values():
+            self._check_open_link(node)
+
+    def _check_open_link(self, node: NodeLink) -> None:
+        """A link outlasts renewals. It joins the fleet only with its `Hello`, which may be late."""
+        if node.node_id in self.revoked_ids or self._registry.is_replaced(node.link.peer):
+            self.admit_link(node.link)
 
     def classify_home(self, node_id: str) -> HomeState:
         node = self._fleet.nodes.get(node_id)

@@ -140,11 +140,12 @@ class RequestService(Protocol):
         """
 
     async def describe(
-        self, tenant: str, request_id: str, cursor: Cursor | None = None
+        self, tenant: str, request_id: str, cursor: Cursor | None = None, key_hash: str = ""
     ) -> RequestInfo | Outcome:
         """Return at once the outcome if there is one, and check that `cursor` can be served.
 
-        With a `cursor`, a failed request raises its stored failure.
+        With a `cursor`, a failed request raises its stored failure. Here and below, another metro
+        that holds the request checks `key_hash`, that of the client's API key.
         """
 
     async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
@@ -155,11 +156,13 @@ class RequestService(Protocol):
         failure. If the stream cannot finish but the request goes on, this raises.
         """
 
-    async def fetch(self, tenant: str, request_id: str, wait_s: float | None) -> Outcome:
+    async def fetch(
+        self, tenant: str, request_id: str, wait_s: float | None, key_hash: str = ""
+    ) -> Outcome:
         """Return the outcome. Raises `request_pending` after `wait_s`, unless that is None."""
 
-    async def cancel(self, tenant: str, request_id: str) -> Outcome:
+    async def cancel(self, tenant: str, request_id: str, key_hash: str = "") -> Outcome:
         """Make cancellation the outcome unless there is one, and return the outcome."""
 
-    async def delete(self, tenant: str, request_id: str) -> None:
+    async def delete(self, tenant: str, request_id: str, key_hash: str = "") -> None:
         """Cancel the request if it is unfinished, and erase its text."""

@@ -14,6 +14,7 @@ from hearthline.router.api.endpoints import (
     Endpoints,
     ParseResult,
     Refusal,
+    hash_api_key,
     hold_state,
 )
 from hearthline.router.api.inputs import RetrieveQuery, decode_body
@@ -40,7 +41,12 @@ class ResponsesEndpoints(Endpoints):
         self, request: Request, tenant: str, build: BuildSubmission
     ) -> ParseResult:
         async def read_state(response_id: str) -> RequestInfo | Outcome:
-            hold_state(request, state := await self._service.describe(tenant, response_id))
+            hold_state(
+                request,
+                state := await self._service.describe(
+                    tenant, response_id, key_hash=hash_api_key(request)
+                ),
+            )
             return state
 
         def parse_body(body: bytes) -> tuple[Conversation, bytes | dict[str, Any]]:
@@ -95,15 +101,15 @@ class ResponsesEndpoints(Endpoints):
         return msgspec.json.encode(render_response(state))
 
     async def _fetch_state(
-        self, tenant: str, request_id: str, wait_s: float
+        self, tenant: str, request_id: str, wait_s: float, key_hash: str
     ) -> RequestInfo | Outcome:
         """Clients poll this until `status` is final, so it answers 200 in every state."""
         try:
-            return await self._service.fetch(tenant, request_id, wait_s)
+            return await self._service.fetch(tenant, request_id, wait_s, key_hash)
         except RequestError as error:
             if error.failure.code != failures.PENDING.code:
                 raise
-        return await self._service.describe(tenant, request_id)
+        return await self._service.describe(tenant, request_id, key_hash=key_hash)
 
     async def _create_fetch_response(self, state: RequestInfo | Outcome) -> Response:
         return await self._create_state_response(state)

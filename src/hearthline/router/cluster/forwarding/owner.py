@@ -146,11 +146,8 @@ class Owner:
 
     async def _accept_submission(self, submission: Submission) -> Response:
         """A forwarded submission is never forwarded again."""
-        if (
-            submission.key_hash
-            and self._tenants.authenticate_hash(submission.key_hash) != submission.tenant
-        ):
-            raise RequestError(failures.INVALID_API_KEY)
+        if submission.key_hash:
+            self._tenants.check_forwarded_key(submission.key_hash, submission.tenant)
         due_s = max(TARGET_FIRST_TOKEN_S, (submission.deadline_ms or 0) / 1000)
         if (
             self._dependencies.runtime.get_time() > submission.received_at + due_s

@@ -1,0 +1,118 @@
+"""Keeps a router from serving by the registry of a new or restored journal.
+
+Such a registry may lack keys and revocations that other routers and metros have. The first routers
+to read it collect those, and then store the journal's cluster ID, which spares later ones the wait.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Callable, Sequence
+
+from hearthline.journal.registry_client import RegistryClient
+from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership, read_members
+from hearthline.journal.store import Store, StoreUnavailableError, Transaction
+from hearthline.router.cluster.peers import PeerUnavailableError
+from hearthline.router.cluster.registry_replication import RegistryReplication
+from hearthline.router.config import RouterConfig
+from hearthline.router.fleet.fleet import Fleet
+
+VERIFIED_CLUSTER_KEY = b"verified-cluster"
+"""The cluster ID, in decimal, under which routers last verified the registry."""
+
+_REJOIN_DELAY_S = SESSION_TIMEOUT_S
+"""For running routers to reach the journal, write back their copies and start sessions."""
+_RETRY_DELAY_S = 0.25
+_ADDRESSES_PER_METRO = 3
+
+
+class RegistryVerification:
+    def __init__(
+        self,
+        config: RouterConfig,
+        store: Store,
+        registry: RegistryClient,
+        replication: RegistryReplication,
+        membership: Membership,
+        fleet: Fleet,
+        get_time: Callable[[], float],
+    ) -> None:
+        self.listeners: list[Callable[[], None]] = []
+        """Called whenever `is_verified` becomes True."""
+        self._metro = config.metro
+        self._link_address = config.advertised_link_address or config.link_address
+        self._store = store
+        self._registry = registry
+        self._replication = replication
+        self._membership = membership
+        self._fleet = fleet
+        self._get_time = get_time
+        self._verified_cluster_id: int | None = None
+
+    @property
+    def is_verified(self) -> bool:
+        return self._registry.is_loaded and self._registry.cluster_id == self._verified_cluster_id
+
+    async def run(self) -> None:
+        while True:
+            await self._registry.has_new_cluster.wait()
+            self._registry.has_new_cluster.clear()
+            cluster_id = self._registry.cluster_id
+            while self._registry.cluster_id == cluster_id:
+                with contextlib.suppress(StoreUnavailableError):
+                    if await self._verify_registry(cluster_id):
+                        break
+                await asyncio.sleep(_RETRY_DELAY_S)
+
+    async def _verify_registry(self, cluster_id: int) -> bool:
+        """Return whether the journal has the record of the verification."""
+        key, value = VERIFIED_CLUSTER_KEY, b"%d" % cluster_id
+        if self.is_verified:
+            if self._registry.cache.unwritten:
+                return False
+            await self._store.transact(Transaction(puts=[(key, value)], is_quota_exempt=True))
+            return True
+        result, members = await asyncio.gather(
+            self._store.transact(Transaction(reads=[key])), read_members(self._store)
+        )
+        entry = result.find_entry(key)
+        is_recorded = entry is not None and entry.value == value
+        if not is_recorded:
+            await asyncio.gather(self._pull_from_own_metro(members), self._pull_from_other_metros())
+        if is_recorded or not self._membership.journal_state.has_format_2:
+            await self._registry.refresh()  # Other routers' copies arrive only through the journal.
+        self._verified_cluster_id = cluster_id
+        if cluster_id == self._registry.cluster_id:
+            for listener in self.listeners:
+                listener()
+        return is_recorded
+
+    async def _pull_from_own_metro(self, members: dict[str, Member]) -> None:
+        """A backup holds the sessions of its time, and a running router may be slow to rejoin."""
+        await asyncio.sleep(self._registry.cluster_seen_at + _REJOIN_DELAY_S - self._get_time())
+        addresses = {each.link_address for each in (members | self._membership.members).values()}
+        addresses.discard(self._link_address)
+        await asyncio.gather(*(self._pull_entries(self._metro, [a]) for a in sorted(addresses)))
+
+    async def _pull_from_other_metros(self) -> None:
+        """Try each metro. A router that has neither a key nor a home needs an answer."""
+        for start_index in itertools.count(0, _ADDRESSES_PER_METRO):
+            indexes = range(start_index, start_index + _ADDRESSES_PER_METRO)
+            pulls = [
+                self._pull_entries(metro, [addresses[i % len(addresses)] for i in indexes])
+                for metro, addresses in self._replication.metro_addresses.items()
+            ]
+            has_copy = not pulls or any(await asyncio.gather(*pulls))
+            if has_copy or self._registry.current.api_keys or self._fleet.nodes:
+                return
+            await asyncio.sleep(_RETRY_DELAY_S)
+
+    async def _pull_entries(self, metro: str, addresses: Sequence[str]) -> bool:
+        """Return whether one of `addresses` answered. Format 1 is not replicated."""
+        if not self._membership.journal_state.has_format_2:
+            return True
+        for address in dict.fromkeys(addresses):
+            with contextlib.suppress(PeerUnavailableError):
+                await self._replication.pull_entries(metro, address)
+                return True
+        return False

@@ -1,0 +1,173 @@
+"""Routers whose registry is new, restored or behind that of another metro."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.journal.registry import AddKey, CreateTenant, RevokeKey
+from hearthline.journal.store import Transaction
+from hearthline.protocol.credentials import hash_secret
+from hearthline.protocol.errors import RequestError
+from hearthline.protocol.peer_messages import Method
+from hearthline.router.service import RouterService
+from tests.simulator.test_forwarding import ENTRY_ROUTER, create_fleet, create_requests, submit_once
+from tests.support.journal_simulation import call_router, run_script
+from tests.support.simulator import METRO, create_cluster
+
+API_KEY = "hl-key"
+KEY_HASH = hash_secret(API_KEY)
+
+
+async def commit_change(cluster, router_id, change):
+    def apply_changes(registry):
+        for each in (CreateTenant("tenant"), change):
+            each.apply(registry, 0.0)
+
+    await call_router(cluster, router_id, lambda router: router.registry.update(apply_changes))
+
+
+def check_key(cluster, router_id, api_key=API_KEY):
+    try:
+        cluster.routers[router_id].router.service.authenticate(api_key)
+    except RequestError as error:
+        return error.failure.status
+    return 200
+
+
+async def sample_values(get_value, duration_s):
+    values = set()
+    for _ in range(round(duration_s / 0.005)):
+        values.add(get_value())
+        await asyncio.sleep(0.005)
+    return values
+
+
+def restore_database(database, entries):
+    database.apply_transaction(Transaction(deletes=list(database.entries)))
+    database.apply_transaction(Transaction(puts=[(e.key, e.value) for e in entries]))
+    database.cluster_id += 1
+
+
+def stop_replication(cluster):
+    for simulated in cluster.routers.values():
+        del simulated.router.peers.handlers[Method.REGISTRY]
+
+
+@pytest.mark.parametrize("can_write_back", [True, False])
+def test_restarted_router_never_accepts_a_key_that_was_revoked_after_the_backup(can_write_back):
+    cluster = create_cluster()
+    restarted_id, *running_ids = cluster.routers
+    database = cluster.journals[METRO].database
+
+    async def run_steps():
+        await commit_change(cluster, restarted_id, AddKey("tenant", KEY_HASH))
+        backup = list(database.entries.values())
+        await commit_change(cluster, restarted_id, RevokeKey(KEY_HASH))
+        await asyncio.sleep(1)
+        for router_id in () if can_write_back else running_ids:
+            cluster.routers[router_id].router.registry._list_unwritten = list
+        restore_database(database, backup)
+        await cluster.restart("router", restarted_id, "intact")
+        assert await sample_values(lambda: check_key(cluster, restarted_id), 6) == {503, 401}
+        assert cluster.routers[restarted_id].router.service.is_ready
+
+    run_script(cluster, run_steps)
+
+
+def test_router_that_restarts_on_an_intact_journal_does_not_wait():
+    cluster = create_cluster()
+    router_id = next(iter(cluster.routers))
+
+    async def run_steps():
+        await commit_change(cluster, router_id, AddKey("tenant", KEY_HASH))
+        await cluster.restart("router", router_id, "intact")
+        await asyncio.sleep(0.5)
+        assert check_key(cluster, router_id) == 200
+
+    run_script(cluster, run_steps)
+
+
+@pytest.mark.parametrize("partition_s", [0, 8])
+def test_entry_with_a_new_journal_never_refuses_a_valid_key_permanently(partition_s):
+    cluster = create_fleet()
+
+    async def run_steps():
+        await commit_change(cluster, "east-router-0", AddKey("tenant", KEY_HASH))
+        await asyncio.sleep(6)
+        others = [cluster.hosts[name] for name in cluster.routers if name != ENTRY_ROUTER]
+        await cluster.kill("router", ENTRY_ROUTER)
+        restore_database(cluster.journals["entry"].database, [])
+        for host in others:
+            host.is_partitioned = bool(partition_s)
+        await cluster.restart("router", ENTRY_ROUTER, "intact")
+        statuses = await sample_values(lambda: check_key(cluster, ENTRY_ROUTER), partition_s)
+        for host in others:
+            host.is_partitioned = False
+        statuses |= await sample_values(lambda: check_key(cluster, ENTRY_ROUTER), 8)
+        assert statuses == {503, 200}
+        assert check_key(cluster, ENTRY_ROUTER, "unknown") == 401
+
+    run_script(cluster, run_steps)
+
+
+def test_router_without_a_registry_is_not_ready():
+    cluster = create_fleet()
+
+    async def run_steps():
+        table = cluster.routers[ENTRY_ROUTER].router.forwarding.table
+        for replica_id in cluster.journals["entry"].replicas:
+            await cluster.kill("journal", replica_id)
+        await asyncio.sleep(4)
+        assert cluster.routers[ENTRY_ROUTER].router.service.is_ready
+        assert check_key(cluster, ENTRY_ROUTER, "created during the outage") == 503
+        await cluster.restart("router", ENTRY_ROUTER, "intact")
+        router = cluster.routers[ENTRY_ROUTER].router
+        router.forwarding.merge_table(table)
+        assert await sample_values(lambda: router.service.is_ready, 8) == {False}
+
+    run_script(cluster, run_steps)
+
+
+def test_owner_that_missed_a_new_key_lets_the_next_metro_serve(monkeypatch):
+    cluster, submit = create_fleet(), RouterService.submit
+    monkeypatch.setattr(
+        RouterService,
+        "submit",
+        lambda self, each: submit(self, replace(each, key_hash=KEY_HASH)),
+    )
+
+    async def run_steps():
+        stop_replication(cluster)
+        for router_id in (ENTRY_ROUTER, "west-router-0"):
+            await commit_change(cluster, router_id, AddKey("tenant", KEY_HASH))
+        for request in create_requests(8, output_tokens=2):
+            assert (await submit_once(cluster, request)).calls[0].result == "completed"
+
+    run_script(cluster, run_steps)
+
+
+@pytest.mark.parametrize("method", ["describe", "fetch", "cancel", "delete"])
+def test_metro_that_holds_a_request_checks_the_key_of_a_call_by_id(method):
+    cluster = create_fleet()
+
+    async def run_steps():
+        stop_replication(cluster)
+        owner_ids = ("east-router-0", "west-router-0")
+        for router_id in (ENTRY_ROUTER, *owner_ids):
+            await commit_change(cluster, router_id, AddKey("tenant", KEY_HASH))
+        record = await submit_once(cluster, create_requests(1, output_tokens=2)[0])
+        for router_id in owner_ids:
+            await commit_change(cluster, router_id, RevokeKey(KEY_HASH))
+        await asyncio.sleep(1)
+        assert check_key(cluster, ENTRY_ROUTER) == 200
+        arguments = ("tenant", record.request_id, *[0] * (method == "fetch"))
+
+        async def get_error_code(router):
+            with pytest.raises(RequestError) as refusal:
+                await getattr(router.service, method)(*arguments, key_hash=KEY_HASH)
+            return refusal.value.failure.code
+
+        assert await call_router(cluster, ENTRY_ROUTER, get_error_code) == "invalid_api_key"
+
+    run_script(cluster, run_steps)
