@@ -141,3 +141,17 @@ async def test_reads_of_unrelated_responses_are_bounded():
     with pytest.raises(RequestError, match="unrelated responses"):
         await responses.add_turn(None, list(map(build_reference, responses.outcomes)))
     assert responses.read_count == MAX_READ_COUNT
+
+
+async def test_cancelled_turn_keeps_its_copies_of_expired_answers():
+    responses = Responses()
+    first_id, _ = await responses.add_turn(None, [build_question("a")])
+    responses.now += RETENTION_S
+    cancelled_id, _ = await responses.add_turn(None, [build_reference(first_id)])
+    outcome = responses.outcomes[cancelled_id]
+    responses.outcomes[cancelled_id] = replace(outcome, failure=failures.CANCELLED, events=[])
+    responses.now += MARGIN_S + 1
+    references = [build_reference(first_id), build_reference(cancelled_id)]
+    assert (await responses.add_turn(None, references))[1] == [first_id, ""]
+    with pytest.raises(RequestError, match="request_cancelled"):
+        await responses.add_turn(cancelled_id, [])

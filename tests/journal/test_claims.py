@@ -8,7 +8,7 @@ import pytest
 
 from hearthline.journal import claims, keys
 from hearthline.journal.expiry import ExpiryBound, expire_batches
-from hearthline.journal.records import encode_value
+from hearthline.journal.records import CorruptValueError, encode_value
 from hearthline.journal.requests import ConditionFailedError, DuplicateKeyError
 from hearthline.journal.store import ABSENT, StoreStatus, Transaction, select_prefix
 from hearthline.testbed.simulator.database import MemoryDatabase
@@ -155,3 +155,20 @@ async def test_keys_beyond_a_full_bucket_keep_their_own_claims_until_expiry(jour
         assert (await journal.read_claim(build_hash(index))).request_id == build_id(index)
     await expire_batches(store, ExpiryBound(2))
     assert not await journal.has_claims()
+
+
+async def test_key_of_a_corrupt_bucket_is_refused_until_its_requests_have_expired(journal, store):
+    await finish_request(journal, build_work("r1", build_hash(0)))
+    await batch_usage(store)
+    await finish_request(journal, build_work("r2", build_hash(2)))
+    await store.transact(Transaction(puts=[(claims.get_bucket_key(build_hash(0)), b"")]))
+    await set_journal_time(store, 100.0, journal)
+    await batch_usage(store)  # It must not replace the bucket.
+    with pytest.raises(DuplicateKeyError):
+        await journal.create_request(build_work("again", build_hash(0)), RECORD, b"")
+    with pytest.raises(CorruptValueError):
+        await journal.read_claim(build_hash(0))
+    await expire_batches(store, ExpiryBound(2))
+    assert await journal.read_claim(build_hash(0)) is None
+    await journal.create_request(build_work("again", build_hash(0)), RECORD, b"")
+    assert (await journal.read_claim(build_hash(2))).request_id == "r2"

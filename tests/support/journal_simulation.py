@@ -4,6 +4,7 @@ import asyncio
 
 from hearthline.journal.store import Transaction
 from hearthline.protocol.errors import RequestError
+from tests.support.simulator import METRO, create_cluster, submit_request
 
 
 def run_script(cluster, run_steps):
@@ -44,3 +45,23 @@ async def fetch_result(cluster, router_id, request_id, api_key=None):
         return failure.code if failure else "completed"
 
     return await call_router(cluster, router_id, fetch_outcome)
+
+
+def delete_and_restore(*, should_restart):
+    """Return what another router says about a completion that was deleted after the backup."""
+    cluster, results = create_cluster(), []
+    database, (router_id, other_id, _) = cluster.journals[METRO].database, cluster.routers
+
+    async def run_steps():
+        request_id = (await submit_request(cluster, router_id)).request_id
+        backup = dict(database.entries)
+        await call_router(cluster, router_id, lambda r: r.service.delete("tenant", request_id))
+        if should_restart:
+            cluster.routers[router_id].kill()
+            cluster.routers[router_id].start()
+        restore_database(database, backup)
+        await asyncio.sleep(5)
+        results.append(await fetch_result(cluster, other_id, request_id))
+
+    run_script(cluster, run_steps)
+    return results[0]

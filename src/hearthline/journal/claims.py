@@ -16,7 +16,7 @@ import msgspec
 from hearthline.journal import keys
 from hearthline.journal.batches import find_first_batch, get_batch_key
 from hearthline.journal.corruption import decode_entry
-from hearthline.journal.records import IdempotencyClaim, encode_value
+from hearthline.journal.records import CorruptValueError, IdempotencyClaim, encode_value
 from hearthline.journal.store import Entry, Store, Transaction
 
 BUCKET_COUNT = 1 << 15
@@ -55,9 +55,22 @@ def get_bucket_key(idempotency_hash: bytes) -> bytes:
     return b"%b%04x" % (keys.CLAIM_BUCKET, int.from_bytes(idempotency_hash[-2:]) % BUCKET_COUNT)
 
 
-def find_bucket_claim(entry: Entry | None, idempotency_hash: bytes) -> BucketClaim | None:
+async def delete_corrupt_bucket(store: Store, entry: Entry) -> None:
+    """Raises `CorruptValueError` while an outcome of one of its claims may still exist."""
+    oldest, _ = await find_first_batch(store, keys.EXPIRY_BATCH)
+    if oldest and oldest.revision <= entry.revision:
+        raise CorruptValueError("the bucket of the idempotency key is corrupt")
+    await store.transact(Transaction([(entry.key, entry.revision)], deletes=[entry.key]))
+
+
+def decode_bucket(entry: Entry | None) -> Bucket | None:
+    """Return None if the bucket is corrupt."""
+    return decode_entry(entry, Bucket) if entry else {}
+
+
+def find_bucket_claim(bucket: Bucket, idempotency_hash: bytes) -> BucketClaim | None:
     """The claim may have expired."""
-    return _decode_bucket(entry).get(idempotency_hash[:_STORED_HASH_BYTES])
+    return bucket.get(idempotency_hash[:_STORED_HASH_BYTES])
 
 
 async def plan_bucket_puts(
@@ -74,13 +87,14 @@ async def plan_bucket_puts(
     reads = [*bucket_keys, *(keys.IDEMPOTENCY + each for each in hashes)]
     result = await store.transact(Transaction(reads=reads, is_bulk=True))
     entries = {entry.key: entry for entry in result.entries}
-    buckets = {key: _decode_bucket(entries.get(key)) for key in bucket_keys}
+    decoded = {key: decode_bucket(entries.get(key)) for key in bucket_keys}
+    buckets = {key: bucket for key, bucket in decoded.items() if bucket is not None}
     await _drop_expired_claims(store, list(buckets.values()), journal_time_s)
     added_hashes: dict[bytes, list[bytes]] = {}
     for each in hashes:
         key, entry = get_bucket_key(each), entries.get(keys.IDEMPOTENCY + each)
         claim = decode_entry(entry, IdempotencyClaim) if entry else None
-        if claim and len(buckets[key]) < MAX_BUCKET_CLAIMS:
+        if claim and key in buckets and len(buckets[key]) < MAX_BUCKET_CLAIMS:
             buckets[key][each[:_STORED_HASH_BYTES]] = BucketClaim(
                 claim.request_id, claim.body_hash, journal_time_s + lifetime_s, batch_number
             )
@@ -101,7 +115,3 @@ async def _drop_expired_claims(store: Store, buckets: list[Bucket], journal_time
     for bucket, stored_hash, expiry_key in due:
         if not (oldest and expiry_key and expiry_key >= oldest.key):
             del bucket[stored_hash]
-
-
-def _decode_bucket(entry: Entry | None) -> Bucket:
-    return (decode_entry(entry, Bucket) if entry else None) or {}

@@ -19,7 +19,6 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.journal import claims, keys, packs
-from hearthline.journal.config import DEFAULT_RETENTION_S
 from hearthline.journal.corruption import decode_entry
 from hearthline.journal.generation import predates_restore
 from hearthline.journal.operations import Operation, start_operation
@@ -39,8 +38,6 @@ from hearthline.journal.records import (
     encode_value,
 )
 from hearthline.journal.scans import read_slices, split_prefix
-from hearthline.journal.space import JournalSpace
-from hearthline.journal.state import JournalState
 from hearthline.journal.store import (
     ABSENT,
     BATCH_DELAY_S,
@@ -49,7 +46,6 @@ from hearthline.journal.store import (
     Entry,
     QueueTimeoutError,
     Result,
-    Store,
     StoreUnavailableError,
     Transaction,
     select_prefix,
@@ -92,12 +88,6 @@ class Finalized(msgspec.Struct, frozen=True):
 
 
 class RequestJournal(OutcomeStore):
-    def __init__(
-        self, store: Store, state: JournalState, retention_s: float = DEFAULT_RETENTION_S
-    ) -> None:
-        super().__init__(store, state)
-        self.space = JournalSpace(state, retention_s)
-
     def create_request(
         self,
         work: Work,
@@ -208,7 +198,10 @@ class RequestJournal(OutcomeStore):
         bucket_key = claims.get_bucket_key(idempotency_hash)
         result = await self._store.transact(Transaction(reads=[key, bucket_key]))
         if not (entry := result.find_entry(key)):
-            moved = claims.find_bucket_claim(result.find_entry(bucket_key), idempotency_hash)
+            bucket = claims.decode_bucket(entry := result.find_entry(bucket_key))
+            if entry and bucket is None:
+                await claims.delete_corrupt_bucket(self._store, entry)
+            moved = claims.find_bucket_claim(bucket or {}, idempotency_hash)
             if moved and await self._is_claim_current(moved):
                 return IdempotencyClaim(moved.request_id, moved.body_hash)
             return None
@@ -268,7 +261,7 @@ class RequestJournal(OutcomeStore):
             )
             if result.is_applied or result.find_entry(record_key):
                 revision = _get_own_revision(result, value)
-                self.space.add_bytes(info.tenant, len(work_value))
+                self.space.prompts.add_bytes(info.tenant, len(work_value))
                 return VersionedRecord(info.request_id, record, revision, len(work_value))
             if key_hash:
                 expected |= self._check_key(result, key_hash, reads)
@@ -290,7 +283,9 @@ class RequestJournal(OutcomeStore):
         """
         bucket_key = claims.get_bucket_key(idempotency_hash)
         conditions = {bucket_key: result.get_revision(bucket_key)}
-        claim = claims.find_bucket_claim(result.find_entry(bucket_key), idempotency_hash)
+        if (bucket := claims.decode_bucket(result.find_entry(bucket_key))) is None:
+            raise DuplicateKeyError  # It may hold the key. `read_claim` decides.
+        claim = claims.find_bucket_claim(bucket, idempotency_hash)
         is_claimed = claim and self.state.time_s < claim.expires_journal_s
         if is_claimed or result.find_entry(keys.IDEMPOTENCY + idempotency_hash):
             raise DuplicateKeyError
@@ -313,10 +308,13 @@ class RequestJournal(OutcomeStore):
             if not stored or stored.value != write.puts[0][1]:
                 raise OwnershipLostError
             revision = stored.revision
-        size_bytes = -current.work_bytes * self.space.compute_decay(info.created_journal_s or 0.0)
-        for _, value in write.puts:
-            size_bytes += len(value)
-        self.space.add_bytes(info.tenant, size_bytes)
+        decay = self.space.prompts.compute_decay(info.created_journal_s or 0.0)
+        self.space.prompts.add_bytes(info.tenant, -decay * current.work_bytes)
+        size_bytes = 0
+        for key, value in write.puts:
+            if outcome.adjustment or not key.startswith(keys.TEXT):  # A delivered text goes soon.
+                size_bytes += len(value)
+        self.space.outcomes.add_bytes(info.tenant, size_bytes)
         return Finalized(outcome, revision)
 
 

@@ -71,12 +71,6 @@ class JournalSpace:
     def has_rewrite_space(self, tenant: str) -> bool:
         return self.rewrites.get_bytes(tenant) < self._rewrite_limit_bytes
 
-    def add_bytes(self, tenant: str, size_bytes: float) -> None:
-        self.outcomes.add_bytes(tenant, size_bytes)
-
-    def compute_decay(self, since_journal_s: float) -> float:
-        return self.outcomes.compute_decay(since_journal_s)
-
     def update_limit(self, status: StoreStatus, router_count: int) -> None:
         free_bytes = ADMISSION_QUOTA_FRACTION * status.quota_bytes - status.used_bytes
         self._limit_bytes = FREE_SPACE_MULTIPLE * free_bytes / max(1, router_count)

@@ -56,7 +56,7 @@ class _ItemHead(msgspec.Struct):
 class _Turn(NamedTuple):
     history: _History | None
     cause: str = ""
-    """Without `history`: why the response cannot be continued."""
+    """Why the response cannot be continued. Its `history` may still hold copies of items."""
     output: Sequence[msgspec.Raw] | None = None
     """None if the response's items may not be referred to."""
     created_at: float = 0.0
@@ -98,7 +98,7 @@ class Conversation:
         items, parent_id = self._own_items, self._parent_id
         while parent_id:
             turn = await self._load_turn(parent_id)
-            if not turn.history:
+            if turn.cause or not turn.history:
                 raise _create_missing_response_error(parent_id, turn.cause)
             self.source_ids[parent_id] = None
             items = [*turn.history.input, *(turn.output or ()), *items]
@@ -186,11 +186,13 @@ class Conversation:
             return _Turn(None, _MISSING_CAUSES["request_deleted"])
         if isinstance(state, RequestInfo):
             return _Turn(None, "is still in progress", (), info.created_at, is_running=True)
-        if state.failure:
-            return _Turn(None, f"ended with `{state.failure.code}`", (), info.created_at)
         history = msgspec.json.decode(state.history, type=_History) if state.history else None
+        if state.failure:
+            return _Turn(history, f"ended with `{state.failure.code}`", (), info.created_at)
         output = list(map(_encode_item, (await render_outcome(state))["output"]))
-        return _Turn(history, "was stored without its input", output, info.created_at)
+        return _Turn(
+            history, "" if history else "was stored without its input", output, info.created_at
+        )
 
 
 def _encode_item(item: JsonObject) -> msgspec.Raw:

@@ -1,0 +1,18 @@
+# K20: After a restore, usage records repeated between files
+
+**Status:** fixed for the files of one directory.
+
+**Found by:** the project's records.
+
+**Symptom:** A backup older than the current file yielded records that earlier files had.
+
+**Cause:** Only the current file was searched. A stale cursor could also match by its six-digit checksum.
+
+**Fix:** The export also searches the other files of the directory whose checkpoints show acknowledged records of that period, and compares
+the journal's ID ([K134](K134.md)). It cannot know files that were moved away, or that only 0.7.0 wrote.
+
+**Test:** `tests/journal/test_usage_restores.py`.
+
+**Cost:** After a restore, each page with old records reads those files.
+
+**Failed attempts:** None.

@@ -1,0 +1,18 @@
+# K27: With SQLite, a paused router blocks the others
+
+**Status:** open.
+
+**Found by:** the project's records.
+
+**Symptom:** While a router is paused inside a commit, the other routers' writes time out.
+
+**Cause:** SQLite's write lock belongs to the process, and only its exit releases it.
+
+**Fix:** None. It needs commits in a separate process, which can be paused too, or routers that kill each other. No data is lost, and etcd
+has no such lock.
+
+**Test:** `tests/known_issues/test_storage.py`, expected to fail.
+
+**Cost:** None.
+
+**Failed attempts:** Nothing was built.

@@ -1,0 +1,18 @@
+# K34: A deleted turn stays in later snapshots
+
+**Status:** open.
+
+**Found by:** the project's records.
+
+**Symptom:** After a delete, a conversation can be continued with the deleted turn's text.
+
+**Cause:** A snapshot copies earlier turns, and nothing leads from a turn to its copies.
+
+**Fix:** None. The design that was considered: a key for each copy, a marker for each delete on which a snapshot's commit is conditional,
+and a delete that follows those keys recursively. It adds a key for each turn and a second form of the outcome's commit.
+
+**Test:** `tests/known_issues/test_storage.py`, expected to fail.
+
+**Cost:** None.
+
+**Failed attempts:** Nothing was built.

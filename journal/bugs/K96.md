@@ -1,0 +1,19 @@
+# K96: One damaged SQLite page ended every router
+
+**Status:** fixed.
+
+**Found by:** an independent model-run test.
+
+**Symptom:** When the outcomes of a zeroed page were due to expire, each router exited, again after each restart.
+
+**Cause:** The store converted only `OperationalError`, and SQLite cannot delete the rows of a damaged page.
+
+**Fix:** `journal/sqlite_repair.py`. The store that meets the damage copies every readable row into a new table in one transaction, gives
+the others an empty value, and vacuums. Those are then ordinary corrupt values. Each transaction of the failed batch is repeated alone, so
+the damage does not fail its neighbours. Damage to both the table and its index, or to the schema, still needs a restore.
+
+**Test:** `tests/journal/test_sqlite_faults.py`.
+
+**Cost:** The journal takes no writes during the rebuild, which needs disk for two more copies.
+
+**Failed attempts:** None.
