@@ -100,11 +100,13 @@ def test_requests_without_a_key_avoid_a_failed_metro(action, role, count):
 @pytest.mark.parametrize(("action", "max_pause_s"), [("kill", 0.5), ("partition", 2)])
 def test_failure_of_an_owning_router_breaks_no_stream(action, max_pause_s):
     cluster = create_fleet(Event(3, action, metro="east", role="router", count=1, for_s=8))
-    calls = []
+    calls, acknowledged_ids = [], set()
 
     async def submit_at_arrival(request):
         await asyncio.sleep(request.row.arrival_ms / 1000)
-        calls.extend((await submit_once(cluster, request)).calls)
+        record = await submit_once(cluster, request)
+        calls.extend(record.calls)
+        acknowledged_ids.add(record.request_id)
 
     async def submit_requests():
         await asyncio.gather(*map(submit_at_arrival, create_requests(120, 125, output_tokens=100)))
@@ -116,8 +118,14 @@ def test_failure_of_an_owning_router_breaks_no_stream(action, max_pause_s):
     assert any(
         len({record.owner for _, record in t.records}) > 1 for t in run.audit.traces.values()
     )
-    adopted_at = max(t.records[1][0] for t in run.audit.traces.values() if len(t.records) > 1)
-    assert adopted_at - run.history.faults[0].started_at < max_pause_s
+    pauses_s = {
+        request_id: trace.records[1][0] - run.history.faults[0].started_at
+        for request_id, trace in run.audit.traces.items()
+        if len(trace.records) > 1
+    }
+    assert max(pauses_s[each] for each in acknowledged_ids & pauses_s.keys()) < max_pause_s
+    # A request whose acknowledgement was lost has no stream, and waits for the session's end.
+    assert max(pauses_s.values()) < 3
 
 
 def test_slow_router_gets_fewer_requests():
