@@ -6,8 +6,9 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from hearthline.testbed.scenario import Event, Tenant
-from tests.support.simulator import create_cluster, create_request, run_requests
+from hearthline.testbed.outcomes import get_status
+from hearthline.testbed.scenario import Event, GpuClass, Metro, Tenant
+from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
 TENANTS = (Tenant("tenant"), Tenant("other"))
 
@@ -91,3 +92,47 @@ def test_power_cuts_and_router_pauses_quarantine_no_home_and_break_no_promise():
     )
     run, quarantined_ids = run_traffic(create_cluster(audits=True, tenants=TENANTS, events=events))
     assert (quarantined_ids, run.violations, run.leaks) == ([[]] * 3, [], {})
+
+
+def test_anomalies_that_every_home_shows_quarantine_none(monkeypatch):
+    monkeypatch.setattr("hearthline.router.audit.evidence.is_plain_request", lambda request: True)
+    cluster = create_cluster(audits=True, tenants=TENANTS)
+    _, quarantined_ids = run_traffic(cluster, list(cluster.homes), inflate_customers_prompt)
+    assert quarantined_ids == [[]] * 3
+
+
+def test_wrong_canaries_quarantine_no_home_that_gets_power_before_the_others():
+    cluster = create_cluster(audits=True, metros=(Metro(METRO, nodes=4, routers=1),))
+    watts_by_home = {home: home.panel.budget_watts for home in cluster.homes.values()}
+    for home in watts_by_home:
+        corrupt_home(home, truncate_answer)
+        home.panel.set_budget(0)
+
+    async def restore_power():
+        for home, watts in watts_by_home.items():
+            await asyncio.sleep(20)
+            home.panel.set_budget(watts)
+        await asyncio.sleep(20)
+
+    cluster.scheduler.run(restore_power())
+    (server,) = cluster.routers.values()
+    assert not server.router.auditor.quarantines.by_home
+    assert not any(gpu.is_withheld for gpu in server.router.auditor.list_audited_gpus())
+
+
+def test_routine_canaries_let_a_long_flex_request_finish_on_a_gpu_with_one_slot():
+    gpu_classes = (GpuClass("small", 1.0, 1, 3000, 30, 0.1, 50, 40),)
+    metros = (Metro(METRO, nodes=2, routers=2),)
+    cluster = create_cluster(audits=True, gpu_classes=gpu_classes, metros=metros)
+    request = replace(create_request(0, 5000, output_tokens=30 * 90), is_flex=True)
+    (record,) = run_requests(cluster, [request]).history.requests
+    assert get_status(record) == "completed"
+    assert record.calls[0].ended_at - record.calls[0].started_at < 200
+
+
+def test_log_does_not_quote_the_answer_to_a_canary(caplog):
+    cluster = create_cluster(audits=True, tenants=TENANTS)
+    run_traffic(cluster, [find_fastest_home(cluster)], truncate_answer)
+    reasons = [record.reason for record in caplog.records if record.msg == "home quarantined"]
+    assert reasons
+    assert all(reason.endswith("the last began [...]") for reason in reasons)

@@ -20,7 +20,7 @@ from hearthline.journal.sessions import Membership
 from hearthline.protocol.events import get_event_size
 from hearthline.router.audit import evidence
 from hearthline.router.audit.examiner import Examiner, InconclusiveError
-from hearthline.router.audit.quarantines import Quarantines
+from hearthline.router.audit.quarantines import Quarantines, redact_failure
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import Gpu, NodeLink
@@ -40,6 +40,8 @@ _MAX_CONCURRENT_SAMPLES = 4
 _SAMPLE_WINDOW = 8
 _ANOMALY_LIMIT = 6
 """This many anomalies among the last `_SAMPLE_WINDOW` samples count as a failure."""
+_MAX_CONTROL_ANOMALY_SHARE = 1 / 8
+"""A tenant with more anomalies on other homes provokes them, so its samples prove nothing."""
 _CONTROL_HOME_COUNT = 8
 _MIN_FAILED_CONTROLS = 2
 
@@ -58,8 +60,10 @@ class _GpuAudit:
     """Whether the next examination is left to the home's assigned router."""
     failure: str | None = None
     """Of the latest conclusive examination."""
-    anomalous_tenants: tuple[str | None, ...] = ()
-    """For each recent sample, its tenant if it had an anomaly."""
+    samples: tuple[tuple[str, bool], ...] = ()
+    """For each recent sample, its tenant and whether it had an anomaly."""
+    has_served: bool = False
+    """Whether it has completed a request of this router since its latest examination."""
 
 
 class Auditor:
@@ -74,6 +78,10 @@ class Auditor:
     ) -> None:
         self.suspended_models: set[str] = set()
         """Models whose canaries no home passes. Their homes serve without a passed examination."""
+        self.unconfirmed_models: set[str] = set()
+        """Models with a GPU that has failed, and too few other homes to show who is at fault."""
+        self._passed_models: set[str] = set()
+        """Whose present entry a GPU has passed. Each allows one quarantine without controls."""
         self.examiner = examiner
         self.quarantines = quarantines
         self._runtime = runtime
@@ -103,6 +111,8 @@ class Auditor:
         if previous != self._models:
             self.examiner.token_counter.failed_paths.clear()
             self.suspended_models.clear()
+            self.unconfirmed_models.clear()
+            self._passed_models.clear()
         for node in self._fleet.nodes.values():
             is_unverified = previous is None or node.node_id in released_ids
             for gpu in node.gpus:
@@ -116,7 +126,10 @@ class Auditor:
             return
         events, counts = completion.events, completion.counts
         audit = self._audits.get((attempt.node.node_id, attempt.gpu_index))
-        if not audit or (now := self._runtime.get_time()) < audit.sample_at:
+        if not audit:
+            return
+        audit.has_served = True
+        if (now := self._runtime.get_time()) < audit.sample_at:
             return
         # This covers a neighbour's home, and one that has no link to its assigned router.
         if now - audit.examined_at > EXAMINATION_INTERVAL_S * len(self._membership.members):
@@ -167,6 +180,8 @@ class Auditor:
                 continue
             if not node.is_open:
                 del self._audits[key]
+            elif audit.gpu.state.flex_slots and not (audit.has_served or audit.gpu.is_withheld):
+                continue  # Canaries would preempt a long flex request before each completion.
             elif not audit.is_routine or (
                 node.is_local
                 and sessions
@@ -211,8 +226,10 @@ class Auditor:
 
     async def _examine_gpu(self, audit: _GpuAudit) -> str | None:
         audit.failure = await self.examiner.examine_gpu(audit.gpu, audit.model)
-        audit.examined_at = self._runtime.get_time()
+        audit.examined_at, audit.has_served = self._runtime.get_time(), False
         if not audit.failure:
+            self._passed_models.add(audit.gpu.info.model)
+            self.unconfirmed_models.discard(audit.gpu.info.model)
             self.suspended_models.discard(audit.gpu.info.model)
         return audit.failure
 
@@ -239,12 +256,17 @@ class Auditor:
                     return True
                 failure_count += 1
         if len(controls) < _MIN_FAILED_CONTROLS:
-            return True
+            if name in self._passed_models:
+                self._passed_models.remove(name)  # The canaries may have become outdated since.
+                return True
+            self.unconfirmed_models.add(name)
+            if self._audits.get((node_id, audit.gpu.index)) is audit:
+                self._set_withheld(audit.gpu, True)
         if failure_count < _MIN_FAILED_CONTROLS:
             raise InconclusiveError
         if name not in self.suspended_models:
             self.suspended_models.add(name)
-            details = {"model": name, "reason": controls[0].failure}
+            details = {"model": name, "reason": redact_failure(controls[0].failure or "")}
             _logger.warning("audits are suspended, because no home passes them", extra=details)
         return False
 
@@ -253,17 +275,30 @@ class Auditor:
             anomaly = await self.examiner.find_anomaly(audit.model, answer)
         finally:
             self._sample_count -= 1
-        recent_tenants = audit.anomalous_tenants[1 - _SAMPLE_WINDOW :]
-        audit.anomalous_tenants = (*recent_tenants, tenant if anomaly else None)
+        audit.samples = (*audit.samples[1 - _SAMPLE_WINDOW :], (tenant, bool(anomaly)))
         if anomaly:
-            tenants = [name for name in audit.anomalous_tenants if name]
+            tenants = [name for name, is_anomalous in audit.samples if is_anomalous]
             # One tenant can provoke anomalies from an honest home, so its samples never suffice.
-            is_conclusive = len(tenants) >= _ANOMALY_LIMIT and len(set(tenants)) > 1
-            sample_count = len(audit.anomalous_tenants)
+            is_conclusive = (
+                len(tenants) >= _ANOMALY_LIMIT
+                and sum(self._has_clean_controls(audit, name) for name in set(tenants)) > 1
+            )
+            sample_count = len(audit.samples)
             failure = f"{len(tenants)} of {sample_count} samples failed; the last {anomaly}"
             details = {"node": audit.gpu.node.node_id, "tenant": tenant, "reason": failure}
             _logger.warning("a sampled completion failed its audit", extra=details)
             self._start_examination(audit, failure if is_conclusive else None)
+
+    def _has_clean_controls(self, audit: _GpuAudit, tenant: str) -> bool:
+        """Canaries cannot show that a template or a sampling setting causes the anomalies."""
+        results = [
+            is_anomalous
+            for other in self._audits.values()
+            if other.gpu.info.model == audit.gpu.info.model and other.gpu.node is not audit.gpu.node
+            for name, is_anomalous in other.samples
+            if name == tenant
+        ]
+        return bool(results) and sum(results) <= _MAX_CONTROL_ANOMALY_SHARE * len(results)
 
 
 def _is_same_agent(previous: Gpu, gpu: Gpu) -> bool:

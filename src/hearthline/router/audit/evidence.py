@@ -31,9 +31,9 @@ _TEMPLATE_TOKENS = 300
 _MIN_TIMED_TOKENS = 16
 _PLAIN_FIELDS = frozenset(
     {"model", "messages", "cache_salt", "max_tokens", "max_completion_tokens", "seed"}
-    | {"temperature", "top_p", "top_k", "min_p", "frequency_penalty", "presence_penalty"}
+    | {"temperature", "top_p", "top_k", "min_p"}
 )
-"""Other fields, such as `logit_bias` and `tools`, add tokens that a recount cannot see."""
+"""Other fields, such as `frequency_penalty` and `tools`, add tokens that a recount cannot see."""
 
 
 class Answer(msgspec.Struct, frozen=True):

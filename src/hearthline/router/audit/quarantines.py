@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import re
 
 from hearthline.journal.models import Quarantine
 from hearthline.journal.registry import Registry, RegistryError
@@ -11,6 +12,11 @@ from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.homes import HomeState
 
 _logger = logging.getLogger(__name__)
+
+
+def redact_failure(failure: str) -> str:
+    """Return `failure` for a log: without its quotations, which reveal a canary's answer."""
+    return re.sub("['\"].*", "[...]", failure, flags=re.DOTALL)
 
 
 class Quarantines:
@@ -24,7 +30,8 @@ class Quarantines:
     async def add_home(self, node_id: str, quarantine: Quarantine) -> None:
         if node_id not in self.by_home:
             _logger.warning(
-                "home quarantined", extra={"node": node_id, "reason": quarantine.reason}
+                "home quarantined",
+                extra={"node": node_id, "reason": redact_failure(quarantine.reason)},
             )
             self._pending[node_id] = quarantine
             self.apply_registry()
