@@ -5,7 +5,12 @@ import asyncio
 import pytest
 
 from hearthline.journal import keys
-from tests.support.journal_simulation import fetch_result, restore_database, run_script
+from tests.support.journal_simulation import (
+    delete_and_restore,
+    fetch_result,
+    restore_database,
+    run_script,
+)
 from tests.support.simulator import METRO, create_cluster, submit_request
 
 
@@ -66,3 +71,7 @@ def test_owner_that_the_backup_revives_does_not_continue():
         assert await fetch_result(cluster, owner_id, request_id) == "request_expired"
 
     run_script(cluster, check_outcome)
+
+
+def test_delete_after_the_backup_is_repeated_by_its_router():
+    assert delete_and_restore(should_restart=False) == "request_deleted"

@@ -117,7 +117,10 @@ class Router:
             self.metrics,
             functools.partial(transfer_request, runtime, membership, self.peers),
         )
-        self.placer.is_tenant_blocked = dependencies.blame.is_tenant_blocked
+        self.placer.is_tenant_blocked = lambda tenant, now: (
+            dependencies.blame.is_tenant_blocked(tenant, now)
+            or not self._journal.space.has_outcome_space(tenant)
+        )
         dependencies.blame.completion_observers.append(self.auditor.sample_completion)
         self.requests = requests = RequestTable(config.metro, dependencies)
         self._recovery = recovery = Recovery(config.metro, dependencies, requests)
@@ -185,7 +188,7 @@ class Router:
                 self.config.metro,
                 self.runtime,
                 self.membership,
-                self._journal.space,
+                self._journal,
                 self.store,
                 self.config.journal.retention_s,
             ).run(),

@@ -14,9 +14,9 @@ from hearthline.journal.batching import UsageBatcher
 from hearthline.journal.clock import MAX_STEP_S, JournalClock
 from hearthline.journal.expiry import ExpiryBound, expire_batches, expire_texts
 from hearthline.journal.format_1_usage import expire_deferred_usage
+from hearthline.journal.outcomes import OutcomeStore
 from hearthline.journal.scans import SLICE_DURATION_S, select_created, split_prefix
 from hearthline.journal.sessions import Membership
-from hearthline.journal.space import JournalSpace
 from hearthline.journal.store import Store, StoreUnavailableError, Transaction
 from hearthline.runtime import Runtime
 
@@ -46,14 +46,14 @@ class JournalMaintenance:
         metro: str,
         runtime: Runtime,
         membership: Membership,
-        space: JournalSpace,
+        outcomes: OutcomeStore,
         store: Store,
         retention_s: float,
     ) -> None:
         self._metro = metro
         self._runtime = runtime
         self._membership = membership
-        self._space = space
+        self._outcomes = outcomes
         self._store = store
         self._retention_s = retention_s
         self._clock = JournalClock(store, membership.journal_state, runtime)
@@ -103,10 +103,11 @@ class JournalMaintenance:
 
     async def _check_quota(self) -> None:
         status = await self._store.get_status()
-        self._space.update_limit(status, len(self._membership.members))
+        self._outcomes.space.update_limit(status, len(self._membership.members))
 
     async def _batch_usage(self) -> None:
         """Batch the newest usage that is due, ending holds, and in rotation two other slices."""
+        await self._outcomes.repeat_erasures()
         if not self._membership.is_first_member:
             return
         metro, now, prefix = self._metro, self._runtime.get_wall_time(), keys.PENDING_USAGE

@@ -40,7 +40,7 @@ class Placer:
         self.get_time = runtime.get_time
         self.rng = runtime.rng
         self.is_tenant_blocked: Callable[[str, float], bool] = lambda tenant, now: False
-        """Whether the tenant's queued flex work must wait, because its requests crash engines."""
+        """Whether the tenant's queued flex work must wait, for crashes or journal space."""
         self._fleet = fleet
         self._get_weight = get_weight
         self._moves = FairQueue(lambda demand: 1 / get_weight(demand.tenant))

@@ -1,0 +1,47 @@
+"""Accepted work of one tenant does not take the journal from the others."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from hearthline.journal.space import ADMISSION_QUOTA_FRACTION
+from hearthline.testbed.history import Call, RequestRecord
+from hearthline.testbed.load.transport import CallRecorder
+from hearthline.testbed.scenario import GpuClass, Journal, Metro
+from tests.support.journal_simulation import fetch_result, run_script
+from tests.support.simulator import METRO, create_cluster, create_request, submit_request
+
+QUOTA_BYTES = 2_400_000
+
+
+def test_flex_batch_with_long_answers_waits_for_its_share(monkeypatch):
+    monkeypatch.setattr("hearthline.journal.records._MIN_COMPRESSED_BYTES", 1 << 30)
+    cluster = create_cluster(
+        gpu_classes=(GpuClass("fast", 1, 2, 8000, 1000, 0.0, 50, 40),),
+        metros=(Metro(METRO, nodes=2, routers=1),),
+        journal=Journal(quota_bytes=QUOTA_BYTES, retention_s=120),
+    )
+    (router_id,), database = cluster.routers, cluster.journals[METRO].database
+
+    async def submit_flex(index):
+        request = create_request(index, output_tokens=1500, prompt_tokens=10)
+        request = replace(request, row=replace(request.row, tenant="batch"), is_flex=True)
+        call = Call("submit", router_id, 0.0)
+        record = RequestRecord(f"r{index}", METRO, "batch", 10, 1500, True, 0, 0, calls=[call])
+        recorder = CallRecorder(record, call, cluster.runtime.get_wall_time)
+        await cluster.transport.submit(
+            router_id, request, record.label, recorder, is_background=True
+        )
+        return record.request_id
+
+    async def check_shares():
+        assert all(await asyncio.gather(*map(submit_flex, range(130))))
+        for _ in range(14):
+            await asyncio.sleep(5)
+            assert database.get_status().used_bytes < ADMISSION_QUOTA_FRACTION * QUOTA_BYTES
+        request_id = (await submit_request(cluster, router_id, output_tokens=4)).request_id
+        assert await fetch_result(cluster, router_id, request_id) == "completed"
+        await asyncio.sleep(300)
+        assert not any(key.startswith(b"record/") for key in database.entries)
+
+    run_script(cluster, check_shares)
