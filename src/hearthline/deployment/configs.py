@@ -1,5 +1,6 @@
 """The content of each configuration file of a fleet. Nothing here reads or writes a file."""
 
+import re
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -21,6 +22,7 @@ from hearthline.router.config import AdminToken, RouterConfig, list_other_metros
 
 ADMIN_TOKEN_FILE = "admin-token"
 
+_HAPROXY_SERVER = re.compile(rb"^(  server router-(\d+) )(\S+)$", re.MULTILINE)
 _HAPROXY_CONFIG = """\
 global
   default-path config
@@ -139,6 +141,15 @@ def format_machine_haproxy_config(machine: Machine) -> bytes:
 def format_haproxy_config(address: str, router_addresses: Sequence[str]) -> bytes:
     servers = "".join(f"  server router-{i} {each}\n" for i, each in enumerate(router_addresses))
     return _HAPROXY_CONFIG.format(address=address, servers=servers).encode()
+
+
+def parse_haproxy_servers(content: bytes) -> dict[int, bytes]:
+    """Return each router's address, by its index."""
+    return {int(match[2]): match[3] for match in _HAPROXY_SERVER.finditer(content)}
+
+
+def replace_haproxy_servers(content: bytes, addresses: Mapping[int, bytes]) -> bytes:
+    return _HAPROXY_SERVER.sub(lambda m: m[1] + addresses.get(int(m[2]), m[3]), content)
 
 
 def format_prometheus_config(fleet: FleetFile) -> bytes:

@@ -23,10 +23,12 @@ from hearthline.deployment.configs import ADMIN_TOKEN_FILE
 from hearthline.deployment.fleet_file import Entry, FleetFile, Machine
 from hearthline.deployment.home_addresses import HomeAddresses, update_home_addresses
 from hearthline.deployment.revocation import revoke_holder
+from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.credentials import (
     JOURNAL_HOSTNAME,
     get_journal_authority_directory,
 )
+from hearthline.protocol.addresses import split_address
 from hearthline.protocol.authority import AUTHORITY_KEY_FILE, CREDENTIAL_LIFETIME, Authority
 from hearthline.protocol.certificates import is_signed_by, list_alternative_names
 from hearthline.protocol.credentials import (
@@ -85,6 +87,7 @@ class Generator:
         fleet, previous = self._fleet, self._previous
         self._check_revocations(revoked_ids)
         self._check_authorities()
+        self._check_replica_ports()
         home_addresses = update_home_addresses(fleet, self._read_home_addresses(), updated_metros)
         self._add_configs()
         before = self._read_files(previous.paths)
@@ -123,6 +126,25 @@ class Generator:
             if not (directory / AUTHORITY_KEY_FILE).exists():
                 raise ConfigError(
                     f"{directory} lacks the authority of the credentials in {self.output_directory}"
+                )
+
+    def _check_replica_ports(self) -> None:
+        """Routers and replicas that have restarted must still find a majority of the replicas."""
+        for site in self._fleet.sites:
+            moved_names = []
+            for machine in site.replicas:
+                path = (
+                    self.output_directory / "machines" / site.name / machine.name / "journal.toml"
+                )
+                if path.exists():
+                    address = load_config(path, SupervisorConfig).own_replica.client_address
+                    moved_names += [machine.name] * (
+                        split_address(address)[1] != machine.ports.journal
+                    )
+            if len(moved_names) > 1:
+                raise ConfigError(
+                    f"`ports.journal` changes on {', '.join(moved_names)} of {site.name}; change "
+                    "one replica, run `generate` and `push --restart`, and then change the next"
                 )
 
     def _read_home_addresses(self) -> list[HomeAddresses]:

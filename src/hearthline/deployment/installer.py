@@ -15,7 +15,7 @@ import msgspec
 from cryptography import x509
 
 from hearthline.config import ConfigError, load_config
-from hearthline.deployment import bundle
+from hearthline.deployment import bundle, configs
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.certificates import is_signed_by
 from hearthline.protocol.credentials import AUTHORITY_FILE
@@ -26,6 +26,10 @@ from hearthline.router.config import RouterConfig
 _READY_TIMEOUT_S = 300.0
 _NEW_ROUTER_TIMEOUT_S = 20.0
 """In a metro without homes, a router does not become ready."""
+_HAPROXY_FILE = "haproxy/haproxy.cfg"
+_JOURNAL_FILE = "journal.toml"
+_PREVIOUS_JOURNAL_FILE = "journal-previous.toml"
+"""The addresses at which the replicas run, from a change of `journal.toml` until its restart."""
 
 
 class Installer:
@@ -46,16 +50,23 @@ class Installer:
         """Running routers and HAProxy reload. With `should_restart`, services restart in turn."""
         units = files[bundle.UNITS_FILE].decode().split()
         self._check_trust_lists(files)
+        running = [
+            u for u in units if self._is_live and _has_succeeded("systemctl", "is-active", u)
+        ]
+        old_addresses = self._list_moving_routers(files, running)
+        if old_addresses and not should_restart:
+            raise ConfigError("a new `ports.router_api` needs --restart")
+        if bundle.JOURNAL_UNIT in running:
+            self._save_journal_config(files[_JOURNAL_FILE])
         previous_units = self._read_installed("units")
         if removed := [unit for unit in previous_units if unit not in units]:
             _run_command("systemctl", *self._root_flags or ["--now"], "disable", *removed)
         self._write_system_files(files)
-        self._write_config_files({k: v for k, v in files.items() if not k.startswith("systemd/")})
+        self._write_config_files(files, old_addresses)
         self._record_installed("units", units)
         _run_command("systemctl", *self._root_flags, "enable", *units)
         if not self._is_live:
             return
-        running = [unit for unit in units if _has_succeeded("systemctl", "is-active", unit)]
         _run_command("systemctl", "daemon-reload")
         _run_command("systemctl", "start", *units)
         if bundle.HAPROXY_UNIT in running:
@@ -67,8 +78,31 @@ class Installer:
         for unit in running:
             if should_restart and unit != bundle.HAPROXY_UNIT:
                 self._restart_unit(unit)
+                if old_addresses.pop(_parse_router_index(unit), None):
+                    self._write_config_files(files, old_addresses)
+                    _run_command("systemctl", "reload", bundle.HAPROXY_UNIT)
             elif unit == bundle.HAPROXY_UNIT or unit.startswith(bundle.ROUTER_UNIT_PREFIX):
                 _run_command("systemctl", "reload", unit)
+
+    def _list_moving_routers(self, files: bundle.Bundle, running: list[str]) -> dict[int, bytes]:
+        """Return the present address of each running router that `files` give another, by index."""
+        path = self.config_directory / _HAPROXY_FILE
+        if bundle.HAPROXY_UNIT not in running or not path.exists():
+            return {}
+        new_addresses = configs.parse_haproxy_servers(files[_HAPROXY_FILE])
+        indexes = set(map(_parse_router_index, running))
+        return {
+            index: address
+            for index, address in configs.parse_haproxy_servers(path.read_bytes()).items()
+            if index in indexes and address != new_addresses[index]
+        }
+
+    def _save_journal_config(self, new_content: bytes) -> None:
+        path, copy_path = map(
+            self.config_directory.joinpath, (_JOURNAL_FILE, _PREVIOUS_JOURNAL_FILE)
+        )
+        if path.exists() and not copy_path.exists() and path.read_bytes() != new_content:
+            write_private_file(copy_path, path.read_bytes())
 
     def _check_trust_lists(self, files: bundle.Bundle) -> None:
         """Refuse a bundle from before a revocation that this machine has, under the same root."""
@@ -104,8 +138,15 @@ class Installer:
         _run_command("systemd-sysusers", *self._root_flags, config_name)
         _run_command("systemd-tmpfiles", *self._root_flags, "--create", config_name)
 
-    def _write_config_files(self, files: bundle.Bundle) -> None:
-        """Each file gets its directory's owner. Trust lists apply at once, so they come last."""
+    def _write_config_files(self, files: bundle.Bundle, old_addresses: dict[int, bytes]) -> None:
+        """Each file gets its directory's owner. Trust lists apply at once, so they come last.
+
+        HAProxy keeps the `old_addresses` of the routers that have not restarted yet.
+        """
+        files = {name: files[name] for name in files if not name.startswith("systemd/")}
+        if old_addresses:
+            content = configs.replace_haproxy_servers(files[_HAPROXY_FILE], old_addresses)
+            files[_HAPROXY_FILE] = content
         for name in sorted(files, key=lambda name: name.endswith(TRUST_FILE)):
             path = self.config_directory / name
             status = next(filter(Path.exists, path.parents)).stat()
@@ -134,16 +175,29 @@ class Installer:
         _run_command("systemctl", "restart", unit)
         if not _wait_until(is_ready, _READY_TIMEOUT_S):
             raise ConfigError(f"{unit} is not ready {_READY_TIMEOUT_S:g} s after its restart")
+        if unit == bundle.JOURNAL_UNIT:
+            (self.config_directory / _PREVIOUS_JOURNAL_FILE).unlink(missing_ok=True)
 
     def _is_ready(self, unit: str) -> bool:
         if unit == bundle.JOURNAL_UNIT:
-            arguments = "journal", f"--config={self.config_directory}/journal.toml", "status"
-            return _has_succeeded(sys.executable, "-P", "-m", "hearthline", *arguments)
-        if unit.startswith(bundle.ROUTER_UNIT_PREFIX):
-            index = unit.removeprefix(bundle.ROUTER_UNIT_PREFIX).removesuffix(".service")
+            # A replica whose address changes answers at the old one until its own restart.
+            paths = map(self.config_directory.joinpath, (_JOURNAL_FILE, _PREVIOUS_JOURNAL_FILE))
+            command = sys.executable, "-P", "-m", "hearthline", "journal"
+            return any(
+                _has_succeeded(*command, f"--config={path}", "status")
+                for path in filter(Path.exists, paths)
+            )
+        if (index := _parse_router_index(unit)) >= 0:
             config = load_config(self.config_directory / f"router-{index}.toml", RouterConfig)
             return _is_router_ready(config.api_address)
         return _has_succeeded("systemctl", "is-active", unit)
+
+
+def _parse_router_index(unit: str) -> int:
+    """Return -1 for a unit that is not a router's."""
+    if not unit.startswith(bundle.ROUTER_UNIT_PREFIX):
+        return -1
+    return int(unit.removeprefix(bundle.ROUTER_UNIT_PREFIX).removesuffix(".service"))
 
 
 def _run_command(*command: str) -> None:

@@ -53,8 +53,7 @@ async def serve_router(
             stack.push_async_callback(store.close)
             router = Router(config, runtime, store, network, create_placer)
             router.metrics.registry.register(create_replica_collector(store))
-            api_context = _create_api_context(config)
-            api_server = await _serve_api(stack, router, api_context)
+            api_server, api_listener = await _serve_api(stack, router, _create_api_context(config))
             network.trust.is_recorded = lambda home: (
                 not router.homes.has_verified_registry
                 or router.registry.current.has_fingerprint(home)
@@ -74,7 +73,7 @@ async def serve_router(
         stack.callback(link_listener.close)
         loop = asyncio.get_running_loop()
         loop.add_signal_handler(
-            signal.SIGHUP, _reload_config, router, api_server, api_context, read_config
+            signal.SIGHUP, _reload_config, router, api_server, api_listener, read_config
         )
         _logger.info("router started", extra={"router": config.router_id})
         await _wait_for_stop(router, api_server, stop_signals)
@@ -99,14 +98,14 @@ async def _wait_for_stop(
 def _reload_config(
     router: Router,
     api_server: ApiServer,
-    api_context: ssl.SSLContext | None,
+    api_listener: Listener,
     read_config: Callable[[], RouterConfig],
 ) -> None:
     try:
         config = read_config()
-        # A failed load can leave a context without a key, so a new one tests the files first.
-        if api_context and _create_api_context(config):
-            _load_api_certificate(api_context, config)
+        # A load into the live context would keep the old certificate of another key type.
+        if api_listener.ssl_context and (context := _create_api_context(config)):
+            api_listener.ssl_context = context
         api_server.set_cors_origins(config.cors_origins)
         router.apply_config(config)
         _logger.info("configuration reloaded")
@@ -118,22 +117,17 @@ def _create_api_context(config: RouterConfig) -> ssl.SSLContext | None:
     if not config.api_certificate_path:
         return None
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    _load_api_certificate(context, config)
-    return context
-
-
-def _load_api_certificate(context: ssl.SSLContext, config: RouterConfig) -> None:
-    assert config.api_certificate_path
     try:
         context.load_cert_chain(config.api_certificate_path, config.api_key_path)
     except OSError as error:
         paths = f"{config.api_certificate_path} and {config.api_key_path}"
         raise ConfigError(f"cannot load the API's certificate from {paths}: {error}") from error
+    return context
 
 
 async def _serve_api(
     stack: contextlib.AsyncExitStack, router: Router, ssl_context: ssl.SSLContext | None
-) -> ApiServer:
+) -> tuple[ApiServer, Listener]:
     config = router.config
     limits = config.api_connection_limit, config.api_memory_limit_mib << 20
     server = ApiServer(router.service, router.catalogue, router.runtime, *limits)
@@ -145,7 +139,7 @@ async def _serve_api(
     stack.push_async_callback(listener.abort_connections)
     stack.push_async_callback(server.stop)
     stack.callback(listener.close)
-    return server
+    return server, listener
 
 
 async def _serve_admin_ports(

@@ -1,0 +1,122 @@
+"""`deploy install --restart` with new ports, against a model of the machine's services."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from hearthline.config import ConfigError, load_config
+from hearthline.deployment import bundle, configs, installer
+from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.router.config import RouterConfig
+from tests.operations.test_fleet_file import EXAMPLE_PATH, regenerate_files
+from tests.support.generated_fleet import write_api_certificate
+from tests.support.operations import invoke_command
+
+
+class MachineModel:
+    """Each service uses the addresses that its file had at its last start or reload."""
+
+    def __init__(self, directory, machine_id, monkeypatch):
+        self.router_addresses, self.proxy_addresses, self.replica_addresses = {}, {}, {}
+        self.unrouted_counts = []
+        """At each restart of a router: the others that HAProxy does not reach."""
+        self._bundle_directory = directory / "generated/machines" / machine_id
+        self._installer = installer.Installer(directory / "root", "server")
+        self._installer.config_directory.mkdir(parents=True)
+        self._installer._is_live = True
+        self._active_units = set()
+        monkeypatch.setattr(installer, "_run_command", self._run_command)
+        monkeypatch.setattr(installer, "_has_succeeded", self._has_succeeded)
+        monkeypatch.setattr(installer, "_is_router_ready", lambda address: True)
+        monkeypatch.setattr(installer, "_READY_TIMEOUT_S", -1)
+        self.install_bundle(should_restart=False)
+
+    def install_bundle(self, should_restart):
+        files = bundle.read_bundle(self._bundle_directory)
+        self._installer.install_bundle(files, should_restart=should_restart)
+
+    def _run_command(self, program, action, *units):
+        for unit in units if action in ("start", "restart", "reload") else ():
+            is_started = action == "restart" or unit not in self._active_units
+            if is_started or (action == "reload" and unit == bundle.HAPROXY_UNIT):
+                self._load_config(unit, is_restart=action == "restart")
+            self._active_units.add(unit)
+
+    def _load_config(self, unit, is_restart):
+        directory = self._installer.config_directory
+        if unit == bundle.HAPROXY_UNIT:
+            servers = configs.parse_haproxy_servers(
+                (directory / "haproxy/haproxy.cfg").read_bytes()
+            )
+            self.proxy_addresses = {index: each.decode() for index, each in servers.items()}
+        elif unit == bundle.JOURNAL_UNIT:
+            config = load_config(directory / "journal.toml", SupervisorConfig)
+            self.replica_addresses = self.replica_addresses or read_replica_addresses(config)
+            self.replica_addresses[config.name] = config.own_replica.client_address
+        elif unit.startswith(bundle.ROUTER_UNIT_PREFIX):
+            index = int(unit.removeprefix(bundle.ROUTER_UNIT_PREFIX).removesuffix(".service"))
+            if is_restart:
+                unrouted = self.router_addresses.items() - self.proxy_addresses.items()
+                self.unrouted_counts.append(len(unrouted))
+            config = load_config(directory / f"router-{index}.toml", RouterConfig)
+            self.router_addresses[index] = config.api_address
+
+    def _has_succeeded(self, *command):
+        if command[1] == "is-active":
+            return command[2] in self._active_units
+        config = load_config(Path(command[-2].removeprefix("--config=")), SupervisorConfig)
+        return read_replica_addresses(config) == self.replica_addresses
+
+
+def read_replica_addresses(config):
+    return {replica.name: replica.client_address for replica in config.replicas}
+
+
+@pytest.fixture
+def directory(tmp_path):
+    write_api_certificate(tmp_path)
+    invoke_command("deploy", "generate", shutil.copy(EXAMPLE_PATH, tmp_path))
+    return tmp_path
+
+
+def test_proxy_follows_each_router_to_its_new_port(directory, monkeypatch):
+    machine = MachineModel(directory, "denver/r1", monkeypatch)
+    regenerate_files(directory, '"r1",', '"r1", ports = { router_api = 9400 },')
+    machine.install_bundle(should_restart=True)
+    assert machine.unrouted_counts == [0, 0, 0]
+    assert machine.proxy_addresses == machine.router_addresses
+    assert machine.router_addresses[2] == "127.0.0.1:9402"
+
+
+def test_new_router_port_is_refused_without_a_restart(directory, monkeypatch):
+    machine = MachineModel(directory, "denver/r1", monkeypatch)
+    regenerate_files(directory, '"r1",', '"r1", ports = { router_api = 9400 },')
+    with pytest.raises(ConfigError, match="needs --restart"):
+        machine.install_bundle(should_restart=False)
+    assert machine.proxy_addresses == machine.router_addresses
+
+
+@pytest.mark.parametrize("moved_name", ["j1", "j3"])
+@pytest.mark.parametrize("is_pushed_first", [False, True])
+def test_replica_restarts_when_one_gets_a_new_port(
+    directory, monkeypatch, moved_name, is_pushed_first
+):
+    machine = MachineModel(directory, "denver/j1", monkeypatch)
+    regenerate_files(
+        directory, f'"{moved_name}",', f'"{moved_name}", ports = {{ journal = 3379 }},'
+    )
+    if is_pushed_first:
+        machine.install_bundle(should_restart=False)
+    machine.install_bundle(should_restart=True)
+    assert machine.replica_addresses["j1"].endswith(":3379") is (moved_name == "j1")
+
+
+def test_new_ports_on_two_replicas_at_once_are_refused(directory):
+    path = directory / "fleet.toml"
+    path.write_text(path.read_text().replace('"j1",', '"j1", ports = { journal = 3379 },', 1))
+    output, changed = regenerate_files(
+        directory, '"j2",', '"j2", ports = { journal = 3379 },', exit_code=2
+    )
+    assert "change one replica" in output
+    assert changed == set()
