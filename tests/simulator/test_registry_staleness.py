@@ -111,6 +111,24 @@ def test_entry_with_a_new_journal_never_refuses_a_valid_key_permanently(partitio
     run_script(cluster, run_steps)
 
 
+def test_metro_that_was_down_has_the_changes_before_it_answers():
+    cluster, router_id = create_fleet(), "west-router-0"
+
+    async def run_steps():
+        for each in ("east-router-0", router_id):
+            await commit_change(cluster, each, AddKey("tenant", KEY_HASH))
+        await cluster.kill("router", router_id)
+        await commit_change(cluster, "east-router-0", AddKey("tenant", hash_secret("new"), True))
+        await cluster.restart("router", router_id, "intact")
+
+        def check_keys():
+            return check_key(cluster, router_id), check_key(cluster, router_id, "new")
+
+        assert await sample_values(check_keys, 3) - {(503, 503), (401, 503)} == {(401, 200)}
+
+    run_script(cluster, run_steps)
+
+
 def test_router_without_a_registry_is_not_ready():
     cluster = create_fleet()
 

@@ -22,6 +22,8 @@ VERIFIED_CLUSTER_KEY = b"verified-cluster"
 
 _REJOIN_DELAY_S = SESSION_TIMEOUT_S
 """For running routers to reach the journal, write back their copies and start sessions."""
+_CATCH_UP_TIMEOUT_S = 1.0
+"""Shorter than a router's start, so that an unreachable metro does not delay that."""
 _RETRY_DELAY_S = 0.25
 _ADDRESSES_PER_METRO = 3
 
@@ -77,7 +79,11 @@ class RegistryVerification:
         )
         entry = result.find_entry(key)
         is_recorded = entry is not None and entry.value == value
-        if not is_recorded:
+        if is_recorded:  # The whole metro may have been down while the others changed.
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
+                    await self._pull_from_other_metros()
+        else:
             await asyncio.gather(self._pull_from_own_metro(members), self._pull_from_other_metros())
         if is_recorded or not self._membership.journal_state.has_format_2:
             await self._registry.refresh()  # Other routers' copies arrive only through the journal.

@@ -1,0 +1,21 @@
+# K166: A revoked key worked for a moment after a restore
+
+**Status:** fixed
+
+**Found by:** an independent model-run test
+
+**Symptom:** A router that had restarted during the outage served a revoked key for up to 0.6 s, until another router wrote the revocation back.
+
+**Cause:** It served as soon as it had read the restored registry.
+
+**Fix:** The journal stores the cluster ID under which its registry was verified. A router that reads another one accepts no key and is not ready
+until it has waited 2 s for running routers, merged the copy of each one that has a session, and tried every other metro. See
+`router/cluster/registry_verification.py`.
+
+**Test:** `tests/simulator/test_registry_staleness.py::test_restarted_router_never_accepts_a_key_that_was_revoked_after_the_backup`.
+
+**Cost:** Service resumes about 2 s later after a restore, a forced recovery or a bootstrap, and up to 3 s later while another metro is unreachable.
+If the only router that knows a revocation reaches neither the journal nor its peers in that time, it counts as not running.
+
+**Failed attempts:** The first version read the record, the sessions and the registry one after another, and counted its 2 s from the end of the first
+read. On a journal 100 ms away it started too late for an existing test.

@@ -1,0 +1,20 @@
+# K167: `key rotate` left an earlier key valid everywhere
+
+**Status:** fixed
+
+**Found by:** an independent model-run test
+
+**Symptom:** A key that the rotating metro had not received stayed valid in all metros, although the command exited 0.
+
+**Cause:** Only the results of a rotation were replicated, and it revoked only the keys that its metro had.
+
+**Fix:** A rotation is an entry of its own, and a key has its creation time, which is later than every rotation that its metro knew. A router that has
+both revokes a key from before the rotation, and stores that as an ordinary revocation, which 0.7.0 obeys too.
+
+**Test:** `tests/operations/test_registry_merges.py::test_rotation_revokes_an_earlier_key_that_its_metro_missed_and_keeps_a_later_one`.
+
+**Cost:** Commands that did not see each other are ordered by wall clocks. A key of unknown age, from a router's file or from format 1 under an
+earlier release, is revoked only by a metro that has it at the rotation.
+
+**Failed attempts:** Treating such keys as old was rejected: a new metro's seed could then revoke a key that is newer than the rotation, permanently
+and everywhere.

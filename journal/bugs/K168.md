@@ -1,0 +1,25 @@
+# K168: A restored backup of the authority undid a revocation
+
+**Status:** partly fixed
+
+**Found by:** an independent model-run test
+
+**Symptom:** After `authority/` was restored, the next trust list lacked the revocations made since the backup, and restarted routers accepted a
+revoked machine.
+
+**Cause:** The list was built from that directory alone, and got the newest version.
+
+**Fix:** `generate` first merges the signed lists in its output directory, and refuses a directory from before a `rotate-authority` step. `--revoke`
+also takes the machine's present certificates from there. If the output directory is old too, `deploy install` refuses files that lack a revocation
+which the machine has, and says how to recover it.
+
+Without a fleet file, `credentials revoke` has no second copy to consult, and the operator copies its list to the routers by hand. That case is open.
+
+**Test:** `tests/operations/test_fleet_file.py::test_backup_of_the_authority_loses_no_revocation_and_no_certificate`,
+`test_backup_from_before_a_rotation_is_refused` and `test_machine_refuses_files_from_before_a_revocation`. The open case is in
+`tests/known_issues/test_credentials.py`.
+
+**Cost:** None.
+
+**Failed attempts:** Letting routers refuse a list that drops a revocation was rejected: they would also miss its new ones, and a restarted router has
+nothing to compare with. Keeping the lists in the journal was not tried.
