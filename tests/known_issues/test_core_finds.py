@@ -1,0 +1,234 @@
+"""Open bugs of moves, cancels, tool calls and admission."""
+
+import asyncio
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from hearthline.journal import keys
+from hearthline.journal.batches import decode_usage_batch
+from hearthline.protocol.events import Chunk, ChunkSanitizer
+from hearthline.protocol.messages import StopReason
+from hearthline.router.admission import tickets
+from hearthline.router.admission.tenants import Tenants
+from hearthline.testbed.history import Call, RequestRecord
+from hearthline.testbed.load.transport import CallRecorder
+from hearthline.testbed.scenario import GpuClass, Metro
+from hearthline.testbed.simulator import cluster as cluster_module
+from hearthline.testbed.simulator.engine import SimulatedEngine
+from tests.support.simulator import METRO, create_cluster, create_request
+
+GPU_CLASS = GpuClass("test", 1.0, 12, 8000, 30, 0.0, 50, 25)
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def create_metro(node_count, router_count):
+    metro = Metro(METRO, nodes=node_count, routers=router_count)
+    return create_cluster(metros=(metro,), gpu_classes=(GPU_CLASS,))
+
+
+async def record_call(cluster, send_call, *arguments, **options):
+    """Return the `RequestRecord` that `send_call(*arguments, recorder)` records."""
+    get_wall_time = cluster.runtime.get_wall_time
+    call = Call("submit", arguments[0], get_wall_time())
+    record = RequestRecord("r0", METRO, "tenant", 1, 1, False, 0, 0, calls=[call])
+    await send_call(*arguments, CallRecorder(record, call, get_wall_time), **options)
+    return record
+
+
+async def submit_background(cluster, router_id, request):
+    submit = cluster.transport.submit
+    return await record_call(cluster, submit, router_id, request, request.label, is_background=True)
+
+
+async def start_request(cluster, router_id, request):
+    """Return the ID. A refusal is a failure of the test's setup, so it is no `AssertionError`."""
+    record = await submit_background(cluster, router_id, request)
+    if error_code := get_error_code(record):
+        raise RuntimeError(f"{request.label} was refused with {error_code}")
+    return record.request_id
+
+
+def get_error_code(record):
+    return record.calls[0].error_code
+
+
+@expect_failure("K243: a moved request is sent to homes whose context is too small")
+@pytest.mark.parametrize("is_queued", [True, False], ids=["queued flex", "running"])
+def test_long_prompt_waits_for_the_restart_of_the_only_large_home(monkeypatch, is_queued):
+    build_node_config, start_run = cluster_module.build_node_config, SimulatedEngine.start_run
+
+    def build_config_with_context(plan, home, settings):
+        config = build_node_config(plan, home, settings)
+        context_tokens = 32_768 if home.node_id == next(iter(plan.homes)) else 4096
+        return replace(config, engines=(replace(config.engines[0], context_tokens=context_tokens),))
+
+    def start_run_if_it_fits(engine, body, connection):
+        if engine in cluster.homes[large_id].engines:
+            start_run(engine, body, connection)
+        else:
+            connection.refuse(StopReason.CONTEXT_OVERFLOW, "the context has 4096 tokens")
+
+    monkeypatch.setattr(cluster_module, "build_node_config", build_config_with_context)
+    monkeypatch.setattr(SimulatedEngine, "start_run", start_run_if_it_fits)
+    cluster = create_metro(6, 1)
+    large_id, (router_id,) = next(iter(cluster.homes)), cluster.routers
+
+    async def restart_agent():
+        await cluster.wait_until_ready()
+        request = create_request(0, 0, 240, 6000)
+        request_id = await start_request(cluster, router_id, request)
+        if is_queued:
+            request_id = await start_request(cluster, router_id, replace(request, is_flex=True))
+        await asyncio.sleep(2)
+        await cluster.kill("agent", large_id)
+        await asyncio.sleep(2)
+        await cluster.restart("agent", large_id, "intact")
+        fetch = cluster.transport.fetch
+        return await record_call(cluster, fetch, router_id, "tenant", request_id, 60)
+
+    assert get_error_code(cluster.scheduler.run(restart_agent())) is None
+
+
+@expect_failure("K244: each GPU runs one bystander of a crash at a time")
+def test_requests_of_a_crashed_engine_restart_while_slots_are_free():
+    cluster = create_metro(2, 1)
+    (crashed_id, other_id), (router_id,) = cluster.homes, cluster.routers
+
+    async def crash_engine():
+        await cluster.set_budget(other_id, 0)
+        await cluster.wait_until_ready()
+        for index in range(6):
+            await start_request(cluster, router_id, create_request(index, 0, 900, 50))
+        await cluster.set_budget(other_id, 1000)
+        await asyncio.sleep(3)
+        (engine,) = cluster.homes[crashed_id].engines
+        for output in list(engine.outputs.values()):
+            output.connection.refuse(StopReason.ENGINE_CRASHED, "killed by the test")
+        engine.kill()
+        engine.start()
+        await asyncio.sleep(20)
+
+    cluster.scheduler.run(crash_engine())
+    assert len(cluster.collect_history(0, [], []).engine_runs) == 12
+
+
+@expect_failure("K245: a router that loses its session does not release its attempts")
+def test_cancelled_generation_stops_if_its_owner_misses_the_commit():
+    cluster = create_metro(1, 3)
+    owner_id, other_id, _ = cluster.routers
+    reply_delays_s = cluster.journals[METRO].reply_delay_s_by_host
+    (home,) = cluster.homes.values()
+
+    def isolate_owner_at_outcome(sender, transaction, result):
+        if result.is_applied and any(key.startswith(keys.OUTCOME) for key, _ in transaction.puts):
+            cluster.scheduler.main_process.start_task(isolate_owner())
+
+    async def isolate_owner():
+        cluster.hosts[owner_id].is_partitioned = True
+        await asyncio.sleep(3.5)
+        cluster.hosts[owner_id].is_partitioned = False
+        reply_delays_s.clear()
+
+    async def cancel_request():
+        await cluster.wait_until_ready()
+        request_id = await start_request(cluster, owner_id, create_request(0, 0, 1800, 50))
+        await asyncio.sleep(2)
+        reply_delays_s[owner_id] = 1000
+        await record_call(cluster, cluster.transport.cancel, other_id, "tenant", request_id)
+        await asyncio.sleep(20)
+
+    cluster.journals[METRO].observers.append(isolate_owner_at_outcome)
+    cluster.scheduler.run(cancel_request())
+    assert not home.engines[0].outputs
+
+
+@expect_failure("K246: a repeated name with empty arguments starts another tool call")
+def test_fragments_with_one_index_and_name_are_one_tool_call():
+    sanitizer, indexes = ChunkSanitizer(), set()
+    for call_id, arguments in (("a", '{"city":"Oslo"}'), (None, "")):
+        function = {"name": "get_weather", "arguments": arguments}
+        delta = {"tool_calls": [{"index": 0, "id": call_id, "function": function}]}
+        chunk = Chunk(msgspec.json.encode({"choices": [{"delta": delta}]}))
+        fields = msgspec.json.decode(sanitizer.sanitize_chunk(chunk, is_last=False).json)
+        indexes.update(each["index"] for each in fields["choices"][0]["delta"]["tool_calls"])
+    assert indexes == {0}
+
+
+@expect_failure("K247: a cancel bills the prompt only after the first token")
+def test_request_that_is_cancelled_in_its_prefill_pays_for_the_prompt():
+    cluster = create_metro(1, 1)
+    (router_id,) = cluster.routers
+
+    async def cancel_request():
+        await cluster.wait_until_ready()
+        request_id = await start_request(cluster, router_id, create_request(0, 0, 50, 24_000))
+        await asyncio.sleep(2)
+        await record_call(cluster, cluster.transport.cancel, router_id, "tenant", request_id)
+        await asyncio.sleep(40)
+
+    cluster.scheduler.run(cancel_request())
+    (record,) = (
+        record
+        for key, entry in cluster.journals[METRO].database.entries.items()
+        if key.startswith(keys.USAGE_BATCH)
+        for record in decode_usage_batch(entry).records
+    )
+    assert record.prompt_tokens
+
+
+@expect_failure("K248: each router has the whole burst")
+def test_burst_of_a_rate_limit_applies_to_all_routers_together(monkeypatch):
+    monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 5.0)
+    cluster = create_metro(4, 6)
+
+    async def send_burst():
+        await cluster.wait_until_ready()
+        router_ids, request = [*cluster.routers] * 6, create_request(0, 0, 1, 10)
+        return await asyncio.gather(*(submit_background(cluster, r, request) for r in router_ids))
+
+    assert list(map(get_error_code, cluster.scheduler.run(send_burst()))).count(None) <= 7
+
+
+@expect_failure("K249: a router's successors scale up its request counts")
+def test_uneven_traffic_below_the_rate_limit_is_not_refused(monkeypatch):
+    monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 10.0)
+    cluster = create_metro(1, 21)
+    main_id, *other_ids = cluster.routers
+
+    async def send_requests():
+        await cluster.wait_until_ready()
+        tasks, request = [], create_request(0, 0, 1, 10)
+        for index in range(180):
+            router_id = main_id if index % 9 else other_ids[index // 9]
+            tasks.append(asyncio.create_task(submit_background(cluster, router_id, request)))
+            await asyncio.sleep(1 / 9)
+        return await asyncio.gather(*tasks)
+
+    codes = set(map(get_error_code, cluster.scheduler.run(send_requests())))
+    assert "rate_limit_exceeded" not in codes
+
+
+@expect_failure("K259: adopted requests can take all of a router's prompt memory")
+def test_adopted_flex_backlog_leaves_memory_for_other_tenants(monkeypatch):
+    monkeypatch.setattr(tickets, "MAX_MEMORY_BYTES", 20 * tickets.MIN_REQUEST_MEMORY_BYTES)
+    cluster = create_metro(1, 2)
+    stopped_id, survivor_id = cluster.routers
+    request = replace(create_request(0, 0, 1, 10), is_flex=True)
+
+    async def stop_router():
+        await cluster.wait_until_ready()
+        await cluster.set_budget(next(iter(cluster.homes)), 0)
+        await asyncio.sleep(3)
+        for router_id in [*cluster.routers] * 10:
+            await start_request(cluster, router_id, request)
+        await cluster.drain("router", stopped_id)
+        await asyncio.sleep(20)
+        other_request = replace(request, row=replace(request.row, tenant="other"))
+        return await submit_background(cluster, survivor_id, other_request)
+
+    assert get_error_code(cluster.scheduler.run(stop_router())) is None
