@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 from collections import Counter
 
 import pytest
@@ -11,8 +12,14 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from hearthline.cli.usage import command
+from hearthline.config import ConfigError
 from hearthline.journal import keys
-from hearthline.journal.store import Transaction
+from hearthline.journal.generation import (
+    ForeignJournalError,
+    encode_generation,
+    register_generation,
+)
+from hearthline.journal.store import Transaction, select_prefix
 from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
 from hearthline.router.admin.application import convert_errors
 from hearthline.router.admin.usage_routes import list_usage_routes
@@ -40,11 +47,14 @@ class Operator:
         restore_sqlite(self._directory / "backup", self._directory / "journal.db", True)
         await self._store.transact(Transaction(puts=[(keys.SESSION + b"a", b"")]))
 
-    async def export_usage(self, name="a", *flags):
-        """Return the exit code."""
+    async def run_export(self, name="a", *flags):
         path, config_path = self._directory / f"{name}.jsonl", self._directory / "admin.toml"
         arguments = ["export", str(path), "--admin-config", str(config_path), *flags]
-        result = await asyncio.to_thread(CliRunner().invoke, command, arguments)
+        return await asyncio.to_thread(CliRunner().invoke, command, arguments)
+
+    async def export_usage(self, *arguments):
+        """Return the exit code."""
+        result = await self.run_export(*arguments)
         assert result.exit_code == 0 or "restored or replaced" in result.stderr, result
         return result.exit_code
 
@@ -60,7 +70,7 @@ class Operator:
 async def operator(store, tmp_path):
     application = web.Application(middlewares=[convert_errors])
     application.add_routes(list_usage_routes(store, "denver", Runtime()))
-    (tmp_path / "token").write_text("token")
+    (tmp_path / "token").write_text("token" * 5)
     async with TestServer(application) as server:
         metro = f'{{name = "denver", admin_urls = ["http://127.0.0.1:{server.port}"]}}'
         (tmp_path / "admin.toml").write_text(f'token_path = "token"\nmetros = [{metro}]')
@@ -146,3 +156,61 @@ async def test_closed_stream_is_billed_once_in_whichever_history_it_is_fetched(
     await run_history(second_fetch, later_name)
     is_fetched = {first_fetch, second_fetch} != {"never"}
     assert operator.sum_tokens() == {build_id(0): 120 if is_fetched else 10}
+
+
+async def test_records_that_were_kept_and_acknowledged_later_are_not_repeated(store, operator):
+    await write_batches(store, [0])
+    operator.back_up_journal()
+    await operator.export_usage("a", "--keep")
+    await operator.export_usage("a")
+    await operator.restore_journal()
+    await operator.export_usage("b")
+    assert operator.sum_tokens() == {build_id(0): 1}
+
+
+async def test_export_continues_after_a_bootstrap_and_then_a_restore(store, operator, tmp_path):
+    back_up_sqlite(tmp_path / "journal.db", tmp_path / "empty")
+    await write_batches(store, [0, 1])
+    await operator.export_usage()
+    operator.back_up_journal()
+    restore_sqlite(tmp_path / "empty", tmp_path / "journal.db", True)
+    assert await operator.export_usage() == 1
+    await operator.restore_journal()
+    await write_batches(store, [2])
+    assert [await operator.export_usage() for _ in range(2)] == [1, 0]
+    assert operator.sum_tokens() == {build_id(index): 1 for index in range(3)}
+
+
+async def test_backup_of_another_metro_is_neither_served_nor_exported(store, operator):
+    sessions = select_prefix(keys.SESSION, 10)
+    await write_batches(store, [0])
+    await store.transact(Transaction(puts=[encode_generation(cluster_id=0, metro="boulder")]))
+    with pytest.raises(ForeignJournalError):
+        await register_generation(store, sessions, 0, "denver")
+    assert "backup of the metro boulder" in (await operator.run_export()).stderr
+    assert not operator.sum_tokens()
+
+
+@pytest.mark.parametrize("change", ["line ends", "older checkpoint"])
+async def test_export_truncates_no_acknowledged_record(store, operator, tmp_path, change):
+    path, checkpoint_path = tmp_path / "a.jsonl", tmp_path / "a.jsonl.checkpoint"
+    await write_batches(store, [0])
+    await operator.export_usage()
+    older_checkpoint = checkpoint_path.read_bytes()
+    await write_batches(store, [1])
+    await operator.export_usage()
+    if change == "line ends":
+        path.write_bytes(path.read_bytes().replace(b"\n", b"\r\n"))
+    else:
+        checkpoint_path.write_bytes(older_checkpoint)
+    content, result = path.read_bytes(), await operator.run_export()
+    assert path.read_bytes() == content
+    assert isinstance(result.exception, ConfigError)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write as another user")
+async def test_export_as_root_leaves_the_checkpoint_to_the_files_owner(operator, tmp_path):
+    await operator.export_usage()
+    os.chown(tmp_path / "a.jsonl", 65534, 65534)
+    await operator.export_usage()
+    assert (tmp_path / "a.jsonl.checkpoint").stat().st_uid == 65534

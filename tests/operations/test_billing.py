@@ -8,6 +8,7 @@ import pytest
 from hearthline.cli import _usage_file
 from hearthline.config import ConfigError
 from hearthline.journal.records import UsageRecord
+from hearthline.protocol.files import write_private_file
 from hearthline.router.admin.schema import UsagePage
 from tests.support.cluster import start_cluster
 from tests.support.operations import administer_cluster, call_url, fetch_overview, read_metrics
@@ -155,8 +156,10 @@ def build_page(index):
 def test_crash_before_the_checkpoint_repeats_no_record(tmp_path, monkeypatch):
     path = tmp_path / "usage.jsonl"
 
-    def fail_write(path, content):
-        raise OSError("No space left on device")
+    def fail_write(checkpoint_path, content, owner):
+        if path.stat().st_size > json.loads(checkpoint_path.read_bytes())["size_bytes"]:
+            raise OSError("No space left on device")
+        write_private_file(checkpoint_path, content, owner)
 
     for index in range(3):
         with pytest.raises(ConfigError), _usage_file.open_usage_file(path) as usage_file:

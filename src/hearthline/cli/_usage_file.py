@@ -1,8 +1,9 @@
 """A JSON Lines file of usage records to which an export can append exactly once.
 
 A checkpoint beside the file holds its valid length and each metro's cursor. It is replaced
-atomically after the records are on disk, so whatever follows that length is an interrupted append,
-which the next export truncates and fetches again.
+atomically before an append, to announce its length, and again once the records are on disk. The
+next export truncates an interrupted append and fetches it again. It truncates no other record,
+because the journal may have deleted it.
 
 The files of one directory whose records were acknowledged form one series, in which a restore of
 the journal repeats no record.
@@ -13,6 +14,7 @@ import fcntl
 import itertools
 import os
 import threading
+import zlib
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -27,6 +29,8 @@ from hearthline.journal.records import UsageRecord
 from hearthline.protocol.files import write_private_file
 from hearthline.router.admin.schema import UsagePage
 
+_TAIL_BYTES = 4096
+
 
 class _Checkpoint(msgspec.Struct):
     size_bytes: int
@@ -37,10 +41,16 @@ class _Checkpoint(msgspec.Struct):
     """Those that no run has reported yet."""
     journal_ids: dict[str, str] = {}
     """By metro: that of its cursor, or empty after `reset_cursor`."""
+    highest_ids: dict[str, str] = {}
+    """By metro: the highest request ID in the file."""
     acknowledged_ids: dict[str, str] = {}
-    """By metro: the highest request ID that an acknowledging run has appended."""
+    """Like `highest_ids`, as of the last run that acknowledges."""
     excesses: dict[str, UsageRecord] = {}
     """See `remove_repeats`."""
+    pending_bytes: int = 0
+    """The length of the append that is in progress."""
+    tail_checksum: int | None = None
+    """Of the last bytes before `size_bytes`, which any change of the file's layout moves."""
 
 
 class UsageFile:
@@ -58,12 +68,24 @@ class UsageFile:
                 raise ConfigError(f"{path} is not empty, and has no {checkpoint_path.name}")
             self._save_checkpoint(_continue_series(self._series.values()))
         self._checkpoint = msgspec.json.decode(checkpoint_path.read_bytes(), type=_Checkpoint)
-        if size_bytes < self._checkpoint.size_bytes:
+        expected_bytes = self._checkpoint.size_bytes
+        excess_bytes = size_bytes - expected_bytes
+        start = os.pread(file.fileno(), _TAIL_BYTES, expected_bytes)
+        has_excess_record = b"\n" in start or excess_bytes > len(start)
+        if excess_bytes < 0 or (
+            has_excess_record and excess_bytes > self._checkpoint.pending_bytes
+        ):
             raise ConfigError(
-                f"{path} has {size_bytes} bytes, expected {self._checkpoint.size_bytes}; "
-                "restore it, or export to a new file"
+                f"{path} has {size_bytes} bytes, expected {expected_bytes}; "
+                f"restore it and {checkpoint_path.name}, or export to a new file"
             )
-        file.truncate(self._checkpoint.size_bytes)
+        if self._checkpoint.tail_checksum not in (None, self._compute_checksum(expected_bytes)):
+            raise ConfigError(f"{path} was edited; restore it, or export to a new file")
+        file.truncate(expected_bytes)
+        if expected_bytes and not self._checkpoint.highest_ids:  # Release 0.7.0 wrote the file.
+            highest_ids = self._checkpoint.highest_ids
+            for row in read_rows(path):
+                highest_ids[row.metro] = max(highest_ids.get(row.metro, ""), row.request_id)
 
     def get_cursor(self, metro: str) -> int | None:
         return self._checkpoint.cursors.get(metro)
@@ -75,10 +97,8 @@ class UsageFile:
         """Start again at the oldest record of `metro`, and skip those that the file has."""
         with self._lock:
             checkpoint = self._checkpoint
-            self._file.truncate(checkpoint.size_bytes)
-            request_ids = (row.request_id for row in read_rows(self._path) if row.metro == metro)
             earlier_ids = (each.acknowledged_ids.get(metro, "") for each in self._series.values())
-            highest_id = max(itertools.chain(request_ids, earlier_ids), default="")
+            highest_id = max([checkpoint.highest_ids.get(metro, ""), *earlier_ids])
             cursors = {name: cursor for name, cursor in checkpoint.cursors.items() if name != metro}
             self._save_checkpoint(
                 replace(
@@ -99,6 +119,8 @@ class UsageFile:
             # `asdict` includes the fields that have their default value.
             rows = [{"metro": page.metro, **asdict(each)} for each in records]
             content = msgspec.json.Encoder().encode_lines(rows)
+            if content:
+                self._save_checkpoint(replace(checkpoint, pending_bytes=len(content)))
             self._file.write(content)
             self._file.flush()
             os.fsync(self._file.fileno())
@@ -106,17 +128,20 @@ class UsageFile:
             earlier_id = journal_ids.pop(page.metro, "")
             if journal_id := page.journal_id or earlier_id:
                 journal_ids[page.metro] = journal_id
-            acknowledged_ids = dict(checkpoint.acknowledged_ids)
-            if is_acknowledging and records:
-                highest_id = max(each.request_id for each in records)
-                acknowledged_ids[page.metro] = max(acknowledged_ids.get(page.metro, ""), highest_id)
+            request_ids = (each.request_id for each in records)
+            highest = {page.metro: max([checkpoint.highest_ids.get(page.metro, ""), *request_ids])}
+            size_bytes = checkpoint.size_bytes + len(content)
             self._save_checkpoint(
                 replace(
                     checkpoint,
-                    size_bytes=checkpoint.size_bytes + len(content),
+                    size_bytes=size_bytes,
+                    pending_bytes=0,
+                    tail_checksum=self._compute_checksum(size_bytes),
                     cursors=checkpoint.cursors | {page.metro: page.next_cursor},
                     journal_ids=journal_ids,
-                    acknowledged_ids=acknowledged_ids,
+                    highest_ids=checkpoint.highest_ids | highest,
+                    acknowledged_ids=checkpoint.acknowledged_ids
+                    | (highest if is_acknowledging else {}),
                     excesses=excesses,
                 )
             )
@@ -147,8 +172,15 @@ class UsageFile:
         exported = (row for row in rows if row.request_id in candidates)
         return remove_repeats(page.records, exported, excesses)
 
+    def _compute_checksum(self, end_offset: int) -> int:
+        size_bytes = min(_TAIL_BYTES, end_offset)
+        return zlib.crc32(os.pread(self._file.fileno(), size_bytes, end_offset - size_bytes))
+
     def _save_checkpoint(self, checkpoint: _Checkpoint) -> None:
-        write_private_file(self._checkpoint_path, msgspec.json.encode(checkpoint))
+        """A run as root leaves the checkpoint to the user who owns the file."""
+        status = os.fstat(self._file.fileno())
+        owner = (status.st_uid, status.st_gid) if os.geteuid() == 0 else None
+        write_private_file(self._checkpoint_path, msgspec.json.encode(checkpoint), owner)
         self._checkpoint = checkpoint
 
 
@@ -159,7 +191,8 @@ def _read_series(own_path: Path) -> dict[Path, _Checkpoint]:
         path = checkpoint_path.with_suffix("")
         with contextlib.suppress(OSError, msgspec.DecodeError):  # It may be another program's.
             checkpoint = msgspec.json.decode(checkpoint_path.read_bytes(), type=_Checkpoint)
-            is_complete = path.stat().st_size == checkpoint.size_bytes
+            is_complete = path.stat().st_size >= checkpoint.size_bytes
+            is_complete &= not checkpoint.pending_bytes
             if checkpoint.acknowledged_ids and is_complete and not path.samefile(own_path):
                 series[path] = checkpoint
     return series
@@ -179,7 +212,7 @@ def _continue_series(earlier: Iterable[_Checkpoint]) -> _Checkpoint:
 @contextlib.contextmanager
 def open_usage_file(path: Path) -> Iterator[UsageFile]:
     try:
-        with path.open("ab") as file:
+        with path.open("a+b") as file:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             yield UsageFile(file, path)
     except BlockingIOError as error:

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from hearthline.journal import keys
 from hearthline.journal.clock import decode_reading
 from hearthline.journal.corruption import decode_entry
-from hearthline.journal.generation import is_registered, register_generation
+from hearthline.journal.generation import ForeignJournalError, is_registered, register_generation
 from hearthline.journal.records import Stored, encode_value
 from hearthline.journal.state import JournalState
 from hearthline.journal.store import (
@@ -70,6 +70,7 @@ class Membership:
         member: Member,
         handle_session_end: Callable[[], None],
         handle_member_change: Callable[[], None],
+        metro: str = "",
     ) -> None:
         self.session_id: str | None = None
         self.session_started_at = -math.inf
@@ -79,6 +80,9 @@ class Membership:
         self.journal_state = JournalState()
         self.registry_listeners: list[Callable[[Entry | None, float], None]] = []
         """Called with the registry's head and the start time of each heartbeat."""
+        self._metro = metro
+        self._refusal = ""
+        """The last `ForeignJournalError` that was logged."""
         self._store = store
         self._runtime = runtime
         self._member = replace(member, can_read_packs=True, format_version=2)
@@ -124,6 +128,9 @@ class Membership:
                 await self._send_heartbeat()
                 self._set_availability(True, "")
             except StoreUnavailableError as error:
+                if isinstance(error, ForeignJournalError) and str(error) != self._refusal:
+                    self._refusal = str(error)
+                    _logger.warning("journal is refused", extra={"cause": self._refusal})
                 self._unchanged_since.clear()
                 self._set_availability(False, str(error))
             is_healthy = self.is_journal_available and self.session_id
@@ -170,7 +177,7 @@ class Membership:
             self._end_session()
             return
         if not is_registered(result):
-            await register_generation(self._store, _SESSIONS, state.cluster_id)
+            await register_generation(self._store, _SESSIONS, state.cluster_id, self._metro)
             await self._send_heartbeat()
             return
         state.cluster_id = result.cluster_id

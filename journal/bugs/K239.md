@@ -1,0 +1,17 @@
+# K239: An export as root locked the timer's user out
+
+**Status:** fixed.
+
+**Found by:** an independent model-run test.
+
+**Symptom:** The timer's next export could not read the checkpoint.
+
+**Cause:** Each run replaces the checkpoint with a private file of its own user.
+
+**Fix:** Root gives it to the owner of the exported file.
+
+**Test:** `tests/journal/test_usage_restores.py`, only as root.
+
+**Cost:** None.
+
+**Failed attempts:** None.
