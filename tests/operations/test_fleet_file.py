@@ -278,3 +278,33 @@ def test_change_that_would_strand_homes_is_refused(directory, port, has_record):
     assert changed == set()
     regenerate_files(directory, "", "", "--homes-updated", "denver")
     regenerate_files(directory)
+
+
+def test_host_with_an_empty_label_is_refused(directory):
+    output, changed = regenerate_files(directory, ".{metro}.example", "..example", exit_code=2)
+    assert "DNS label" in output
+    assert changed == set()
+
+
+def test_byte_order_mark_of_the_api_key_does_not_reach_the_proxy(directory):
+    path = directory / "api/key.pem"
+    path.write_bytes(b"\xef\xbb\xbf" + path.read_bytes())
+    assert regenerate_files(directory)[1] == set()
+
+
+@pytest.mark.parametrize(
+    ("steps", "cause"), [(["add"], "lack rotations"), (["add", "switch", "retire"], "no root of")]
+)
+def test_machine_refuses_files_from_before_a_rotation(
+    directory, tmp_path, monkeypatch, steps, cause
+):
+    monkeypatch.setattr(installer, "_run_command", lambda *command: None)
+    backup, root = shutil.copytree(directory, tmp_path / "backup"), tmp_path / "root"
+    (root / "etc/hearthline").mkdir(parents=True)
+    arguments = "deploy", "install", directory / "generated/machines/denver/r1", "--root", root
+    for step in steps:
+        invoke_command("credentials", "rotate-authority", step, directory / "authority")
+        regenerate_files(directory)
+        invoke_command(*arguments)
+    restore_directory(backup, directory)
+    assert cause in invoke_command(*arguments, exit_code=2).stderr

@@ -143,11 +143,18 @@ def _read_canaries(path: Path) -> list[Canary]:
 
 
 def _fetch_lists(metros: list[MetroClient]) -> list[ModelList]:
-    """Skip the metros that do not answer. The change that follows reports them."""
+    """Skip the metros that do not answer, which the change that follows reports.
+
+    Before the first entry none may be skipped, because the models that its homes claim would end.
+    """
     results = _admin.call_concurrently(
         lambda metro: metro.call_any_router("/models", ModelList), metros
     )
-    return [result for _, result in results if isinstance(result, ModelList)]
+    lists = [result for _, result in results if isinstance(result, ModelList)]
+    causes = [f"{m.name}: {e.message}" for m, e in results if isinstance(e, _admin.AdminError)]
+    if causes and not any(item.has_entries for item in lists):
+        raise _admin.AdminError(f"cannot read the models, so nothing changed: {'; '.join(causes)}")
+    return lists
 
 
 def _set_model(

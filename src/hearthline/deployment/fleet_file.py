@@ -10,6 +10,7 @@ from msgspec.structs import force_setattr, replace
 
 from hearthline.config import Config, Name
 from hearthline.journal.supervisor.config import REPLICA_COUNTS
+from hearthline.protocol.addresses import check_addresses
 from hearthline.router.config import Scope
 
 DEFAULT_STATE_DIRECTORY = "/var/lib/hearthline"
@@ -190,6 +191,7 @@ class FleetFile(Config, frozen=True):
             if not pattern and (machine.router_count or key == "private_host"):
                 raise ValueError(f"{site.name}/{machine.name} has no `{key}`")
             hosts[key] = pattern.format(machine=machine.name, metro=site.name)
+            check_addresses(format_address(hosts[key], machine.ports.link))
         return replace(machine, **hosts)
 
 

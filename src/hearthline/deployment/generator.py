@@ -6,6 +6,7 @@ prometheus/               Prometheus's configuration
 manifest.json             what the last run wrote
 """
 
+import codecs
 import contextlib
 import datetime
 import ssl
@@ -325,4 +326,6 @@ def _read_api_certificate(fleet: FleetFile) -> bytes:
     except OSError as error:
         message = f"cannot load the API's certificate from {paths[0]} and {paths[1]}: {error}"
         raise ConfigError(message) from error
-    return b"\n".join(path.read_bytes() for path in dict.fromkeys(paths))
+    # OpenSSL skips a byte order mark only at the start of a file.
+    contents = (path.read_bytes() for path in dict.fromkeys(paths))
+    return b"\n".join(content.removeprefix(codecs.BOM_UTF8) for content in contents)

@@ -105,7 +105,7 @@ class Installer:
             write_private_file(copy_path, path.read_bytes())
 
     def _check_trust_lists(self, files: bundle.Bundle) -> None:
-        """Refuse a bundle from before a revocation that this machine has, under the same root."""
+        """Refuse a bundle from before a revocation or a rotation that this machine has."""
         for name in [each for each in files if Path(each).name == AUTHORITY_FILE]:
             trust_name = Path(name).with_name(TRUST_FILE).as_posix()
             if not (path := self.config_directory / trust_name).exists():
@@ -113,12 +113,17 @@ class Installer:
             installed = msgspec.json.decode(path.read_bytes(), type=TrustList)
             roots = x509.load_pem_x509_certificates(installed.authorities.encode())
             new_roots = x509.load_pem_x509_certificates(files[name])
-            lost = set(installed.revoked)
+            new = TrustList(0, "", ())
             if trust_name in files:
-                lost -= set(msgspec.json.decode(files[trust_name], type=TrustList).revoked)
-            if lost and any(is_signed_by(root, new_roots) for root in roots):
+                new = msgspec.json.decode(files[trust_name], type=TrustList)
+            if not any(is_signed_by(root, new_roots) for root in roots):
                 raise ConfigError(
-                    f"the new files lack {len(lost)} revocations of {path}; copy that file to "
+                    f"the new files have no root of {path}; restore a later backup of the "
+                    "authority, or delete that file if it is this machine that is out of date"
+                )
+            if new.version < installed.version or not set(installed.revoked).issubset(new.revoked):
+                raise ConfigError(
+                    f"the new files lack rotations or revocations of {path}; copy that file to "
                     f"{trust_name} in this machine's generated directory, and run `generate` again"
                 )
 

@@ -27,7 +27,10 @@ from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.node.watchdog.launcher import WatchdogLauncher
 from hearthline.node.watchdog.main import check_engines
 from hearthline.protocol.tls_network import TlsNetwork
+from hearthline.protocol.trust import TrustStore
 from hearthline.runtime import Runtime, read_lease_clock
+
+_SAVE_RETRY_DELAY_S = 2.0
 
 _logger = logging.getLogger(__name__)
 
@@ -132,5 +135,14 @@ def _create_network(config: NodeConfig) -> TlsNetwork:
     except (OSError, ValueError) as error:
         message = f"credentials_directory {config.credentials_directory} is unusable: {error}"
         raise ConfigError(message) from error
-    network.trust.listeners.append(network.trust.save_list)
+    network.trust.listeners.append(functools.partial(_save_trust_list, network.trust))
     return network
+
+
+def _save_trust_list(trust: TrustStore) -> None:
+    """Repeat until it succeeds, because the running agent ignores a list that it already has."""
+    try:
+        trust.save_list()
+    except OSError as error:
+        _logger.warning("trust list not saved", extra={"error": str(error)})
+        asyncio.get_running_loop().call_later(_SAVE_RETRY_DELAY_S, _save_trust_list, trust)

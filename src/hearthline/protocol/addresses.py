@@ -15,9 +15,12 @@ def split_address(address: str) -> tuple[str, int]:
 
 
 def check_addresses(*addresses: str) -> None:
-    """Raise `ValueError` unless `split_address` accepts each of `addresses`."""
+    """Raise `ValueError` unless `split_address` and the resolver accept each of `addresses`."""
     for address in addresses:
-        split_address(address)
+        try:
+            split_address(address)[0].encode("idna")
+        except UnicodeError:
+            raise ValueError(f"{address} has an empty, too long or invalid DNS label") from None
 
 
 def is_loopback(host: str) -> bool:

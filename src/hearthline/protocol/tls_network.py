@@ -225,7 +225,10 @@ class TlsNetwork:
 
     async def _connect_socket(self, address: str) -> socket.socket:
         """Return a TCP connection to the first of the host's addresses that answers."""
-        remote = await _resolve_host(*split_address(address))
+        try:
+            remote = await _resolve_host(*split_address(address))
+        except ValueError as error:  # Another router may have reported the address.
+            raise OSError(f"{address} is not a valid address: {error}") from error
         local = await _resolve_host(self._source_host, 0) if self._source_host else None
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             return await aiohappyeyeballs.start_connection(

@@ -32,10 +32,10 @@ class TenantConfig(Config, frozen=True):
     name: Name
     key_hashes: tuple[SecretHash, ...]
     """SHA-256 of each API key."""
-    weight: PositiveFloat = 1.0
+    weight: Annotated[float, msgspec.Meta(gt=0, le=1e9)] = 1.0
     """Relative share of an overloaded fleet."""
-    requests_per_s: PositiveFloat | None = None
-    """Rate limit in one metro."""
+    requests_per_s: Annotated[float, msgspec.Meta(ge=0, le=1e9)] | None = None
+    """Rate limit in one metro. 0 is no limit."""
 
 
 class ModelConfig(Model, frozen=True, forbid_unknown_fields=True):
@@ -123,5 +123,6 @@ class RouterConfig(Config, frozen=True):
                 )
         check_addresses(self.api_address, self.admin_address, self.link_address)
         address = self.advertised_link_address or self.link_address
+        check_addresses(address)
         if split_address(address)[0] in ("0.0.0.0", "::"):
             raise ValueError(f"homes cannot dial {address}; set `advertised_link_address`")

@@ -1,0 +1,32 @@
+"""`model add` when its read of the catalogue fails or is out of date."""
+
+import msgspec
+import pytest
+from yarl import URL
+
+from hearthline.cli import _admin
+from hearthline.journal.models import Canary, Model
+from hearthline.journal.registry import Registry, decode_change
+from hearthline.router.catalogue import ModelList
+from tests.support.operations import invoke_command
+
+MODEL = Model(canaries=(Canary("Greet me.", pattern="Hello"),))
+
+
+@pytest.mark.parametrize("has_read_failed", [True, False])
+def test_change_of_one_setting_keeps_the_others(tmp_path, monkeypatch, has_read_failed):
+    registry = Registry(models={"m": MODEL})
+
+    def call_router(client, url, path, reply_type, body=None):
+        if body:
+            return decode_change(msgspec.json.encode(body), URL(path).query).apply(registry, 0.0)
+        if has_read_failed:
+            raise _admin.UnavailableError("connection reset")
+        return ModelList({"m": Model()}, has_entries=True)
+
+    monkeypatch.setattr(_admin.MetroClient, "call_router", call_router)
+    monkeypatch.setattr(_admin, "_load_cluster", lambda _: [_admin.MetroClient("a", ["url"], "")])
+    arguments = "model", "add", "m", "--context-tokens", 8192, "--state-dir", tmp_path
+    invoke_command(*arguments, exit_code=int(has_read_failed))
+    expected = MODEL if has_read_failed else msgspec.structs.replace(MODEL, context_tokens=8192)
+    assert registry.models["m"] == expected
