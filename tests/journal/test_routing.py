@@ -63,6 +63,34 @@ def test_earlier_owners_are_asked_until_they_settle():
     assert list(pruned.routings.values()) == [second, third]
 
 
+def test_metro_that_joins_later_is_asked_for_the_keys_that_it_had_before():
+    first = Routing(1, {"a": 1.0})
+    settled_ids = {"a": first.compute_id()}
+    table = create_table(first).add_routing(Routing(2, {"a": 1.0, "new": 0.0}), settled_ids)
+    assert table.list_earlier_owners("acme", ROUTES[0], settled_ids) == ["new"]
+    own_seed = {"new": ForwardingTable.from_seed({"new": 1.0}).current_id}
+    assert table.list_earlier_owners("acme", ROUTES[0], settled_ids | own_seed) == ["new"]
+    settled_ids["new"] = table.current_id
+    assert table.list_earlier_owners("acme", ROUTES[0], settled_ids) == []
+
+
+@pytest.mark.parametrize("weight", range(1, 20))
+def test_seed_never_outranks_an_operators_table(weight):
+    routing = Routing(1, {"a": 1.0}, {"acme": "a"})
+    seed = ForwardingTable.from_seed({"a": float(weight), "b": 1.0})
+    assert create_table(routing).merge(seed).current == routing
+
+
+def test_removed_metro_does_not_keep_earlier_routings():
+    table = create_table(Routing(1, {"a": 1.0, "removed": 0.0}))
+    removed_id = table.current_id
+    for version in range(2, 40):
+        settled_ids = {"a": table.current_id, "removed": removed_id}
+        table = table.add_routing(Routing(version, {"a": float(version)}), settled_ids)
+        assert table.list_earlier_owners("acme", ROUTES[0], settled_ids) == []
+    assert len(table.routings) == 2
+
+
 routings = st.builds(
     Routing,
     st.integers(1, 3),

@@ -1,6 +1,9 @@
 """A stock SDK uses one entry, whose router forwards to two metros of real processes."""
 
 import json
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import openai
 import pytest
@@ -109,6 +112,19 @@ def test_repeat_attaches_although_the_catalogue_now_refuses_it(cluster, client):
         send_long_chat("other")
 
 
+def test_concurrent_commands_all_take_effect(cluster):
+    def set_metro(tenant, metro):
+        arguments = "forwarding", "set", "--tenant", f"{tenant}={metro}", "--state-dir"
+        subprocess.run(
+            [sys.executable, "-m", "hearthline", *arguments, cluster.state_directory], check=True
+        )
+
+    tenants = [f"fixed-{index}" for index in range(8)]
+    with ThreadPoolExecutor(len(tenants)) as threads:
+        list(threads.map(set_metro, tenants, ["west"] * len(tenants)))
+    assert set(tenants) <= set(administer_cluster(cluster, "forwarding", "show").stdout.split())
+
+
 def test_keys_keep_their_request_when_the_operator_moves_all_weight(cluster, client):
     def send_all():
         return [send_chat(client, f"Keyed {index}", key=str(index)) for index in range(6)]
@@ -125,6 +141,21 @@ def test_keys_keep_their_request_when_the_operator_moves_all_weight(cluster, cli
         send_all()
     administer_cluster(cluster, "forwarding", "set", "--lost", "east", exit_code=1)
     assert set(map(parse_metro, send_all())) == {"west"}
+
+
+def test_metro_is_not_settled_while_it_stores_requests_or_has_fixed_tenants(tmp_path):
+    def get_state():
+        lines = administer_cluster(cluster, "forwarding", "show").stdout.splitlines()
+        return next(line for line in lines if line.startswith("east"))
+
+    with start_cluster(tmp_path, scenario=TWO_METROS) as cluster, cluster.create_client() as client:
+        assert parse_metro(client.responses.create(**build_response_request()).id) == "east"
+        administer_cluster(cluster, "forwarding", "set", "west=1", "--tenant", "acme=east")
+        wait_until(lambda: "earlier keys" not in get_state())
+        assert "has fixed tenants" in get_state()
+        administer_cluster(cluster, "forwarding", "set", "--tenant", "acme=")
+        wait_until(lambda: "earlier keys" not in get_state())
+        assert "has requests" in get_state()
 
 
 @pytest.mark.parametrize(

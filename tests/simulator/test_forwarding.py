@@ -166,6 +166,19 @@ def test_key_runs_once_through_changes_of_weights(informed_router):
     assert len(run.audit.traces) == 8
 
 
+def test_table_reaches_a_metro_that_forwards_nothing():
+    metros = (Metro("east", nodes=1, routers=1), Metro("west", nodes=1, routers=2))
+    cluster = create_cluster(metros=metros)
+
+    async def set_table():
+        await cluster.wait_until_ready()
+        set_weights(cluster, "east-router-0", 1, east=1.0)
+        await asyncio.sleep(10)
+
+    cluster.scheduler.run(set_table())
+    assert len({each.router.forwarding.digest for each in cluster.routers.values()}) == 1
+
+
 def test_owner_without_clients_asks_an_earlier_owner_again_after_its_failure():
     cluster = create_fleet(Event(2, "kill", metro="west", role="router", count=1, for_s=3))
     requests, rounds = create_requests(16, output_tokens=2), []

@@ -2,16 +2,19 @@
 
 import functools
 from collections.abc import Sequence
+from urllib.parse import urlencode
 
 import click
 import msgspec
 
 from hearthline.cli import _admin
-from hearthline.cli._admin import AdminError, MetroClient
+from hearthline.cli._admin import AdminError, ConflictError, MetroClient, UnavailableError
 from hearthline.config import ConfigError
-from hearthline.journal.registry import MergeForwardingTable
+from hearthline.journal.registry import MergeForwardingTable, split_change
 from hearthline.journal.routing import MAX_ROUTING_COUNT, ForwardingTable, Routing
 from hearthline.router.admin.schema import ForwardingState
+
+_MAX_CONFLICT_COUNT = 20
 
 
 @click.group()
@@ -44,13 +47,50 @@ def set_routing(
 ) -> None:
     """Change weights, usually to each metro's number of homes. Others stay, and start at 0."""
     changed_weights = _parse_pairs(weights) | dict.fromkeys(lost_metros, "0")
-    table, settled_ids = _read_table(metros)
+    build_table = functools.partial(
+        _build_table, metros, changed_weights, _parse_pairs(tenant_metros), lost_metros
+    )
+    for _ in range(_MAX_CONFLICT_COUNT):
+        states = _read_states(metros)
+        table = build_table(states)
+        # The first metro that answers puts concurrent commands in order.
+        first_metro = _admin.find_metro(metros, min(states))
+        body, query = split_change(MergeForwardingTable(table, is_exclusive=True))
+        try:
+            first_metro.call_any_router(f"/registry?{urlencode(query)}", type(None), body)
+        except ConflictError:
+            continue
+        except UnavailableError:
+            pass  # The next step reports it, and reaches the other metros.
+        _admin.apply_change(metros, MergeForwardingTable(table))
+        # A command that another metro has ordered may have won with the same version.
+        latest = table.merge(_merge_states(_read_states(metros))[0])
+        prefix = table.current_id.partition("-")[0]
+        if not any(each.startswith(prefix) and each > table.current_id for each in latest.routings):
+            return
+    raise AdminError(f"{_MAX_CONFLICT_COUNT} other changes came first. Repeat the command.")
+
+
+def _build_table(
+    metros: Sequence[MetroClient],
+    changed_weights: dict[str, str],
+    tenant_metros: dict[str, str],
+    lost_metros: Sequence[str],
+    states: dict[str, ForwardingState],
+) -> ForwardingTable:
+    table, settled_ids = _merge_states(states)
     current = table.current if table else None
-    known_weights = {metro.name: 0.0 for metro in metros} | (current.weights if current else {})
+    names = {metro.name for metro in metros}
+    known_weights = dict.fromkeys(names, 0.0) | (current.weights if current else {})
     if unknown := sorted(changed_weights.keys() - known_weights.keys()):
         raise ConfigError(f"the metros {unknown} are unknown, expected some of {[*known_weights]}")
-    fixed_metros = (current.tenant_metros if current else {}) | _parse_pairs(tenant_metros)
+    fixed_metros = (current.tenant_metros if current else {}) | tenant_metros
     still_lost = set(current.lost_metros if current else ()) - changed_weights.keys()
+    # Owners ask a metro that enters the table for its keys, so one that is not up yet stays out.
+    for name in known_weights.keys() - states.keys() - still_lost - {*fixed_metros.values()}:
+        is_removed = table and name not in names and table.is_retired(name, settled_ids)
+        if is_removed or (current and name not in current.weights):
+            del known_weights[name]
     fields = {
         "version": current.version + 1 if current else 1,
         "weights": known_weights | changed_weights,
@@ -68,35 +108,45 @@ def set_routing(
     if len(table.routings) > MAX_ROUTING_COUNT:
         raise ConfigError(
             f"{MAX_ROUTING_COUNT} earlier tables may still have idempotency keys; "
-            "wait until `forwarding show` lists every metro as settled"
+            "wait until `forwarding show` lists every metro as settled, or pass --lost for a "
+            "metro that is gone"
         )
-    _admin.apply_change(metros, MergeForwardingTable(table))
+    return table
 
 
 @command.command("show")
 @_admin.metro_options
 def show_routing(metros: list[MetroClient]) -> None:
-    """Show each metro's weight, and whether its idempotency keys of earlier tables have expired."""
-    table, settled_ids = _read_table(metros)
+    """Show each metro's weight and state. A settled metro of weight 0 can be removed."""
+    table, settled_ids = _merge_states(states := _read_states(metros))
     if not table:
         click.echo("No forwarding table is set, so each request stays in the metro that it enters.")
         return
     routing = table.current
     rows = [("METRO", "WEIGHT", "SHARE", "STATE", "FIXED TENANTS")]
     for metro, weight in sorted(routing.weights.items()):
-        state = "settled" if settled_ids.get(metro) == table.current_id else "has earlier keys"
         share = f"{weight / sum(routing.weights.values()):.1%}"
         tenants = " ".join(name for name, fixed in routing.tenant_metros.items() if fixed == metro)
-        rows.append(
-            (
-                metro,
-                f"{weight:g}",
-                share,
-                "lost" if metro in routing.lost_metros else state,
-                tenants,
-            )
-        )
+        state = _describe_state(metro, table, settled_ids, states.get(metro))
+        rows.append((metro, f"{weight:g}", share, state, tenants))
     _admin.print_table(rows)
+
+
+def _describe_state(
+    metro: str, table: ForwardingTable, settled_ids: dict[str, str], state: ForwardingState | None
+) -> str:
+    routing = table.current
+    if metro in routing.lost_metros:
+        return "lost"
+    if settled_ids.get(metro) != table.current_id:
+        return "has earlier keys"
+    if routing.weights[metro]:
+        return "settled"
+    if metro in routing.tenant_metros.values():
+        return "has fixed tenants"
+    if not state:
+        return "no answer"
+    return "has requests" if state.has_requests else "settled"
 
 
 def _parse_pairs(pairs: Sequence[str]) -> dict[str, str]:
@@ -105,16 +155,23 @@ def _parse_pairs(pairs: Sequence[str]) -> dict[str, str]:
     return dict(pair.split("=", 1) for pair in pairs)
 
 
-def _read_table(metros: Sequence[MetroClient]) -> tuple[ForwardingTable | None, dict[str, str]]:
-    """Return the union of the tables and the settled IDs of the metros that answer."""
+def _read_states(metros: Sequence[MetroClient]) -> dict[str, ForwardingState]:
+    """Return the states of the metros that answer, by name."""
     results = _admin.call_concurrently(
         lambda metro: metro.call_any_router("/forwarding", ForwardingState), metros
     )
-    states = [result for _, result in results if isinstance(result, ForwardingState)]
+    states = {m.name: result for m, result in results if isinstance(result, ForwardingState)}
     if not states:
         raise AdminError("\n".join(f"{metro.name}: {error}" for metro, error in results))
-    if not all(state.has_format_2 for state in states):
+    if not all(state.has_format_2 for state in states.values()):
         raise AdminError("forwarding needs journal format 2 in every metro; run `registry upgrade`")
-    tables = [state.table for state in states if state.table]
-    settled_ids = dict(sorted(item for state in states for item in state.settled_ids.items()))
+    return states
+
+
+def _merge_states(
+    states: dict[str, ForwardingState],
+) -> tuple[ForwardingTable | None, dict[str, str]]:
+    """Return the union of the tables and of the settled IDs."""
+    tables = [state.table for state in states.values() if state.table]
+    settled_ids = dict(sorted(item for s in states.values() for item in s.settled_ids.items()))
     return functools.reduce(ForwardingTable.merge, tables) if tables else None, settled_ids

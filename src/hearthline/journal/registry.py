@@ -354,8 +354,18 @@ class DrainHome(_Change, frozen=True):
 
 class MergeForwardingTable(_Change, frozen=True):
     table: ForwardingTable
+    is_exclusive: bool = False
+    """Refuse it if another command has stored a routing since `table` was read."""
 
     def apply(self, registry: Registry, now: float) -> None:
+        stored = registry.forwarding.get(TABLE_ENTRY)
+        if (
+            self.is_exclusive
+            and stored
+            and self.table.current_id not in stored.routings
+            and stored.current.version >= self.table.current.version
+        ):
+            raise RegistryError("another command has changed the forwarding table")
         registry.merge_forwarding_table(self.table)
 
 
@@ -401,7 +411,7 @@ Change: TypeAlias = (
     | MergeForwardingTable
 )
 
-_QUERY_FIELDS = ("issued_at", "changed_fields")
+_QUERY_FIELDS = ("issued_at", "changed_fields", "is_exclusive")
 """They travel in the URL's query, because release 0.7.0 refuses a body with an unknown field."""
 
 

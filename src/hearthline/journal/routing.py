@@ -85,6 +85,12 @@ class ForwardingTable(Stored, frozen=True):
     def current(self) -> Routing:
         return self.routings[max(self.routings)]
 
+    @classmethod
+    def from_seed(cls, weights: dict[str, float]) -> "ForwardingTable":
+        """Return a table whose only routing has a lower ID than any that an operator can set."""
+        seed = Routing(1, weights)
+        return cls({f"{0:09d}-{seed.compute_id().partition('-')[2]}": seed})
+
     def merge(self, other: "ForwardingTable | None") -> "ForwardingTable":
         if other is None:
             return self
@@ -99,9 +105,22 @@ class ForwardingTable(Stored, frozen=True):
 
         `settled_ids` has, for each metro, the ID of the lowest routing of which it may hold a key.
         """
-        metros = [metro for metro in self.list_metros() if metro not in routing.lost_metros]
+        metros = [
+            metro
+            for metro in self.list_metros()
+            if metro not in routing.lost_metros
+            and (metro in routing.weights or not self.is_retired(metro, settled_ids))
+        ]
         oldest_id = min((settled_ids.get(metro, "") for metro in metros), default="")
         return self.merge(ForwardingTable({routing.compute_id(): routing}, oldest_id))
+
+    def is_retired(self, metro: str, settled_ids: Mapping[str, str]) -> bool:
+        """Return whether `metro` has settled, and has had no weight or fixed tenant since."""
+        return metro in settled_ids and not any(
+            routing.weights.get(metro) or metro in routing.tenant_metros.values()
+            for routing_id, routing in self.routings.items()
+            if routing_id >= settled_ids[metro]
+        )
 
     def list_metros(self) -> list[str]:
         return sorted({metro for routing in self.routings.values() for metro in routing.weights})
@@ -119,6 +138,9 @@ class ForwardingTable(Stored, frozen=True):
         }
         for routing in () if self.oldest_id else self.routings.values():
             owners |= routing.weights.keys() - settled_ids.keys()
+        # A metro that joined later may hold keys from before it had this table.
+        lowest_id = min(self.routings)
+        owners.update(m for m in self.current.weights if settled_ids.get(m, "") < lowest_id)
         if owners:
             owners -= {self.current.rank_metros(tenant, route)[0], *self.current.lost_metros}
         return sorted(owners)

@@ -10,6 +10,7 @@ import itertools
 import math
 from collections.abc import AsyncIterator, Sequence
 
+from hearthline.journal import keys
 from hearthline.journal.store import Entry, KeyRange, Store, Transaction, select_prefix
 from hearthline.protocol.request_ids import format_id_prefix
 
@@ -47,6 +48,12 @@ def select_created(prefix: bytes, metro: str, start_at: float, end_at: float) ->
 
 def select_after(page: KeyRange, key: bytes) -> KeyRange:
     return KeyRange(key + b"\0", page.end, page.limit)
+
+
+async def has_any_request(store: Store) -> bool:
+    """For a store that is nearly empty, because each of these reads spans a whole prefix."""
+    reads = [select_prefix(prefix, 1) for prefix in (keys.RECORD, keys.OUTCOME, keys.PACK)]
+    return bool((await store.transact(Transaction(reads=reads, is_bulk=True))).entries)
 
 
 async def read_pages(store: Store, key_range: KeyRange) -> AsyncIterator[Sequence[Entry]]:

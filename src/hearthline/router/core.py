@@ -147,7 +147,9 @@ class Router:
             self.forwarding,
             self._metros,
         )
-        self._replication = RegistryReplication(self.registry, membership, self.peers, runtime)
+        self._replication = RegistryReplication(
+            self.registry, self.forwarding, membership, self.peers, runtime
+        )
         self.verification: RegistryVerification = RegistryVerification(
             config, store, self.registry, self._replication, membership, fleet, runtime.get_time
         )

@@ -10,6 +10,7 @@ from prometheus_client import ProcessCollector
 from prometheus_client.aiohttp import make_aiohttp_handler
 
 from hearthline.journal.registry import RegistryError, decode_change
+from hearthline.journal.scans import has_any_request
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.usage_export import CursorDeletedError, CursorMismatchError
 from hearthline.protocol.request_ids import parse_metro
@@ -141,8 +142,12 @@ class _Endpoints:
         await self._router.registry.refresh()
         forwarding = self._router.forwarding
         has_format_2 = self._router.membership.journal_state.has_format_2
+        has_weight = forwarding.routing and forwarding.routing.weights.get(
+            self._router.config.metro
+        )
+        has_requests = not has_weight and await has_any_request(self._router.store)
         return _create_response(
-            ForwardingState(has_format_2, forwarding.table, forwarding.settled_ids)
+            ForwardingState(has_format_2, forwarding.table, forwarding.settled_ids, has_requests)
         )
 
     async def _get_registry(self, request: web.Request) -> web.Response:

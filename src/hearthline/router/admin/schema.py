@@ -190,3 +190,5 @@ class ForwardingState(msgspec.Struct, frozen=True):
     table: ForwardingTable | None
     settled_ids: dict[str, str]
     """By metro: the lowest routing of which it may hold an idempotency key."""
+    has_requests: bool = False
+    """Whether a metro without weight still holds a request or an outcome."""

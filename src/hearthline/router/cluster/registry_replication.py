@@ -1,7 +1,8 @@
 """Anti-entropy between the registries of metros, so a change reaches one that missed its command.
 
 The first router of a metro sends the digests of its shards to a router of each other metro in turn,
-and merges the entries of the shards that differ. Both journals must have format 2.
+and merges the entries of the shards that differ. Both journals must have format 2. The forwarding
+table has its own merge, so it travels beside the entries.
 """
 
 import asyncio
@@ -15,9 +16,11 @@ import msgspec
 
 from hearthline.journal.registry_client import RegistryClient
 from hearthline.journal.registry_entries import SHARD_COUNT, RegistryEntry
+from hearthline.journal.routing import ForwardingTable
 from hearthline.journal.sessions import Membership
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.peer_messages import Method
+from hearthline.router.cluster.forwarding.table import TableReplica
 from hearthline.router.cluster.peers import Peers, PeerUnavailableError
 from hearthline.runtime import Runtime
 
@@ -35,20 +38,30 @@ class _Digests(msgspec.Struct):
     digests: Annotated[list[int], msgspec.Meta(min_length=SHARD_COUNT)]
     start_offset: Annotated[int, msgspec.Meta(ge=0)] = 0
     """The entries of the shard `start_index` that earlier replies had."""
+    table_digest: bytes = b""
 
 
 class _Differences(msgspec.Struct):
     entries: list[RegistryEntry]
     next_index: int
     next_offset: int = 0
+    table: ForwardingTable | None = None
+    """Sent if it differs from the caller's."""
+    settled_ids: dict[str, str] = {}
 
 
 class RegistryReplication:
     def __init__(
-        self, registry: RegistryClient, membership: Membership, peers: Peers, runtime: Runtime
+        self,
+        registry: RegistryClient,
+        replica: TableReplica,
+        membership: Membership,
+        peers: Peers,
+        runtime: Runtime,
     ) -> None:
         self.metro_addresses: Mapping[str, Sequence[str]] = {}
         self._registry = registry
+        self._replica = replica
         self._membership = membership
         self._peers = peers
         self._runtime = runtime
@@ -67,7 +80,10 @@ class RegistryReplication:
         if not self._membership.journal_state.has_format_2:
             return b""
         request = msgspec.msgpack.decode(payload, type=_Digests)
-        return msgspec.msgpack.encode(self._list_differences(request))
+        reply, replica = self._list_differences(request), self._replica
+        reply.table = None if request.table_digest == replica.digest else replica.table
+        reply.settled_ids = replica.settled_ids
+        return msgspec.msgpack.encode(reply)
 
     def _list_differences(self, request: _Digests) -> _Differences:
         cache, byte_count = self._registry.cache, 0
@@ -89,7 +105,9 @@ class RegistryReplication:
     async def pull_entries(self, metro: str, address: str) -> None:
         cache, index, offset = self._registry.cache, 0, 0
         while index < SHARD_COUNT:
-            body = msgspec.msgpack.encode(_Digests(index, cache.digests, offset))
+            body = msgspec.msgpack.encode(
+                _Digests(index, cache.digests, offset, self._replica.digest)
+            )
             answer = await self._peers.invoke(address, Method.REGISTRY, body)
             try:
                 reply = msgspec.msgpack.decode(answer, type=_Differences)
@@ -98,6 +116,8 @@ class RegistryReplication:
                     "invalid registry entries", extra={"metro": metro, "error": str(error)}
                 )
                 return
+            self._replica.merge_table(reply.table)
+            self._replica.record_settlements(reply.settled_ids)
             if entry_count := sum(map(cache.merge_remote, reply.entries)):
                 # The copy has the entries in any case, and the follower repeats the write.
                 with contextlib.suppress(StoreUnavailableError):

@@ -113,5 +113,4 @@ class TableReplica:
             self.merge_table(self._registry.current.forwarding.get(TABLE_ENTRY))
             self.record_settlements(self._registry.current.settled_metros)
         if self._seed_weights and not self.table and self._membership.journal_state.has_format_2:
-            seed = Routing(1, self._seed_weights)
-            self.merge_table(ForwardingTable({seed.compute_id(): seed}))
+            self.merge_table(ForwardingTable.from_seed(self._seed_weights))
