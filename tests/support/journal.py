@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import itertools
 import os
+import re
 import resource
 import shutil
 import signal
 import subprocess
 import sys
 import time
+import tomllib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -32,7 +34,9 @@ from hearthline.journal.stores import open_store
 from hearthline.journal.supervisor import operations
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.credentials import issue_journal_credentials
+from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.group import Group
+from hearthline.journal.supervisor.programs import find_etcd
 from hearthline.journal.witness.messages import TICK_INTERVAL_S, Phase, SupervisorStatus
 from hearthline.testbed.cluster import slow_disk
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
@@ -40,6 +44,7 @@ from tests.support.commands import HEARTHLINE
 from tests.support.forked_commands import ForkedCommand
 from tests.support.waiting import wait_for_result
 
+BLOCK_BYTES = 4096
 WITNESS_DELAY_S = 3 * TICK_INTERVAL_S
 """No witness knows of a replica's last moments, so a rollback must go back further than this."""
 
@@ -57,8 +62,14 @@ class ReplicaGroup:
     """One `hearthline journal` process for each name: `a`, `b`, `c` and so on."""
 
     def __init__(
-        self, directory: Path, replica_count: int, has_tls: bool = False, **settings: object
+        self,
+        directory: Path,
+        replica_count: int,
+        has_tls: bool = False,
+        peer_host: str = LOOPBACK_HOST,
+        **settings: object,
     ) -> None:
+        self._peer_host = peer_host
         self.directory = directory
         self.names = list("abcde"[:replica_count])
         self.processes: dict[str, subprocess.Popen[bytes] | ForkedCommand] = {}
@@ -73,20 +84,24 @@ class ReplicaGroup:
             "data_directory": "a",
             "etcd_command": os.environ.get("HEARTHLINE_TEST_ETCD", "etcd"),
             "router_admin_urls": [f"http://{LOOPBACK_HOST}:{self.admin_port}"],
-            "replicas": [self._describe_replica(name) for name in self.names],
+            "replicas": [self.describe_replica(name) for name in self.names],
             **settings,
         }
         if has_tls:
-            for name, hosts in (("replica", [LOOPBACK_HOST]), ("router", [])):
+            for name, hosts in (("replica", {LOOPBACK_HOST, peer_host}), ("router", [])):
                 issue_journal_credentials(directory, directory / name, name, "denver", hosts)
             table["credentials_directory"] = "replica"
         self.config_path.write_text(tomli_w.dumps(table))
         self.config = load_config(self.config_path, SupervisorConfig)
 
-    def _describe_replica(self, name: str) -> dict[str, str]:
+    def describe_replica(self, name: str) -> dict[str, str]:
         return {"name": name} | {
-            f"{kind}_address": f"{LOOPBACK_HOST}:{self._ports.reserve_free_port()}"
-            for kind in ("client", "peer", "supervisor")
+            f"{kind}_address": f"{host}:{self._ports.reserve_free_port()}"
+            for kind, host in (
+                ("client", LOOPBACK_HOST),
+                ("peer", self._peer_host),
+                ("supervisor", LOOPBACK_HOST),
+            )
         }
 
     def get_config(self, name: str) -> SupervisorConfig:
@@ -110,14 +125,17 @@ class ReplicaGroup:
 
     def start(self, *names: str) -> None:
         for name in names:
-            command, log_path = self.format_command(name), self.directory / f"{name}.log"
-            if name not in self.commands:
-                self.processes[name] = ForkedCommand(command[len(HEARTHLINE) :], log_path)
-                continue
-            with log_path.open("ab") as log:
-                self.processes[name] = subprocess.Popen(
-                    command, stdout=log, stderr=log, start_new_session=True
-                )
+            self.start_process(name, self.format_command(name))
+
+    def start_process(self, name: str, command: Sequence[str]) -> None:
+        log_path = self.directory / f"{name}.log"
+        if name not in self.commands:
+            self.processes[name] = ForkedCommand(command[len(HEARTHLINE) :], log_path)
+            return
+        with log_path.open("ab") as log:
+            self.processes[name] = subprocess.Popen(
+                command, stdout=log, stderr=log, start_new_session=True
+            )
 
     async def bootstrap(self) -> None:
         self.start(*self.names)
@@ -172,9 +190,46 @@ class ReplicaGroup:
         self.erase_disk(name)
         (self.directory / "backup").rename(self.directory / name)
 
+    def roll_back_etcd(self, name: str) -> None:
+        """Restore only `etcd/` from the backup, so that the history does not show it."""
+        shutil.rmtree(self.directory / name / "etcd")
+        (self.directory / "backup/etcd").rename(self.directory / name / "etcd")
+
+    def forget_durable_index(self, name: str) -> None:
+        """As if all that the stopped replica's log has lost were from its last moments."""
+        with contextlib.closing(ReplicaDisk(self.directory / name).state_file) as file:
+            file.write_value(msgspec.structs.replace(file.read_value(), durable_index=0))
+
+    def get_log_path(self, name: str) -> Path:
+        return max((self.directory / name / "etcd/member/wal").glob("*.wal"))
+
+    def get_log_size(self, name: str) -> int:
+        """Return the used bytes of the latest segment, which etcd fills with zeros in advance."""
+        return len(self.get_log_path(name).read_bytes().rstrip(b"\0"))
+
+    def zero_log_block(self, name: str, block_index: int) -> None:
+        with self.get_log_path(name).open("r+b") as file:
+            file.seek(block_index * BLOCK_BYTES)
+            file.write(bytes(BLOCK_BYTES))
+
+    def wrap_etcd(self, name: str, shell_command: str) -> None:
+        """Run `shell_command` before each etcd of a supervisor that starts from now on."""
+        path = self.directory / f"{name}-etcd"
+        etcd_path, new_path = find_etcd(self.config.etcd_command), path.with_suffix(".new")
+        script = f'#!/bin/sh\n[ "$1" = --version ] || {shell_command}\nexec {etcd_path} "$@"\n'
+        new_path.write_text(script)
+        new_path.chmod(0o755)
+        new_path.replace(path)
+        self.update_config(name, etcd_command=str(path))
+
+    def update_config(self, name: str, **settings: object) -> None:
+        table = tomllib.loads(self.config_paths[name].read_text()) | settings
+        self.config_paths[name] = self.directory / f"{name}.toml"
+        self.config_paths[name].write_text(tomli_w.dumps(table))
+
     async def fetch_status(self, name: str) -> SupervisorStatus | None:
         async with Group(self.config) as group:
-            return await group.fetch_supervisor_status(self.config.replicas[self.names.index(name)])
+            return await group.fetch_supervisor_status(self.config.get_replica(name))
 
     async def wait_for_phase(self, name: str, phase: Phase, reason: str = "") -> SupervisorStatus:
         async def fetch_matching_status() -> SupervisorStatus | None:
@@ -225,6 +280,14 @@ class ReplicaGroup:
             shutil.rmtree(self.directory / name, ignore_errors=True)
 
 
+def corrupt_value(database_path: Path, value: bytes) -> None:
+    """Overwrite every copy of `value` in place, which a running etcd sees too."""
+    with database_path.open("r+b") as file:
+        for match in re.finditer(re.escape(value), file.read()):
+            file.seek(match.start())
+            file.write(bytes(len(value)))
+
+
 @contextlib.contextmanager
 def run_replica_group(
     directory: Path, replica_count: int, has_tls: bool = False, **settings: object
@@ -243,8 +306,6 @@ class WriteLoad:
         self.store = store
         self.acknowledged: dict[bytes, bytes] = {}
         self.acknowledged_at: list[float] = []
-        self.last_keys: dict[object, bytes] = {}
-        """The last acknowledged key of each writer's task."""
         self._key_numbers = itertools.count()
         self._tasks = [asyncio.create_task(self._write_keys()) for _ in range(writer_count)]
 
@@ -258,7 +319,6 @@ class WriteLoad:
                 result = await self.store.transact(transaction)
                 assert result.is_applied or result.entries[0].value == value
                 self.acknowledged[key] = value
-                self.last_keys[asyncio.current_task()] = key
                 self.acknowledged_at.append(time.monotonic())
             await asyncio.sleep(0.005)
 

@@ -38,6 +38,7 @@ class SupervisorMemory:
     uptime_s: float = 0.0
     failed_start_count: int = 0
     is_voter: bool = False
+    log_check: rules.LogCheck = rules.LogCheck.FIRST_PENDING
     reports: dict = field(default_factory=dict)
     router_machines: set = field(default_factory=set)
 
@@ -54,6 +55,8 @@ class Replica:
     is_up: bool = True
     snapshots: list = field(default_factory=list)
     is_damaged: bool = False
+    can_start: bool = True
+    """False while its disk is full, or its etcd fails for another passing reason."""
     forgotten_writes: set | None = None
     """Not None while the disk is a rolled-back copy."""
 
@@ -70,9 +73,13 @@ class Replica:
 
 class RecoveryModel:
     """With `allows_absent_witness`, a rolled-back disk that lacks no acknowledged write also starts
-    while its witnesses, which include every absent replica, are unreachable."""
+    while its witnesses, which include every absent replica, are unreachable.
 
-    def __init__(self, seed, replica_count, allows_absent_witness=False):
+    With `has_disk_faults`, logs also lose their ends, and etcd fails to start for whole phases."""
+
+    def __init__(self, seed, replica_count, allows_absent_witness=False, has_disk_faults=False):
+        self._has_disk_faults = has_disk_faults
+        self._retired = set()
         self._rng = random.Random(seed)
         self._allows_absent_witness = allows_absent_witness
         self._serial_numbers = itertools.count(1)
@@ -135,10 +142,25 @@ class RecoveryModel:
         self._absent, self._messages = absent, self._messages[: rng.choice((0, 5, 1000))]
         if rng.random() < (0.3 if router_count else 0.7):
             self._replace_disk(rng.choice([*replicas, *common * 6]))
+        for replica in replicas if self._has_disk_faults else ():
+            replica.can_start = rng.random() < 0.85
+            if not replica.can_start:
+                replica.stop_etcd()
+
+    def _truncate_log(self, replica):
+        """etcd takes a damaged block for the end of its log. The history is unchanged."""
+        length = self._rng.randint(1, replica.state.durable_index)
+        replica.kill()
+        replica.disk.log, replica.is_damaged = replica.disk.log[:length], True
+        replica.disk.commit_index = min(replica.disk.commit_index, length - 1)
 
     def _replace_disk(self, replica):
         damaged_count = sum(r.is_damaged or r is replica for r in self._replicas.values())
         if 2 * damaged_count > len(self._replicas):
+            return
+        has_log = replica.disk and replica.state.durable_index
+        if self._has_disk_faults and has_log and self._rng.random() < 0.5:
+            self._truncate_log(replica)
             return
         if self._rng.random() < 0.2 or len(replica.snapshots) < 2:
             self._erase_disk(replica)
@@ -185,6 +207,8 @@ class RecoveryModel:
         self._cut_links = set()
         for node in self._nodes:
             node.is_up = node in present
+        for replica in self._replicas.values():
+            replica.can_start = True
         replicas = [replica for replica in self._replicas.values() if replica.is_up]
         for _ in range(_RECOVERY_ROUND_COUNT):
             for replica in replicas:
@@ -206,6 +230,8 @@ class RecoveryModel:
         for replica in self._replicas.values():
             if replica.is_up and replica.etcd:
                 replica.state = replica.state.add_tick()
+                if replica.memory.is_voter:
+                    replica.state = replace(replica.state, durable_index=replica.disk.commit_index)
         for node, replica in itertools.product(self._nodes, self._replicas.values()):
             is_due = self._round_index % 2 or self._rng.random() < 0.3
             if is_due and node is not replica and self._can_send(node, replica):
@@ -243,6 +269,9 @@ class RecoveryModel:
             has_client = any(self._can_send(replica, router) for router in self._routers)
             if (entry := self._commit_through(replica)) and has_client:
                 self._check_log(replica)
+                copy_count = sum(entry in r.disk.log for r in self._replicas.values() if r.disk)
+                if copy_count < rules.count_majority(len(self._replicas)):
+                    raise LostWriteError(f"a write is acknowledged from {copy_count} disks")
                 self._acknowledged[entry] = replica.disk.log.index(entry)
         elif self._find_leader(replica):
             # A follower confirms everything up to its commit index, and serves reads from it.
@@ -305,6 +334,10 @@ class RecoveryModel:
                 yield
             view = self._observe(replica, serving_names)
             decision = rules.decide_action(replica.state, view)
+            if decision == rules.CheckLog() and replica.can_start:
+                self._replay_log(replica)
+                view = self._observe(replica, serving_names)
+                decision = rules.decide_action(replica.state, view)
             if replica.etcd and (decision, replica.etcd.epoch) != (
                 rules.Run(),
                 replica.state.epoch,
@@ -315,15 +348,23 @@ class RecoveryModel:
                 memory.check = rules.Check.ANNOUNCED
                 if decision.needs_gate:
                     replica.state = replica.state.advance_epoch(self._draw_entropy())
+            elif not replica.can_start:
+                pass
             elif isinstance(decision, rules.Rejoin):
                 yield from self._rejoin(replica, decision, view)
             elif decision == rules.Run():
                 memory.check = rules.Check.VERIFIED
                 if not replica.etcd:
+                    memory.log_check = rules.LogCheck.PENDING
                     replica.etcd = RaftProcess(replica.disk, replica.state.epoch)
                     replica.state = replica.state.add_tick()
                 self._advance_to_voter(replica)
             yield
+
+    def _replay_log(self, replica):
+        is_complete = replica.disk.commit_index >= replica.state.durable_index
+        replica.memory.log_check = rules.LogCheck.PASSED if is_complete else rules.LogCheck.PENDING
+        replica.memory.failed_start_count += not is_complete
 
     def _probe_members(self, replica):
         if replica.etcd and not rules.needs_leader_probe(replica.state, self._get_reports(replica)):
@@ -356,6 +397,7 @@ class RecoveryModel:
             legacy_names=set(),
             router_machines=memory.router_machines,
             serving_names=serving_names,
+            log_check=memory.log_check,
         )
 
     def _rejoin(self, replica, decision, view):
@@ -364,28 +406,34 @@ class RecoveryModel:
         assert replica.is_damaged or self._allows_absent_witness, "an intact disk rejoins"
         replica.is_damaged = True
 
-        def remove_members(entry):
+        def remove_learners(entry):
             members = {
                 item
-                for item in entry.voters | entry.learners
-                if rules.should_remove_member(
-                    item.name, item in entry.learners, replica.state, view
-                )
+                for item in entry.learners
+                if rules.should_remove_learner(item.name, replica.state, view)
             }
-            voters, learners = entry.voters - members, entry.learners - members
-            return {"voters": voters, "learners": learners, "removed": entry.removed | members}
+            return {"learners": entry.learners - members, "removed": entry.removed | members}
 
         def add_learner(entry):
-            is_refused = entry.learners or any(item.name == member.name for item in entry.voters)
-            return {} if is_refused else {"learners": frozenset([member])}
+            if entry.learners:
+                return {}
+            self._retired |= {item for item in entry.voters if item.name == member.name}
+            return {"learners": frozenset([member])}
 
-        if not self._commit_through(source, remove_members):
+        def remove_voter(entry):
+            members = set(sorted(entry.voters & self._retired)[:1])
+            return {"voters": entry.voters - members, "removed": entry.removed | members}
+
+        if not self._commit_through(source, remove_learners):
             return
         yield
-        replica.state, replica.disk = replica.state.mark_stale(decision.reason), None
         entry = self._commit_through(source, add_learner)
         if not entry or member not in entry.learners:
             return
+        may_remove = rules.may_remove_voter(len(entry.voters), len(self._replicas))
+        if may_remove and not self._commit_through(source, remove_voter):
+            return
+        replica.state, replica.disk = replica.state.mark_stale(decision.reason), None
         log = source.disk.log
         yield
         report, entropy = view.reports[decision.source], self._draw_entropy()

@@ -27,6 +27,7 @@ class CampaignSettings:
     seed: int
     replica_count: int
     round_count: int
+    has_disk_faults: bool = False
 
 
 @dataclass
@@ -45,19 +46,26 @@ async def run_campaign(directory: Path, settings: CampaignSettings) -> AsyncIter
         group = ReplicaGroup(directory, settings.replica_count, has_tls=True)
         stack.callback(shutil.rmtree, directory / "backups", ignore_errors=True)
         stack.callback(group.close)
+        for name in group.names if settings.has_disk_faults else ():
+            group.wrap_etcd(name, "true")
         await group.bootstrap()
         load = await start_router_load(group, max_delay_s=0)
         stack.push_async_callback(load.close)
         client = await stack.enter_async_context(Group(group.config))
-        campaign = _Campaign(group, client, load, random.Random(settings.seed))
+        campaign = _Campaign(group, client, load, settings)
         for round_index in range(settings.round_count):
             yield await campaign.run_round(round_index)
 
 
 class _Campaign:
-    def __init__(self, group: ReplicaGroup, client: Group, load: WriteLoad, rng: random.Random):
+    def __init__(
+        self, group: ReplicaGroup, client: Group, load: WriteLoad, settings: CampaignSettings
+    ):
         self._group, self._client, self._load = group, client, load
-        self._injector = ReplicaFaultInjector(group, rng, self._is_witnessed)
+        rng = random.Random(settings.seed)
+        self._injector = ReplicaFaultInjector(
+            group, rng, self._is_witnessed, settings.has_disk_faults
+        )
 
     async def run_round(self, round_index: int) -> RoundResult:
         injector, names = self._injector, self._group.names
@@ -72,6 +80,8 @@ class _Campaign:
         await self._wait_for_recovery(result)
         lost_counts = await self._load.count_lost_writes(self._group)
         assert not lost_counts, f"acknowledged writes are lost or changed: {lost_counts}"
+        voter_count = len(await self._group.list_voter_urls())
+        assert voter_count == len(names), f"etcd has {voter_count} voters"
         result.acknowledged_count = len(self._load.acknowledged)
         return result
 

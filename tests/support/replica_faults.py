@@ -1,10 +1,11 @@
-"""Seeded random faults for a `ReplicaGroup`: kills, pauses, and empty or restored disks."""
+"""Seeded random faults for a `ReplicaGroup`: kills, pauses, and empty, old or damaged disks."""
 
 import asyncio
 import contextlib
 import itertools
 import os
 import random
+import resource
 import shutil
 import signal
 import subprocess
@@ -15,7 +16,8 @@ from pathlib import Path
 
 import psutil
 
-from tests.support.journal import ReplicaGroup
+from hearthline.journal.supervisor.disk import ReplicaDisk
+from tests.support.journal import BLOCK_BYTES, ReplicaGroup, corrupt_value
 
 _MAX_BACKUP_COUNT = 6
 """For each replica, between rounds. Eviction is random, so copies of any age remain."""
@@ -26,10 +28,15 @@ class ReplicaFaultInjector:
     """Appends every action to `faults.log`, beside the replicas' logs."""
 
     def __init__(
-        self, group: ReplicaGroup, rng: random.Random, is_witnessed: Callable[[Path], bool]
+        self,
+        group: ReplicaGroup,
+        rng: random.Random,
+        is_witnessed: Callable[[Path], bool],
+        has_disk_faults: bool,
     ) -> None:
         """`is_witnessed` tells whether a witness could detect a rollback to a copy of a disk."""
         self._group = group
+        self._has_disk_faults = has_disk_faults
         self._rng = rng
         self._paused_names: set[str] = set()
         self._backups: dict[str, list[Path]] = {name: [] for name in group.names}
@@ -61,6 +68,8 @@ class ReplicaFaultInjector:
             if action in ("restart", "start"):
                 self.start_or_resume(targets)
             await self._wait_for_next_step()
+            if self._has_disk_faults and rng.random() < 0.3:
+                await self._fail_temporarily(rng.sample(names, rng.randint(1, len(names))))
         self.start_or_resume([name for name in names if rng.random() < 0.6])
 
     def start_or_resume(self, names: Sequence[str]) -> None:
@@ -71,6 +80,44 @@ class ReplicaFaultInjector:
             else:
                 self._group.start(name)
         self._paused_names -= set(names)
+
+    async def _fail_temporarily(self, names: Sequence[str]) -> None:
+        """Fill the disks of `names`, or restart them with an etcd that exits, for some seconds."""
+        group, is_disk_full = self._group, self._rng.random() < 0.5
+        self.log_action("fill disk" if is_disk_full else "break etcd", names)
+        names = [name for name in names if name in self.list_running_names()]
+        if is_disk_full:
+            group.set_file_size_limit(0, *names)
+        else:
+            self._kill(names)
+            for name in names:
+                group.wrap_etcd(name, "exit 1")
+            group.start(*names)
+        await asyncio.sleep(self._rng.uniform(1, 8))
+        for name in names:
+            group.wrap_etcd(name, "true")
+        group.set_file_size_limit(resource.RLIM_INFINITY, *names)
+
+    def _damage_block(self, name: str) -> bool:
+        """Zero a block of the log, or a value in the database. Return False if there is none."""
+        disk = ReplicaDisk(self._group.directory / name)
+        with contextlib.closing(disk.state_file):
+            state = disk.state_file.read_value() if disk.has_data() else None
+        if not (
+            state and state.durable_index and any(disk.etcd_directory.glob("member/wal/*.wal"))
+        ):
+            return False
+        if self._rng.random() < 0.5:
+            # Nothing shows the loss of the last moments, which are at the end of the log.
+            block_index = self._rng.randint(0, self._group.get_log_size(name) // BLOCK_BYTES // 4)
+            self.log_action(f"zero block {block_index} of the log:", [name])
+            self._group.zero_log_block(name, block_index)
+        else:
+            key = b"load/%09d" % self._rng.randrange(40)
+            self.log_action(f"zero {key.decode()} in the database:", [name])
+            corrupt_value(disk.etcd_directory / "member/snap/db", key)
+        self.lost_disks.append(name)
+        return True
 
     def _pause(self, names: Sequence[str]) -> None:
         for name in names:
@@ -96,6 +143,8 @@ class ReplicaFaultInjector:
         for name in names:
             is_minority = 2 * len({*self.lost_disks, name}) < len(self._group.names)
             if self._rng.random() < probability and is_minority:
+                if self._has_disk_faults and self._rng.random() < 0.6 and self._damage_block(name):
+                    continue
                 backups = list(filter(self._is_witnessed, self._backups[name]))
                 backup = (
                     self._rng.choice(backups) if backups and self._rng.random() < 0.65 else None

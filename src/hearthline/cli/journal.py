@@ -108,7 +108,8 @@ def force_recovery(load: _ConfigLoader, accept_data_loss: bool) -> None:
             "pass --accept-data-loss to proceed"
         )
     config = load()
-    asyncio.run(operations.force_recovery(config))
+    if warning := asyncio.run(operations.force_recovery(config)):
+        click.echo(f"Warning: {config.name}: {warning}", err=True)
     _announce_new_journal(config)
 
 

@@ -1,10 +1,13 @@
 """Selection of the store that a router's configuration names."""
 
 import asyncio
-import hashlib
 
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.etcd.security import create_client_context
+from hearthline.journal.etcd.security import (
+    create_client_context,
+    list_authority_fingerprints,
+    load_trust_store,
+)
 from hearthline.journal.etcd.store import EtcdStore
 from hearthline.journal.sqlite_store import SqliteStore
 from hearthline.journal.store import Store
@@ -22,9 +25,9 @@ async def open_store(config: JournalConfig, router_id: str = "") -> Store:
     ssl_context = create_client_context(config.credentials_directory)
     directory = config.witness_directory or config.credentials_directory
     state_path = directory / f"witness-{router_id}.db" if directory and router_id else None
-    authorities = ssl_context.get_ca_certs(binary_form=True) if ssl_context else []
-    fingerprints = [hashlib.sha256(certificate).hexdigest() for certificate in authorities]
-    witness = await asyncio.to_thread(Witness, state_path, (*config.etcd_endpoints, *fingerprints))
+    journal_ids = (*config.etcd_endpoints, *list_authority_fingerprints(ssl_context))
+    trust = load_trust_store(config.credentials_directory)
+    witness = await asyncio.to_thread(Witness, state_path, journal_ids, trust, bool(router_id))
     return EtcdStore(config.etcd_endpoints, ssl_context, config.quota_bytes, witness)
 
 

@@ -4,12 +4,15 @@ import asyncio
 import contextlib
 import signal
 
+from hearthline.config import load_config
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.stores import open_store
+from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.credentials import (
     ensure_journal_authority,
     issue_journal_credentials,
 )
+from hearthline.journal.supervisor.group import Group
 from hearthline.journal.witness.messages import Phase
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST
 from tests.journal.replicas.test_replica_faults import (
@@ -72,13 +75,18 @@ async def test_revoked_replica_that_keeps_running_gets_no_later_write(tmp_path):
         async def have_left_epoch():
             return (await group.fetch_status("a")).epoch_number > old_epoch_number
 
+        async def fetch_revoked_position():
+            config = load_config(group.config_paths["c"], SupervisorConfig)
+            async with Group(config) as client:  # Its directory lacks the trust list.
+                return (await client.fetch_supervisor_status(config.get_replica("c"))).position
+
         try:
             await wait_for_result(have_left_epoch)
             await asyncio.sleep(3)  # Both supervisors have then read the list and stopped etcd.
-            position = (await group.fetch_status("c")).position
+            position = await fetch_revoked_position()
             await load.wait_for_writes()
             await asyncio.sleep(WITNESS_DELAY_S)
-            assert (await group.fetch_status("c")).position == position
+            assert await fetch_revoked_position() == position
             group.kill("c")
             await assert_recovered(group, load)
         finally:

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import shutil
 
 import pytest
 from click.testing import CliRunner
@@ -14,7 +13,7 @@ from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.journal.stores import open_store
 from hearthline.journal.supervisor import operations
 from hearthline.journal.witness.messages import Phase
-from tests.support.journal import WITNESS_DELAY_S, assert_recovered
+from tests.support.journal import WITNESS_DELAY_S, assert_recovered, corrupt_value
 from tests.support.waiting import wait_for_result
 
 
@@ -28,9 +27,6 @@ async def test_operator_forces_recovery_and_the_old_members_are_shut_out(start_g
     group.kill("a", "b")
     group.start("a")
     await group.wait_for_phase("a", Phase.WAITING, "1 of 3 replicas are reachable")
-    # etcd stores that an entry has committed only with a later one, such as the writer's next.
-    for key in load.last_keys.values():
-        del load.acknowledged[key]
     assert "--accept-data-loss" in (await group.run_command("a", "force-recovery")).stderr
     assert (await group.run_command("a", "force-recovery", "--accept-data-loss")).returncode == 0
     await load.wait_for_writes()
@@ -78,8 +74,8 @@ async def test_router_stops_at_a_rollback_that_no_history_shows(start_group):
     await asyncio.sleep(WITNESS_DELAY_S)
     await load.close()
     group.kill("a")
-    shutil.rmtree(group.directory / "a/etcd")
-    (group.directory / "backup/etcd").rename(group.directory / "a/etcd")
+    group.roll_back_etcd("a")
+    group.forget_durable_index("a")
     group.start("a")
     load.resume(await group.open_store(router_id="router"))
     await wait_for_result(lambda: load.store.witness.regression)
@@ -98,10 +94,8 @@ async def test_status_fails_if_one_value_differs_between_voters(start_group):
     assert (await operations.describe_group(group.config)).is_healthy
     path = group.directory / "b/etcd/member/snap/db"
     await wait_for_result(lambda: value in path.read_bytes())
-    group.kill("b")
-    path.write_bytes(path.read_bytes().replace(value, bytes(32)))
-    group.start("b")
-    await group.wait_for_voters()
+    group.kill("c")  # No majority can then replace the damaged disk.
+    corrupt_value(path, value)
     status = await group.run_command("a", "status")
     assert (status.returncode, "data differ" in status.stderr) == (1, True)
 

@@ -11,6 +11,8 @@ from urllib.parse import urlsplit
 import httptools
 
 from hearthline.journal.store import StoreFullError, StoreUnavailableError
+from hearthline.protocol.credentials import parse_identity
+from hearthline.protocol.trust import TrustStore
 
 MAX_IDLE_CONNECTIONS = 8
 MIN_IDLE_CONNECTIONS = 3
@@ -20,13 +22,17 @@ MAX_RESPONSE_BYTES = 256 << 20
 _DIAL_TIMEOUT_S = 2.0
 _LATE_RESPONSE_TIMEOUT_S = 1.0
 """How long a cancelled request keeps its connection. Dialling again would load a slow member."""
+_REVOKED_MESSAGE = "the server's journal credential is revoked"
 
 
 class _Connection(asyncio.Protocol):
     """Carries one request at a time, and returns to `idle_connections` after each response."""
 
-    def __init__(self, url: str, idle_connections: list["_Connection"]) -> None:
+    def __init__(
+        self, url: str, idle_connections: list["_Connection"], trust: TrustStore | None
+    ) -> None:
         self._url = url
+        self._trust = trust
         self._idle_connections = idle_connections
         self._body = bytearray()
         self._response: asyncio.Future[bytearray] | None = None
@@ -35,6 +41,11 @@ class _Connection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         self._parser = httptools.HttpResponseParser(self)
+        certificate = self._trust and transport.get_extra_info("peercert")
+        self._server = parse_identity(certificate) if certificate else None
+
+    def is_revoked(self) -> bool:
+        return bool(self._trust and self._server and self._trust.is_revoked(self._server))
 
     def send_request(self, request: bytes) -> asyncio.Future[bytearray]:
         self._response = asyncio.get_running_loop().create_future()
@@ -60,6 +71,8 @@ class _Connection(asyncio.Protocol):
             return
         if response.done():
             pass
+        elif self.is_revoked():
+            response.set_exception(StoreUnavailableError(f"{self._url}: {_REVOKED_MESSAGE}"))
         elif (status := self._parser.get_status_code()) == 200:
             response.set_result(body)
         else:
@@ -95,12 +108,20 @@ class _Connection(asyncio.Protocol):
 
 
 class Endpoint:
-    """One member's client URL. Every failure is a `StoreUnavailableError`."""
+    """One member's client URL. Every failure is a `StoreUnavailableError`.
+
+    A server that `trust` has revoked gets no request, and its responses are discarded.
+    """
 
     def __init__(
-        self, url: str, ssl_context: ssl.SSLContext | None, path_prefix: str = "/v3/"
+        self,
+        url: str,
+        ssl_context: ssl.SSLContext | None,
+        path_prefix: str = "/v3/",
+        trust: TrustStore | None = None,
     ) -> None:
         self.url = url
+        self._trust = trust
         self._parts = urlsplit(url)
         self._ssl_context = ssl_context
         self._header_format = (
@@ -139,7 +160,9 @@ class Endpoint:
     def _take_idle_connection(self) -> _Connection | None:
         while self._idle_connections:
             connection = self._idle_connections.pop()
-            if not connection.transport.is_closing():
+            if connection.is_revoked():
+                connection.transport.abort()
+            elif not connection.transport.is_closing():
                 return connection
         return None
 
@@ -160,7 +183,7 @@ class Endpoint:
         try:
             async with asyncio.timeout(_DIAL_TIMEOUT_S):
                 _, connection = await asyncio.get_running_loop().create_connection(
-                    lambda: _Connection(self.url, self._idle_connections),
+                    lambda: _Connection(self.url, self._idle_connections, self._trust),
                     self._parts.hostname or "",
                     self._parts.port or 0,
                     ssl=self._ssl_context,
@@ -169,5 +192,8 @@ class Endpoint:
             return str(error) or f"no connection in {_DIAL_TIMEOUT_S} s"
         if connection.transport.is_closing():
             return "connection lost"
+        if connection.is_revoked():
+            connection.transport.abort()
+            return _REVOKED_MESSAGE
         self._idle_connections.append(connection)
         return None

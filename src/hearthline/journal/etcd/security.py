@@ -1,5 +1,6 @@
 """Who may reach the journal: holders of a journal credential, or loopback clients."""
 
+import hashlib
 import ssl
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -7,6 +8,7 @@ from urllib.parse import urlsplit
 from hearthline.config import ConfigError
 from hearthline.protocol import credentials
 from hearthline.protocol.addresses import is_loopback, split_address
+from hearthline.protocol.trust import TrustStore
 
 
 def check_url_security(url: str, credentials_directory: Path | None) -> None:
@@ -26,3 +28,17 @@ def create_client_context(credentials_directory: Path | None) -> ssl.SSLContext 
         return credentials.create_client_context(credentials_directory)
     except (OSError, ValueError) as error:
         raise ConfigError(f"credentials_directory {credentials_directory}: {error}") from error
+
+
+def load_trust_store(credentials_directory: Path | None) -> TrustStore | None:
+    if credentials_directory is None:
+        return None
+    try:
+        return TrustStore(credentials_directory)
+    except (OSError, ValueError) as error:
+        raise ConfigError(f"credentials_directory {credentials_directory}: {error}") from error
+
+
+def list_authority_fingerprints(ssl_context: ssl.SSLContext | None) -> list[str]:
+    authorities = ssl_context.get_ca_certs(binary_form=True) if ssl_context else []
+    return [hashlib.sha256(certificate).hexdigest() for certificate in authorities]

@@ -10,6 +10,7 @@ import msgspec
 from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S
 from hearthline.journal.commit_scheduler import CommitScheduler, create_failed_future
 from hearthline.journal.etcd import maintenance
+from hearthline.journal.etcd.background_loops import restart_on_error
 from hearthline.journal.etcd.codec import decode_batch, encode_batch
 from hearthline.journal.etcd.compaction import Compactor
 from hearthline.journal.etcd.endpoint import Endpoint
@@ -56,7 +57,7 @@ class EtcdStore:
         witness: Witness,
     ) -> None:
         self.witness = witness
-        self._endpoints = [Endpoint(url, ssl_context) for url in urls]
+        self._endpoints = [Endpoint(url, ssl_context, trust=witness.trust) for url in urls]
         """In order of preference."""
         self._quota_bytes = quota_bytes
         self._loop = asyncio.get_running_loop()
@@ -68,8 +69,8 @@ class EtcdStore:
         """When a try first timed out since the last answer."""
         self._used_bytes = 0
         self._compactor = Compactor(self, quota_bytes)
-        self._runtime.spawn_task(self._poll_status())
-        self._runtime.spawn_task(witness.run(self, urls, ssl_context))
+        self._runtime.spawn_task(restart_on_error(self._poll_status))
+        self._runtime.spawn_task(restart_on_error(lambda: witness.run(self, urls, ssl_context)))
 
     def transact(self, transaction: Transaction) -> asyncio.Future[Result]:
         # etcd's own quota is only a backstop: it limits the file, which needs a rewrite to shrink.

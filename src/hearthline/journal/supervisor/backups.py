@@ -14,8 +14,9 @@ from hearthline.journal import keys
 from hearthline.journal.generation import encode_generation
 from hearthline.journal.records import CorruptValueError, decode_value
 from hearthline.journal.sqlite_file import replace_journal
-from hearthline.journal.store import select_prefix
+from hearthline.journal.store import StoreUnavailableError, select_prefix
 from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.data_check import DataCheck
 from hearthline.journal.supervisor.group import Group
 from hearthline.journal.supervisor.programs import find_tool, format_client_flags, run_program
 from hearthline.protocol.files import sync_directory
@@ -33,13 +34,23 @@ async def back_up_etcd(config: SupervisorConfig, output_path: Path) -> None:
         statuses = await group.probe_members(replica.name for replica in config.replicas)
         if not statuses:
             raise ConfigError("the journal has no leader, so no replica is known to be current")
-        source_name = min(
-            statuses, key=lambda name: (statuses[name].is_leader, name != config.name)
-        )
-        url = group.get_endpoint(source_name).url
+        names = sorted(statuses, key=lambda name: (statuses[name].is_leader, name != config.name))
+        url = group.get_endpoint(await _choose_intact_source(config, group, names)).url
     with _create_atomically(output_path) as path:
         flags = format_client_flags(url, config.credentials_directory)
         await run_program(etcdctl, *flags, "snapshot", "save", str(path))
+
+
+async def _choose_intact_source(config: SupervisorConfig, group: Group, names: list[str]) -> str:
+    errors = []
+    for name in names:
+        try:
+            await DataCheck(config, group).check_source(name, (r.name for r in config.replicas))
+        except StoreUnavailableError as error:
+            errors.append(str(error))
+        else:
+            return name
+    raise ConfigError("; ".join(errors))
 
 
 def back_up_sqlite(sqlite_path: Path, output_path: Path) -> None:

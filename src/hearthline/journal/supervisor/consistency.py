@@ -1,7 +1,8 @@
 """Compares the replicas' data, by etcd's hash of all keys and values up to one revision."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
 
 import msgspec
 
@@ -13,13 +14,25 @@ from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.group import REQUEST_TIMEOUT_S, Group
 from hearthline.journal.supervisor.programs import find_tool, format_client_flags, run_program
 
+_T = TypeVar("_T")
+_Probe = Callable[[], Awaitable[object]]
 _MAX_ATTEMPT_COUNT = 5
 _RETRY_INTERVAL_S = 0.3
-_HASH_TIMEOUT_S = 120
+_HASH_TIMEOUT_S = 900
 
 
 class ComparisonError(Exception):
     """The data could not be compared."""
+
+
+class Digest(msgspec.Struct, frozen=True):
+    """A member's state after a write has committed through it."""
+
+    cluster_id: int
+    revision: int
+    hash: int = 0
+    """Of its data at the requested revision. 0 if that is 0, or above `revision`."""
+    compact_revision: int = 0
 
 
 class _Hash(msgspec.Struct, frozen=True):
@@ -38,19 +51,52 @@ async def find_inconsistency(
     if len(names) < 2:
         return None
     try:
-        etcdctl = find_tool("etcdctl", config.etcd_command)
         for _ in range(_MAX_ATTEMPT_COUNT - 1):
             try:
-                return await _compare_replicas(config, group, names, etcdctl)
+                return await _compare_replicas(config, group, names)
             except ConfigError:  # A compaction can overtake the comparison.
                 await asyncio.sleep(_RETRY_INTERVAL_S)
-        return await _compare_replicas(config, group, names, etcdctl)
+        return await _compare_replicas(config, group, names)
     except (ConfigError, StoreUnavailableError) as error:
         raise ComparisonError(f"cannot compare the replicas' data: {error}") from error
 
 
+async def fetch_digest(config: SupervisorConfig, group: Group, name: str, revision: int) -> Digest:
+    """Raises `ConfigError` or `StoreUnavailableError`."""
+    endpoint = group.get_endpoint(name)
+    header = await commit_barrier(endpoint, REQUEST_TIMEOUT_S)
+    if not 0 < revision <= header.revision:
+        return Digest(header.cluster_id, header.revision)
+    result = await _fetch_hash(config, group, endpoint.url, revision)
+    return Digest(header.cluster_id, header.revision, result.hash, result.compact_revision)
+
+
+async def wait_while_responsive(call: Awaitable[_T], is_responsive: _Probe, subject: str) -> _T:
+    """Await a `call` whose duration has no bound, unless its server `subject` stops responding."""
+    result = asyncio.ensure_future(call)
+    try:
+        while not (await asyncio.wait([result], timeout=_RETRY_INTERVAL_S))[0]:
+            if not await is_responsive() and not result.done():
+                raise StoreUnavailableError(f"{subject} has stopped responding")
+        return result.result()
+    finally:
+        result.cancel()
+
+
+async def _fetch_hash(config: SupervisorConfig, group: Group, url: str, revision: int) -> _Hash:
+    call = run_program(
+        find_tool("etcdctl", config.etcd_command),
+        *format_client_flags(url, config.credentials_directory),
+        *("endpoint", "hashkv", f"--rev={revision}", "--write-out=json"),
+        f"--command-timeout={_HASH_TIMEOUT_S}s",
+    )
+    # etcdctl retries a member that has stopped. Metrics are served also while a member hashes.
+    output = await wait_while_responsive(call, lambda: group.fetch_metrics("", url), url)
+    return msgspec.json.decode(output, type=tuple[_EndpointHash])[0].value
+
+
 async def _compare_replicas(
-    config: SupervisorConfig, group: Group, names: Sequence[str], etcdctl: str
+    config: SupervisorConfig, group: Group, names: Sequence[str]
 ) -> str | None:
     # Each barrier follows the previous one in the log, so equal replicas report rising revisions.
     headers: list[Header] = []
@@ -63,16 +109,8 @@ async def _compare_replicas(
     if revisions != sorted(revisions):
         return _describe_difference("revisions", names, revisions)
 
-    async def fetch_hash(name: str) -> _Hash:
-        output = await run_program(
-            etcdctl,
-            *format_client_flags(group.get_endpoint(name).url, config.credentials_directory),
-            *("endpoint", "hashkv", f"--rev={revisions[0]}", "--write-out=json"),
-            f"--command-timeout={_HASH_TIMEOUT_S}s",
-        )
-        return msgspec.json.decode(output, type=tuple[_EndpointHash])[0].value
-
-    hashes = await asyncio.gather(*map(fetch_hash, names))
+    urls = (group.get_endpoint(name).url for name in names)
+    hashes = await asyncio.gather(*(_fetch_hash(config, group, u, revisions[0]) for u in urls))
     if len({item.compact_revision for item in hashes}) > 1:
         raise ConfigError("they have compacted up to different revisions")
     if len(set(hashes)) > 1:

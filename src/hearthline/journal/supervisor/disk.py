@@ -5,6 +5,7 @@ etcd/       etcd's data
 replaced/   a stale `etcd/`, until the replica votes again
 archived/   each earlier `etcd/` that may hold commits which the group lacks, for the operator
 restore/    the input and output of an unfinished restore
+scratch/    an empty etcd's data, while the cause of a failed start is tested
 peer-tls/   the credential of the epoch in which etcd last started
 revoked.crl the revoked credentials, for etcd
 lock        held by the supervisor
@@ -33,6 +34,7 @@ class ReplicaDisk:
         self._data_directory = data_directory
         self.etcd_directory = data_directory / "etcd"
         self.restore_directory = data_directory / "restore"
+        self.scratch_directory = data_directory / "scratch"
         self.peer_tls_directory = data_directory / "peer-tls"
         self.crl_path = data_directory / "revoked.crl"
         self._replaced_directory = data_directory / "replaced"

@@ -7,7 +7,8 @@ import os
 import signal
 import socket
 import sys
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence, Set
+from dataclasses import dataclass, field
 
 from hearthline.journal.store import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 from hearthline.journal.supervisor import watchdog
@@ -32,6 +33,35 @@ _TUNING_VARIABLES = {
 of etcd has renamed does not stop it from starting."""
 
 
+@dataclass(frozen=True, slots=True)
+class Overrides:
+    """How a run of etcd differs from that of a member that serves."""
+
+    flags: Mapping[str, object] = field(default_factory=dict)
+    """By name, without the dashes."""
+    environment: Mapping[str, str] = field(default_factory=dict)
+    peer_hosts: Set[str] = frozenset()
+    """The names in its peer certificate, in place of this replica's."""
+
+
+NO_OVERRIDES = Overrides()
+
+
+@contextlib.contextmanager
+def reserve_address(template_address: str = "127.0.0.1:0") -> Iterator[str]:
+    """Yield an address with the host of `template_address` and a free port, for etcd to bind."""
+    host, _ = split_address(template_address)
+    family, *_, socket_address = socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM)[0]
+    with socket.socket(family) as holder:
+        holder.bind(socket_address)
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
+        yield f"{template_address.rpartition(':')[0]}:{holder.getsockname()[1]}"
+
+
+def format_listen_flag(config: SupervisorConfig, client_address: str) -> dict[str, object]:
+    return {"listen-client-urls": config.format_url(resolve_address(client_address))}
+
+
 def format_peer_url(address: str, is_plain: bool = False) -> str:
     return f"{'http' if is_plain else 'https'}://{address}"
 
@@ -44,7 +74,11 @@ def format_membership_flags(cluster_state: str, peer_urls: Mapping[str, str]) ->
 
 @contextlib.asynccontextmanager
 async def run_etcd(
-    config: SupervisorConfig, disk: ReplicaDisk, state: ReplicaState, extra_flags: Sequence[str]
+    config: SupervisorConfig,
+    disk: ReplicaDisk,
+    state: ReplicaState,
+    extra_flags: Sequence[str],
+    overrides: Overrides = NO_OVERRIDES,
 ) -> AsyncIterator[asyncio.subprocess.Process]:
     """Run etcd in the epoch of `state`."""
     supervisor_pid = os.getpid()
@@ -57,9 +91,9 @@ async def run_etcd(
 
     process = await asyncio.create_subprocess_exec(
         find_etcd(config.etcd_command),
-        *await asyncio.to_thread(_prepare_flags, config, disk, state),
+        *await asyncio.to_thread(_prepare_flags, config, disk, state, overrides),
         *extra_flags,
-        env=_TUNING_VARIABLES | build_environment(),
+        env={**_TUNING_VARIABLES, **build_environment(), **overrides.environment},
         preexec_fn=bind_to_supervisor,
     )
     try:
@@ -97,14 +131,16 @@ async def run_watchdog(etcd_pid: int) -> AsyncIterator[Callable[[], None]]:
             await process.wait()
 
 
-def _prepare_flags(config: SupervisorConfig, disk: ReplicaDisk, state: ReplicaState) -> list[str]:
+def _prepare_flags(
+    config: SupervisorConfig, disk: ReplicaDisk, state: ReplicaState, overrides: Overrides
+) -> list[str]:
     replica, is_plain = config.own_replica, state.has_plain_peer_url
     flags: dict[str, object] = {
         "name": replica.name,
         "data-dir": disk.etcd_directory,
-        "listen-client-urls": config.format_url(_resolve_address(replica.client_address)),
+        **format_listen_flag(config, replica.client_address),
         "advertise-client-urls": config.format_url(replica.client_address),
-        "listen-peer-urls": format_peer_url(_resolve_address(replica.peer_address), is_plain),
+        "listen-peer-urls": format_peer_url(resolve_address(replica.peer_address), is_plain),
         "initial-advertise-peer-urls": format_peer_url(replica.peer_address, is_plain),
         "heartbeat-interval": config.heartbeat_interval_ms,
         "election-timeout": config.election_timeout_ms,
@@ -118,7 +154,9 @@ def _prepare_flags(config: SupervisorConfig, disk: ReplicaDisk, state: ReplicaSt
         "logger": "zap",
         "log-level": "error",
     }
-    peer_directory = prepare_peer_credentials(config, state.epoch, disk.peer_tls_directory)
+    peer_directory = prepare_peer_credentials(
+        config, state.epoch, disk.peer_tls_directory, overrides.peer_hosts
+    )
     for prefix, directory in (("", config.credentials_directory), ("peer-", peer_directory)):
         if directory:
             flags[f"{prefix}cert-file"] = flags[f"{prefix}key-file"] = directory / CREDENTIAL_FILE
@@ -126,10 +164,10 @@ def _prepare_flags(config: SupervisorConfig, disk: ReplicaDisk, state: ReplicaSt
             flags[f"{prefix}client-cert-auth"] = "true"
     if config.credentials_directory:
         flags["client-crl-file"] = flags["peer-crl-file"] = disk.crl_path
-    return [f"--{name}={value}" for name, value in flags.items()]
+    return [f"--{name}={value}" for name, value in {**flags, **overrides.flags}.items()]
 
 
-def _resolve_address(address: str) -> str:
+def resolve_address(address: str) -> str:
     """Return `address` with an IP address as its host, because etcd listens on no names."""
     host, port = split_address(address)
     family, *_, (ip_address, *_) = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]

@@ -45,6 +45,7 @@ class StateExchange:
         self._has_news = {replica.name: asyncio.Event() for replica in config.other_replicas}
         self._reports: dict[str, tuple[PeerReport, float]] = {}
         self._routers_seen_at: dict[str, float] = {}
+        self._remembering_machines: set[str] = set()
         self._routers_reachable_since = self._loop.time()
         self._regression = "", -math.inf
 
@@ -54,7 +55,10 @@ class StateExchange:
         return {name: report for name, (report, at) in self._reports.items() if at > oldest}
 
     def get_router_machines(self) -> set[str]:
-        return set(self._routers_seen_at)
+        return self._routers_seen_at.keys() & self._remembering_machines
+
+    def get_forgetful_machines(self) -> set[str]:
+        return self._routers_seen_at.keys() - self._remembering_machines
 
     def get_regression(self) -> str:
         regression, reported_at = self._regression
@@ -75,7 +79,10 @@ class StateExchange:
         if report.name not in self._has_news:
             raise ValueError(f"`name` is {report.name}, expected one of {list(self._has_news)}")
         self.state = self.state.receive_report(report, self.check is Check.VERIFIED)
-        self._reports[report.name] = report, self._loop.time()
+        address = self._config.get_replica(report.name).peer_address
+        # A replaced machine that runs again is a witness, but does not speak for its successor.
+        if not report.is_stale or report.peer_addresses.get(report.name, address) == address:
+            self._reports[report.name] = report, self._loop.time()
         self.legacy_names.discard(report.name)
         await self._save_unless_only_ticks()
 
@@ -85,12 +92,15 @@ class StateExchange:
             self._routers_reachable_since = now
         if request.machine in seen_at or len(seen_at) < MAX_ROUTER_MACHINES:
             seen_at[request.machine] = now
+            if not request.has_forgotten:
+                self._remembering_machines.add(request.machine)
         machines = set(self.state.router_machines)
-        if request.is_durable and request.machine in seen_at:
+        if (request.is_durable or request.is_router) and request.machine in seen_at:
             machines.add(request.machine)
         if self._routers_reachable_since < (oldest := now - ROUTER_RETENTION_S):
             self._routers_seen_at = {name: at for name, at in seen_at.items() if at > oldest}
             machines &= self._routers_seen_at.keys()
+            self._remembering_machines &= self._routers_seen_at.keys()
         if request.regression:
             self._regression = f"the router on {request.machine} reports: {request.regression}", now
         state = self.state.receive_histories(request.histories, self.check is Check.VERIFIED)

@@ -1,7 +1,8 @@
 """A client for the etcd members and the supervisors of a metro's journal."""
 
 import asyncio
-from collections.abc import Callable, Iterable
+import contextlib
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, BinaryIO, Self
 
 import aiohttp
@@ -10,7 +11,11 @@ import msgspec
 from hearthline.config import ConfigError
 from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.etcd.maintenance import MemberStatus, commit_barrier, fetch_status
-from hearthline.journal.etcd.security import create_client_context
+from hearthline.journal.etcd.security import (
+    create_client_context,
+    list_authority_fingerprints,
+    load_trust_store,
+)
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
 from hearthline.journal.supervisor.state import PeerReport
@@ -57,12 +62,15 @@ class Group:
 
     def __init__(self, config: SupervisorConfig) -> None:
         self._config = config
-        ssl_context = create_client_context(config.credentials_directory)
+        self._ssl_context = create_client_context(config.credentials_directory)
+        self.authority_fingerprints = frozenset(list_authority_fingerprints(self._ssl_context))
+        self.trust = trust = load_trust_store(config.credentials_directory)
         self._endpoints = {
-            replica.name: Endpoint(config.format_url(replica.client_address), ssl_context)
+            replica.name: self._create_endpoint(replica.client_address)
             for replica in config.replicas
         }
-        self.connector = _Connector(ssl=ssl_context or True)
+        self.connector = _Connector(ssl=self._ssl_context or True)
+        self.connector.admit_peer = lambda peer: not (trust and trust.is_revoked(peer))
         self._session = aiohttp.ClientSession(
             connector=self.connector, timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S)
         )
@@ -77,6 +85,17 @@ class Group:
 
     def get_endpoint(self, name: str) -> Endpoint:
         return self._endpoints[name]
+
+    @contextlib.contextmanager
+    def redirect_endpoint(self, name: str, client_address: str) -> Iterator[None]:
+        """Reach the etcd of replica `name` at `client_address` for the duration."""
+        previous = self._endpoints[name]
+        with contextlib.closing(self._create_endpoint(client_address)) as endpoint:
+            self._endpoints[name] = endpoint
+            try:
+                yield
+            finally:
+                self._endpoints[name] = previous
 
     async def probe_member(self, name: str) -> MemberStatus | None:
         """Return the member's status if a write commits through it.
@@ -156,8 +175,8 @@ class Group:
         except _REQUEST_ERRORS:
             return None
 
-    async def send_command(self, replica: ReplicaConfig, path: str, body: bytes | BinaryIO) -> None:
-        """Send JSON or a snapshot, and raise `ConfigError` unless the command has succeeded."""
+    async def send_command(self, replica: ReplicaConfig, path: str, body: bytes | BinaryIO) -> str:
+        """Send JSON or a snapshot, and return the response's body, or raise `ConfigError`."""
         url = self._format_url(replica, path)
         is_json = isinstance(body, bytes)
         headers = _JSON_HEADERS if is_json else {"Content-Type": SNAPSHOT_CONTENT_TYPE}
@@ -167,8 +186,13 @@ class Group:
             ) as response:
                 if not response.ok:
                     raise ConfigError(f"{replica.name}: {await response.text()}")
+                return await response.text()
         except _REQUEST_ERRORS as error:
             raise ConfigError(f"{replica.name}: {url}: {str(error) or 'timeout'}") from error
+
+    def _create_endpoint(self, client_address: str) -> Endpoint:
+        url = self._config.format_url(client_address)
+        return Endpoint(url, self._ssl_context, trust=self.trust)
 
     def _format_url(self, replica: ReplicaConfig, path: str) -> str:
         return f"{self._config.format_url(replica.supervisor_address)}/{path}"

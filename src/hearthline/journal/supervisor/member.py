@@ -2,14 +2,30 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from hearthline.journal.etcd.maintenance import MemberStatus, call_method, fetch_status
+from hearthline.journal.etcd.endpoint import Endpoint
+from hearthline.journal.etcd.maintenance import (
+    MemberStatus,
+    call_method,
+    commit_barrier,
+    fetch_status,
+)
 from hearthline.journal.store import StoreFullError, StoreUnavailableError
 from hearthline.journal.supervisor import membership, rules
-from hearthline.journal.supervisor.etcd_process import format_peer_url, run_etcd, run_watchdog
+from hearthline.journal.supervisor.data_check import DataCheck, Verdict
+from hearthline.journal.supervisor.etcd_process import (
+    NO_OVERRIDES,
+    Overrides,
+    format_listen_flag,
+    format_peer_url,
+    reserve_address,
+    run_etcd,
+    run_watchdog,
+)
 from hearthline.journal.supervisor.group import REQUEST_TIMEOUT_S
 from hearthline.journal.supervisor.replica import Replica
 from hearthline.journal.supervisor.revocations import Revocations
@@ -21,6 +37,15 @@ START_TIMEOUT_S = 60.0
 """How long etcd may take to become a voter while the group has a leader. Each timeout doubles
 it, because the time to load or receive a database has no bound."""
 
+DATA_CHECK_INTERVAL_S = 30.0
+"""The mean time between comparisons of a serving member's data, if they are quick."""
+
+_logger = logging.getLogger(__name__)
+_DATA_CHECK_INTERVAL_FACTOR = 100
+"""The least mean time between two comparisons, as a multiple of their duration."""
+_DISPUTE_INTERVAL_S = 1.0
+_BARRIER_INTERVAL_S = 0.15
+_MEMBERSHIP_INTERVAL_S = 2.0
 _POLL_INTERVAL_S = 0.05
 _START_CHECK_INTERVAL_S = 1.0
 
@@ -29,20 +54,40 @@ class MemberRunner:
     def __init__(self, replica: Replica, has_command: Callable[[], bool]) -> None:
         self._replica = replica
         self._exchange = replica.exchange
-        self._endpoint = replica.group.get_endpoint(replica.config.name)
+        self._data_check = DataCheck(replica.config, replica.group, replica.exchange.get_reports)
         self._has_command = has_command
         self._runtime = Runtime()
         self._start_timeout_s = START_TIMEOUT_S
 
-    async def run_member(self, flags: Sequence[str]) -> int | None:
+    @property
+    def _endpoint(self) -> Endpoint:
+        return self._replica.group.get_endpoint(self._replica.config.name)
+
+    async def run_private_member(self, flags: Sequence[str]) -> int | None:
+        """Like `run_member`, but out of the routers' reach, and only until its data is checked."""
+        replica, config = self._replica, self._replica.config
+        with (
+            reserve_address(config.own_replica.client_address) as address,
+            replica.group.redirect_endpoint(config.name, address),
+        ):
+            replica.is_private = True
+            try:
+                return await self.run_member(flags, Overrides(format_listen_flag(config, address)))
+            finally:
+                replica.is_private = False
+
+    async def run_member(
+        self, flags: Sequence[str], overrides: Overrides = NO_OVERRIDES
+    ) -> int | None:
         """Run etcd and return its exit code, or None if the supervisor stops it."""
         replica, state = self._replica, self._exchange.state
         await self._exchange.save_state()
         if replica.revocations:
             await replica.revocations.prepare_start()
         replica.set_phase(Phase.LEARNER if state.is_learner else Phase.STARTING, "")
+        replica.log_check = rules.LogCheck.PENDING
         async with (
-            run_etcd(replica.config, replica.disk, state, flags) as process,
+            run_etcd(replica.config, replica.disk, state, flags, overrides) as process,
             run_watchdog(process.pid) as report_tick,
         ):
             replica.etcd_pid = process.pid
@@ -52,9 +97,14 @@ class MemberRunner:
                 spawn_task(_wait_for_exit(process)),
                 spawn_task(self._add_ticks(report_tick)),
                 spawn_task(self._apply_rules(state.epoch)),
-                spawn_task(self._follow_status()),
                 spawn_task(self._detect_failed_start()),
             ]
+            if replica.is_private:
+                checks.append(spawn_task(self._check_data_once()))
+            else:
+                checks.append(spawn_task(self._follow_status()))
+                checks.append(spawn_task(self._check_data_periodically()))
+                checks.append(spawn_task(self._remove_unlisted_voters()))
             if replica.revocations:
                 checks.append(spawn_task(self._wait_for_revocation(replica.revocations)))
             try:
@@ -90,24 +140,97 @@ class MemberRunner:
 
     async def _follow_status(self) -> str:
         replica = self._replica
+        self._record_status(await self._wait_for_commit())
+        await asyncio.to_thread(replica.disk.delete_replaced_data)
+        replica.failed_start_count, self._start_timeout_s = 0, START_TIMEOUT_S
+        replica.committed_at = self._runtime.get_time()
+        replica.set_phase(Phase.VOTER, "")
+        previous_index = 0
+        while True:
+            if status := await fetch_status(self._endpoint):
+                self._record_status(status)
+            if status and status.leader:
+                with contextlib.suppress(StoreUnavailableError):
+                    await commit_barrier(self._endpoint, REQUEST_TIMEOUT_S)
+                    replica.committed_at = self._runtime.get_time()
+                    # etcd syncs a commit index only with a later entry, here the previous barrier.
+                    # It can apply that entry before the sync ends, but not the next one.
+                    index = max(previous_index, self._exchange.state.durable_index)
+                    self._exchange.state = replace(self._exchange.state, durable_index=index)
+                    previous_index = status.raft_index
+            await asyncio.sleep(_BARRIER_INTERVAL_S)
+
+    def _record_status(self, status: MemberStatus) -> None:
+        self._replica.etcd_status, position = status, (status.raft_term, status.raft_index)
+        self._exchange.state = replace(self._exchange.state, position=position)
+
+    async def _wait_for_commit(self) -> MemberStatus:
+        """Return etcd's status once it is a voter, and a write has committed through it."""
+        replica = self._replica
         while True:
             # etcd responds only once it has applied a proposal that it made after starting.
-            status = await fetch_status(self._endpoint)
-            if status and replica.phase is not Phase.VOTER:
+            if status := await fetch_status(self._endpoint):
                 try:
-                    await self._advance_to_voter(status)
+                    if status.is_learner:
+                        await membership.promote_if_caught_up(replica.group, replica.config.name)
+                    elif await replica.group.probe_member(replica.config.name):
+                        await self._publish_addresses(status.header.member_id)
+                        self._exchange.state = replace(self._exchange.state, is_learner=False)
+                        return status
                 except StoreUnavailableError as error:
                     replica.set_phase(replica.phase, f"cannot become a voter yet: {error}")
-            if replica.phase is Phase.VOTER:
-                if status:
-                    replica.etcd_status, position = status, (status.raft_term, status.raft_index)
-                    self._exchange.state = replace(self._exchange.state, position=position)
-                await asyncio.sleep(TICK_INTERVAL_S)
-            else:
-                await asyncio.sleep(_POLL_INTERVAL_S)
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _check_data_once(self) -> str:
+        replica = self._replica
+        await self._wait_for_commit()
+        replica.set_phase(Phase.STARTING, "comparing its data with another replica's")
+        while (verdict := await self._data_check.check_own_data()) is not Verdict.INTACT:
+            if verdict is Verdict.DAMAGED:
+                return self._mark_data_damaged()
+            if verdict is Verdict.DISPUTED:
+                reason = "its data differ from another replica's, and no majority agrees yet"
+                replica.set_phase(Phase.STARTING, reason)
+                await asyncio.sleep(_DISPUTE_INTERVAL_S)
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        replica.is_data_checked = True
+        return "restarting etcd at its client address, because its data is intact"
+
+    async def _check_data_periodically(self) -> str:
+        interval_s = DATA_CHECK_INTERVAL_S
+        while True:
+            await asyncio.sleep(self._runtime.add_jitter(interval_s))
+            if not self._replica.is_voting():
+                continue
+            started_at = self._runtime.get_time()
+            if (verdict := await self._data_check.check_own_data()) is Verdict.DAMAGED:
+                return self._mark_data_damaged()
+            if verdict is Verdict.INTACT:
+                duration_s = self._runtime.get_time() - started_at
+                interval_s = max(DATA_CHECK_INTERVAL_S, _DATA_CHECK_INTERVAL_FACTOR * duration_s)
+
+    def _mark_data_damaged(self) -> str:
+        _logger.error("this replica's data differ from the majority's")
+        state = self._exchange.state.mark_stale("its data differ from the majority's")
+        # `has_forked` archives the data, in case the majority shares a damaged copy.
+        self._exchange.state = replace(state, position=None, has_forked=True)
+        return "stopped etcd, because its data differ from the majority's"
+
+    async def _remove_unlisted_voters(self) -> str:
+        """The leader does so, once every replica votes and has the same list of replicas."""
+        replica, config = self._replica, self._replica.config
+        names = {each.name for each in config.replicas}
+        while True:
+            await asyncio.sleep(_MEMBERSHIP_INTERVAL_S)
+            reports = self._exchange.get_reports().values()
+            agreeing_count = sum(r.is_voter and r.peer_addresses.keys() == names for r in reports)
+            is_leader = replica.etcd_status and replica.etcd_status.is_leader
+            if is_leader and agreeing_count == len(config.other_replicas) > 0:
+                with contextlib.suppress(StoreUnavailableError):
+                    await membership.remove_unlisted_voter(self._endpoint, config)
 
     async def _wait_for_revocation(self, revocations: Revocations) -> str:
-        while self._replica.phase is not Phase.VOTER:
+        while self._replica.phase is not Phase.VOTER and not self._replica.is_private:
             await asyncio.sleep(TICK_INTERVAL_S)
         await revocations.wait_for_restart()
         return "restarting etcd to close the connections of revoked credentials"
@@ -126,20 +249,8 @@ class MemberRunner:
                     endpoint, replica.config
                 ):
                     return "stopped etcd, because another replica has removed this learner"
-        replica.failed_start_count += 1
         self._start_timeout_s *= 2
         return "stopped etcd, because it did not become a voter in time"
-
-    async def _advance_to_voter(self, status: MemberStatus) -> None:
-        replica = self._replica
-        if status.is_learner:
-            await membership.promote_if_caught_up(replica.group, replica.config.name)
-        elif await replica.group.probe_member(replica.config.name):
-            await self._publish_addresses(status.header.member_id)
-            self._exchange.state = replace(self._exchange.state, is_learner=False)
-            await asyncio.to_thread(replica.disk.delete_replaced_data)
-            replica.failed_start_count, self._start_timeout_s = 0, START_TIMEOUT_S
-            replica.set_phase(Phase.VOTER, "")
 
     async def _publish_addresses(self, member_id: int) -> None:
         config, is_plain = self._replica.config, self._exchange.state.has_plain_peer_url

@@ -1,6 +1,11 @@
-"""Changes to etcd's membership, each made by the replica that it concerns."""
+"""Changes to etcd's membership, each made by the replica that it concerns.
+
+etcd has no conditional change, but allows only one learner. So a replica removes a voter only while
+it is that learner, and two cannot both count on the same spare voter.
+"""
 
 import asyncio
+import ipaddress
 from collections.abc import Callable, Sequence
 from urllib.parse import urlsplit
 
@@ -8,9 +13,11 @@ import msgspec
 
 from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.etcd.maintenance import MemberStatus, call_method, fetch_status
+from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.etcd_process import format_membership_flags
+from hearthline.journal.supervisor.etcd_process import format_membership_flags, format_peer_url
 from hearthline.journal.supervisor.group import REQUEST_TIMEOUT_S, Group
+from hearthline.journal.supervisor.rules import may_remove_voter
 
 _CATCH_UP_DELAY_S = 0.05
 
@@ -22,7 +29,14 @@ class _Member(msgspec.Struct, frozen=True):
     """Empty until the member has started."""
     is_learner: bool = msgspec.field(name="isLearner", default=False)
 
+    @property
+    def is_retired(self) -> bool:
+        """A retired voter has given up its URL. It counts as down until it is removed."""
+        return urlsplit(self.peer_urls[0]).port == 0
+
     def get_replica_name(self, config: SupervisorConfig) -> str:
+        if self.is_retired:
+            return f"retired-{self.member_id:x}"
         names = {replica.peer_address: replica.name for replica in config.replicas}
         return names.get(urlsplit(self.peer_urls[0]).netloc) or self.name or f"{self.member_id:x}"
 
@@ -31,12 +45,38 @@ class _Membership(msgspec.Struct):
     members: Sequence[_Member] = ()
 
 
-async def remove_members(
-    voter: Endpoint, config: SupervisorConfig, should_remove: Callable[[str, bool], bool]
+async def list_members(voter: Endpoint) -> Sequence[_Member]:
+    return await _call_cluster(voter, b"list")
+
+
+def describe_mismatch(members: Sequence[_Member], config: SupervisorConfig) -> str | None:
+    """Return which voters `config` does not list, if any."""
+    if not (unlisted := _list_unlisted_voters(members, config)):
+        return None
+    names = ", ".join(member.get_replica_name(config) for member in unlisted)
+    return (
+        f"etcd has voters that `replicas` does not list: {names}. They are removed once every "
+        "replica votes; start each with the same `replicas`"
+    )
+
+
+async def remove_unlisted_voter(voter: Endpoint, config: SupervisorConfig) -> None:
+    """Remove one voter that `config` does not list, if all that it lists are voters too."""
+    members = await list_members(voter)
+    names = {member.get_replica_name(config) for member in members if not member.is_learner}
+    if names >= {replica.name for replica in config.replicas}:
+        for member in _list_unlisted_voters(members, config)[:1]:
+            await _call_cluster(voter, b"remove", ID=member.member_id)
+
+
+async def prepare_join(
+    voter: Endpoint, config: SupervisorConfig, should_remove_learner: Callable[[str], bool]
 ) -> None:
-    """Remove each member for whose replica name and learner flag `should_remove` is true."""
-    for member in await _call_cluster(voter, b"list"):
-        if should_remove(member.get_replica_name(config), member.is_learner):
+    """Free the learner's slot, or raise `StoreUnavailableError` if a replica is using it."""
+    for member in await list_members(voter):
+        if member.is_learner:
+            if not should_remove_learner(name := member.get_replica_name(config)):
+                raise StoreUnavailableError(f"{name} is rejoining, and etcd allows one learner")
             await _call_cluster(voter, b"remove", ID=member.member_id)
 
 
@@ -48,8 +88,16 @@ async def has_own_member(voter: Endpoint, config: SupervisorConfig) -> bool:
 async def add_learner(
     voter: Endpoint, config: SupervisorConfig, peer_url: str
 ) -> tuple[int, list[str]]:
-    """Return the new member's join index, and the flags for its first start."""
+    """Replace this replica's member. Return the join index, and the flags for the first start."""
+    for member in await list_members(voter):
+        if member.get_replica_name(config) == config.name:
+            host = ipaddress.IPv4Address(127 << 24 | member.member_id & 0xFFFFFF)
+            retired_url = format_peer_url(f"{host}:0")  # Unique, and nothing listens on port 0.
+            await _call_cluster(voter, b"update", ID=member.member_id, peerURLs=[retired_url])
     members = await _call_cluster(voter, b"add", peerURLs=[peer_url], isLearner=True)
+    if may_remove_voter(sum(not member.is_learner for member in members), len(config.replicas)):
+        for member in _list_unlisted_voters(members, config)[:1]:
+            members = await _call_cluster(voter, b"remove", ID=member.member_id)
     status = await call_method(voter, b"maintenance/status", {}, MemberStatus)
     peer_urls = {member.get_replica_name(config): member.peer_urls[0] for member in members}
     return status.raft_index, format_membership_flags("existing", peer_urls)
@@ -75,6 +123,13 @@ async def promote_if_caught_up(group: Group, name: str) -> None:
             await _call_cluster(endpoint, b"promote", ID=own.header.member_id)
             return
         await asyncio.sleep(_CATCH_UP_DELAY_S)
+
+
+def _list_unlisted_voters(members: Sequence[_Member], config: SupervisorConfig) -> list[_Member]:
+    """The retired ones come first."""
+    names = {replica.name for replica in config.replicas}
+    unlisted = (m for m in members if not m.is_learner and m.get_replica_name(config) not in names)
+    return sorted(unlisted, key=lambda member: (not member.is_retired, member.member_id))
 
 
 async def _call_cluster(voter: Endpoint, action: bytes, **parameters: object) -> Sequence[_Member]:

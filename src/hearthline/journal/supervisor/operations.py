@@ -7,6 +7,8 @@ from pathlib import Path
 import msgspec
 
 from hearthline.config import ConfigError
+from hearthline.journal.store import StoreUnavailableError
+from hearthline.journal.supervisor import membership
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.consistency import ComparisonError, find_inconsistency
 from hearthline.journal.supervisor.group import Group
@@ -16,6 +18,8 @@ from hearthline.journal.witness.messages import Phase, SupervisorStatus
 
 BOOTSTRAP_TIMEOUT_S = 30.0
 _POLL_INTERVAL_S = 0.05
+_LOG_CHECK_TIMEOUT_S = 600.0
+_LOG_CHECK_POLL_INTERVAL_S = 0.5
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,6 +29,7 @@ class GroupStatus:
     inconsistency: str | None
     """How the voters' data differ from each other, or from what a router has seen."""
     comparison_error: str | None
+    """Why the data could not be compared, or how etcd's voters differ from the configuration."""
 
     @property
     def is_healthy(self) -> bool:
@@ -50,31 +55,44 @@ async def bootstrap_group(config: SupervisorConfig) -> None:
                 raise ConfigError(f"{replica.name} has data, so the group is already bootstrapped")
             generation = max(generation, status.generation)
         body = msgspec.json.encode(create_first_epoch(generation, draw_entropy()))
-        errors = await asyncio.gather(
+        results = await asyncio.gather(
             *(group.send_command(replica, "bootstrap", body) for replica in config.replicas),
             return_exceptions=True,
         )
-    if any(errors):
-        raise ConfigError("; ".join(str(error) for error in errors if error))
+    if errors := [str(result) for result in results if isinstance(result, BaseException)]:
+        raise ConfigError("; ".join(errors))
 
 
-async def force_recovery(config: SupervisorConfig) -> None:
-    """Start a new journal from replica `config.name`. Commits that it lacks are lost."""
-    description = await describe_group(config)
-    if description.leader_name and not description.inconsistency:
-        raise ConfigError(f"{description.leader_name} is the leader, so no recovery is needed")
+async def force_recovery(config: SupervisorConfig) -> str:
+    """Start a new journal from replica `config.name`. Commits that it lacks are lost.
+
+    Return a warning if it has lost entries of its own log too.
+    """
+    deadline = asyncio.get_running_loop().time() + _LOG_CHECK_TIMEOUT_S
+    while True:
+        description = await describe_group(config)
+        if description.leader_name and not description.inconsistency:
+            raise ConfigError(f"{description.leader_name} is the leader, so no recovery is needed")
+        names = [s.name for s in description.statuses.values() if s and s.is_position_unchecked]
+        if not names or description.inconsistency:
+            break
+        if asyncio.get_running_loop().time() > deadline:
+            raise ConfigError(f"{names[0]} has not checked its log yet; wait for it, or stop it")
+        await asyncio.sleep(_LOG_CHECK_POLL_INTERVAL_S)
     if (own := description.statuses[config.name]) and not description.inconsistency:
         # Replicas that stay in different epochs have forked, and then the operator chooses.
-        positions = {
-            name: (status.generation, status.position)
+        # Commit indexes are in order whatever their terms, which a damaged log overstates.
+        indexes = {
+            name: (status.generation, status.position[1])
             for name, status in description.statuses.items()
             if status and status.position and status.epoch_number == own.epoch_number
         }
-        if config.name in positions and positions[config.name] < max(positions.values()):
-            best_name = max(positions, key=positions.__getitem__)
+        own_index = indexes.get(config.name, (own.generation, 0))
+        if own_index < max(indexes.values(), default=own_index):
+            best_name = max(indexes, key=indexes.__getitem__)
             raise ConfigError(f"{best_name} has a more advanced log; pass --name {best_name}")
     async with Group(config) as group:
-        await group.send_command(config.own_replica, "force-recovery", b"{}")
+        return await group.send_command(config.own_replica, "force-recovery", b"{}")
 
 
 async def restore_group(config: SupervisorConfig, backup_path: Path, may_replace: bool) -> None:
@@ -110,7 +128,9 @@ async def describe_group(config: SupervisorConfig) -> GroupStatus:
             voter_names = [status.name for status in present if status.phase is Phase.VOTER]
             try:
                 inconsistency = await find_inconsistency(config, group, voter_names)
-            except ComparisonError as error:
+                members = await membership.list_members(group.get_endpoint(leader[0]))
+                comparison_error = membership.describe_mismatch(members, config)
+            except (ComparisonError, StoreUnavailableError) as error:
                 comparison_error = str(error)
     statuses = dict(zip((replica.name for replica in config.replicas), responses, strict=True))
     return GroupStatus(leader[0] if leader else None, statuses, inconsistency, comparison_error)

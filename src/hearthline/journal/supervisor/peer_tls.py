@@ -4,7 +4,7 @@ import datetime
 import hashlib
 import ipaddress
 import shutil
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from pathlib import Path
 
 from cryptography import x509
@@ -17,16 +17,19 @@ from hearthline.journal.supervisor.state import CREDENTIAL_EPOCH, PeerEpoch
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.authority import generate_key, write_credentials
 
+LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
+
 _AUTHORITY_NAME = x509.Name.from_rfc4514_string("CN=Hearthline peer epoch")
 _PEER_NAME = x509.Name.from_rfc4514_string("CN=Hearthline replica")
 
 
 def prepare_peer_credentials(
-    config: SupervisorConfig, epoch: PeerEpoch, output_directory: Path
+    config: SupervisorConfig, epoch: PeerEpoch, output_directory: Path, hosts: Set[str]
 ) -> Path | None:
     """Return the credentials directory for `epoch`, or None if its peers use plain HTTP.
 
     Each replica derives the authority's key from the epoch's secret, and signs its own certificate.
+    That is for `hosts`, or if there are none, for this replica's own names.
     """
     if epoch == CREDENTIAL_EPOCH:
         return config.credentials_directory
@@ -34,7 +37,7 @@ def prepare_peer_credentials(
     scalar = 1 + (int.from_bytes(hashlib.sha256(epoch.secret).digest()) >> 1)
     authority_key, key = ec.derive_private_key(scalar, ec.SECP256R1()), generate_key()
     constraints = x509.BasicConstraints(ca=True, path_length=0)
-    names = x509.SubjectAlternativeName(_list_own_names(config))
+    names = x509.SubjectAlternativeName([*map(_convert_host, hosts)] or _list_own_names(config))
     shutil.rmtree(output_directory, ignore_errors=True)  # A full disk leaves partial files.
     write_credentials(
         output_directory,
@@ -49,8 +52,15 @@ def _list_own_names(config: SupervisorConfig) -> Sequence[x509.GeneralName]:
     """etcd also compares a client's certificate with the address from which it dials."""
     if config.credentials_directory:
         return read_alternative_names(config.credentials_directory)
-    hosts = {"127.0.0.1", "::1", split_address(config.own_replica.peer_address)[0]} - {"localhost"}
-    return [x509.DNSName("localhost"), *(x509.IPAddress(ipaddress.ip_address(h)) for h in hosts)]
+    hosts = {*LOOPBACK_HOSTS, split_address(config.own_replica.peer_address)[0]}
+    return [*map(_convert_host, hosts)]
+
+
+def _convert_host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
 
 
 def _sign_certificate(

@@ -2,6 +2,9 @@
 
 import asyncio
 import logging
+import math
+
+from msgspec.structs import replace
 
 from hearthline.journal.etcd.maintenance import MemberStatus
 from hearthline.journal.supervisor.config import SupervisorConfig
@@ -11,11 +14,14 @@ from hearthline.journal.supervisor.exchange import StateExchange
 from hearthline.journal.supervisor.group import Group
 from hearthline.journal.supervisor.leadership import is_disk_slow
 from hearthline.journal.supervisor.revocations import Revocations
-from hearthline.journal.supervisor.rules import View, list_gated_names
+from hearthline.journal.supervisor.rules import LogCheck, View, list_gated_names
 from hearthline.journal.supervisor.state import PeerReport, ReplicaState
 from hearthline.journal.witness.histories import get_generation
 from hearthline.journal.witness.messages import Phase, SupervisorStatus
 from hearthline.protocol.link import Identity
+
+COMMIT_TIMEOUT_S = 5.0
+"""A voter through which no write has committed for this long is reported as waiting."""
 
 _logger = logging.getLogger(__name__)
 
@@ -29,6 +35,8 @@ class Replica:
         initial = ReplicaState(config.name, has_plain_peer_url=not config.credentials_directory)
         state = disk.read_state(initial)
         self.exchange = StateExchange(config, disk.state_file, state, self._build_report)
+        fingerprints = state.authority_fingerprints | group.authority_fingerprints
+        self.exchange.state = replace(state, authority_fingerprints=fingerprints)
         self.disk_monitor = DiskMonitor(config.name, group)
         directory = config.credentials_directory
         self.revocations = (
@@ -40,6 +48,14 @@ class Replica:
         self.etcd_status: MemberStatus | None = None
         """The latest, while etcd runs as a voter."""
         self.failed_start_count = 0
+        self.log_check = LogCheck.FIRST_PENDING
+        self.readable_index: float | None = math.inf
+        """The index at which the last check of the log stopped short. None if etcd exited."""
+        self.is_data_checked = False
+        """Whether this process has found the database equal to another replica's."""
+        self.is_private = False
+        self.committed_at = -math.inf
+        """When a write last committed through this replica's etcd as a voter."""
         self._reason = "the supervisor has just started"
         self._started_at = asyncio.get_running_loop().time()
 
@@ -56,26 +72,37 @@ class Replica:
             self.phase, self._reason = phase, reason
             _logger.info("replica phase changed", extra={"phase": phase, "reason": reason})
 
+    def is_voting(self) -> bool:
+        idle_s = asyncio.get_running_loop().time() - self.committed_at
+        return self.phase is Phase.VOTER and idle_s < COMMIT_TIMEOUT_S
+
     def get_status(self) -> SupervisorStatus:
-        state, reason = self.exchange.state, self._reason
+        state, phase, reason = self.exchange.state, self.phase, self._reason
         header = self.etcd_status.header if self.etcd_status else None
         if gated_names := list_gated_names(state, self.exchange.get_reports()):
             reason = reason or f"its histories conflict with those of {', '.join(gated_names)}"
-        is_empty = self.disk.is_empty()
+        if phase is Phase.VOTER and not self.is_voting():
+            phase = Phase.WAITING
+            reason = reason or f"no write has committed through etcd for {COMMIT_TIMEOUT_S:.0f} s"
+        is_empty, has_data = self.disk.is_empty(), self.disk.has_data()
+        position = None
+        if has_data and state.position and self.readable_index is not None:
+            position = state.position[0], int(min(state.position[1], self.readable_index))
         return SupervisorStatus(
             self.config.name,
-            self.phase,
+            phase,
             reason,
             self.etcd_pid,
             is_empty,
             generation=get_generation(state.histories) if is_empty else state.generation,
             cluster_id=header.cluster_id if header else 0,
             member_id=header.member_id if header else 0,
-            position=state.position if self.disk.has_data() else None,
+            position=position,
             epoch_number=state.epoch.number,
             has_slow_disk=is_disk_slow(self.disk_monitor.samples_s),
             has_archived_data=self.disk.has_archived_data(),
             regression=self.exchange.get_regression(),
+            is_position_unchecked=has_data and self.log_check is LogCheck.FIRST_PENDING,
         )
 
     async def observe_group(self, should_probe: bool) -> View:
@@ -95,7 +122,17 @@ class Replica:
             router_machines=self.exchange.get_router_machines(),
             serving_names=statuses.keys(),
             revoked_serial_numbers=trust.revoked_serial_numbers if trust else frozenset(),
+            authority_fingerprints=self.group.authority_fingerprints,
+            forgetful_machines=self.exchange.get_forgetful_machines(),
+            regression=self.exchange.get_regression(),
+            peer_address=self.config.own_replica.peer_address,
+            log_check=self.log_check,
         )
 
     def _build_report(self, state: ReplicaState) -> PeerReport:
-        return state.build_report(self.phase is Phase.VOTER, self.disk_monitor.samples_s)
+        return replace(
+            state.build_report(self.is_voting(), self.disk_monitor.samples_s),
+            peer_addresses={each.name: each.peer_address for each in self.config.replicas},
+            has_voted=self.committed_at > -math.inf,
+            is_private=self.is_private,
+        )

@@ -1,7 +1,7 @@
 """Shuts revoked credentials out of a replica.
 
 etcd reads its revocation list at each handshake, but keeps the connections that it already has. So
-after a revocation each replica restarts etcd, at a moment when the others are a majority.
+after a revocation each replica restarts etcd, if possible while the others are a majority.
 """
 
 import asyncio
@@ -20,11 +20,14 @@ from hearthline.journal.supervisor.group import Group, RevocationStatus
 from hearthline.protocol.authority import read_certificate, read_key
 from hearthline.protocol.credentials import CREDENTIAL_FILE
 from hearthline.protocol.files import write_private_file
-from hearthline.protocol.trust import TrustStore
 
 _POLL_INTERVAL_S = 1.0
 _SETTLE_S = 2.0
 """How long a restarted member votes before the next may stop, so that routers have found it."""
+_ABSENT_REPLICA_TIMEOUT_S = 5.0
+"""After this long without a spare voter, etcd restarts although that stops writes."""
+_RESTARTING_REPLICA_TIMEOUT_S = 60.0
+"""The same while another replica restarts for the revocation, which may take long or fail."""
 
 _logger = logging.getLogger(__name__)
 
@@ -33,8 +36,9 @@ class Revocations:
     def __init__(
         self, config: SupervisorConfig, credentials_directory: Path, crl_path: Path, group: Group
     ) -> None:
+        assert group.trust
+        self.trust = group.trust
         try:
-            self.trust = TrustStore(credentials_directory)
             self._key = read_key(credentials_directory / CREDENTIAL_FILE)
             self._subject = read_certificate(credentials_directory).subject
         except (OSError, ValueError) as error:
@@ -72,16 +76,22 @@ class Revocations:
     async def wait_for_restart(self) -> None:
         """Called once etcd votes. Each replica sets its flag before it reads those of others."""
         await asyncio.sleep(_SETTLE_S)
-        replica_count = len(self._config.replicas)
+        replica_count, loop = len(self._config.replicas), asyncio.get_running_loop()
+        pending_since = loop.time()
         while True:
             self._is_restarting = False
             await asyncio.sleep(random.uniform(0, _POLL_INTERVAL_S))
-            if self._written != self._enforced:
-                self._is_restarting = True
-                voters = [status for status in await self._fetch_statuses() if status.is_voter]
-                is_spare = len(voters) > replica_count // 2 or replica_count == 1
-                if is_spare and not any(status.is_restarting for status in voters):
+            if self._written == self._enforced:
+                pending_since = loop.time()
+                continue
+            self._is_restarting = True
+            statuses, pending_s = await self._fetch_statuses(), loop.time() - pending_since
+            is_spare = sum(status.is_voter for status in statuses) > replica_count // 2
+            if any(status.is_restarting for status in statuses if status.is_voter or not is_spare):
+                if pending_s > _RESTARTING_REPLICA_TIMEOUT_S:
                     return
+            elif is_spare or replica_count == 1 or pending_s > _ABSENT_REPLICA_TIMEOUT_S:
+                return
 
     async def _fetch_statuses(self) -> list[RevocationStatus]:
         calls = map(self._group.fetch_revocation_status, self._config.other_replicas)

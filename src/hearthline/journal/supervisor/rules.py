@@ -7,6 +7,9 @@ Raft is correct if no disk forgets, so these rules only detect forgetting:
    a majority stores before etcd starts. In the other order, a stale disk could hide its rollback.
 3. An absent replica may be the only witness of a rollback, and its etcd may still run. So a start
    without a leader advances the peer epoch, which that replica enters only if the histories agree.
+4. etcd takes a damaged log for a shorter one. So before each start it replays the log in isolation,
+   and must reach the index that it had synced.
+5. No rejoin lowers etcd's quorum below a majority of the configured replicas.
 """
 
 import enum
@@ -33,6 +36,15 @@ class Check(enum.Enum):
     VERIFIED = enum.auto()
 
 
+class LogCheck(enum.Enum):
+    """Whether etcd can replay its log up to `ReplicaState.durable_index`."""
+
+    FIRST_PENDING = enum.auto()
+    PENDING = enum.auto()
+    """etcd has run since the last check, or that check has failed."""
+    PASSED = enum.auto()
+
+
 @dataclass(frozen=True, slots=True, kw_only=True)
 class View:
     """What one supervisor process has observed."""
@@ -43,16 +55,24 @@ class View:
     check: Check
     uptime_s: float
     failed_start_count: int
-    """Runs of etcd since it was last a voter."""
+    """Runs of etcd since it was last a voter that failed because of its data."""
     reports: Mapping[str, PeerReport]
     """Of the other supervisors that answer now."""
     legacy_names: Set[str]
     """The supervisors of release 0.6.0 that answer now. They are no witnesses."""
     router_machines: Set[str]
-    """The machines from which a router has sent its histories."""
+    """The machines from which a router has sent its histories, and has forgotten none."""
     serving_names: Set[str]
     """The other replicas through which a write has just committed, which proves a leader."""
     revoked_serial_numbers: Set[int] = frozenset()
+    authority_fingerprints: Set[str] = frozenset()
+    """Of the journal authorities that this process trusts."""
+    forgetful_machines: Set[str] = frozenset()
+    """The machines from which a router has answered that it has lost its histories."""
+    regression: str = ""
+    """How the serving journal is behind a commit that a router has seen, if it is."""
+    peer_address: str = ""
+    log_check: LogCheck = LogCheck.PASSED
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,6 +94,11 @@ class AdvanceEpoch:
 
 
 @dataclass(frozen=True, slots=True)
+class CheckLog:
+    pass
+
+
+@dataclass(frozen=True, slots=True)
 class Rejoin:
     """Leave the membership through replica `source`, set the data aside and join as a learner."""
 
@@ -88,7 +113,7 @@ class Run:
     """Run etcd in the state's epoch."""
 
 
-Decision = Wait | Announce | AdvanceEpoch | Rejoin | Run
+Decision = Wait | Announce | AdvanceEpoch | CheckLog | Rejoin | Run
 
 
 def count_majority(replica_count: int) -> int:
@@ -100,21 +125,39 @@ def decide_action(state: ReplicaState, view: View) -> Decision:
     stale_reason = state.stale_reason if view.has_data else "it is empty"
     source = _choose_source(state, view)
     if source and (reason := stale_reason or _find_rejoin_reason(state, view, source)):
+        if address := _find_successor_address(state, view, source):
+            return Wait(f"the replica at {address} has replaced this one; stop this service")
         is_replaced = state.generation < get_generation(state.histories)
         has_forked = state.has_forked or _is_gated(state, view.reports.get(source))
         return Rejoin(source, reason, view.has_data and (is_replaced or has_forked))
+    if needs_log_check(state, view):
+        return CheckLog()
     if stale_reason:
         remedy = "a leader" if state.histories else "a leader, a restore or the first bootstrap"
         return Wait(f"this disk needs {remedy}, because {stale_reason}")
+    if view.regression and view.check is not Check.VERIFIED:
+        # Raft would overwrite this log, which may be the only one with the missing commits.
+        return Wait(f"this disk is kept for a forced recovery, because {view.regression}")
     if view.check is Check.COMPARING:
         return _decide_announcement(state, view, has_leader=bool(source))
     if view.check is Check.ANNOUNCED and not _is_incarnation_stored(state, view):
         return Wait("a majority of the supervisors has yet to store this start")
     if not view.revoked_serial_numbers.isdisjoint(state.peer_serial_numbers):
         return AdvanceEpoch()  # With the secret of this one, a revoked replica can reach etcd.
+    is_authority_retired = not state.authority_fingerprints <= view.authority_fingerprints
+    if is_authority_retired and state.epoch != CREDENTIAL_EPOCH:
+        return AdvanceEpoch()
     if state.has_plain_peer_url and state.epoch == CREDENTIAL_EPOCH and _do_others_vote(view):
         return AdvanceEpoch() if all(state.name < name for name in view.reports) else Run()
     return Run()
+
+
+def needs_log_check(state: ReplicaState, view: View) -> bool:
+    """A stale disk is checked only without voters, as a candidate for a forced recovery."""
+    if not view.has_data or view.is_etcd_running or view.log_check is LogCheck.PASSED:
+        return False
+    has_voters = any(report.is_voter for report in view.reports.values())
+    return not state.stale_reason or (view.log_check is LogCheck.FIRST_PENDING and not has_voters)
 
 
 def needs_leader_probe(state: ReplicaState, reports: Mapping[str, PeerReport]) -> bool:
@@ -127,13 +170,26 @@ def list_gated_names(state: ReplicaState, reports: Mapping[str, PeerReport]) -> 
     return [name for name, report in reports.items() if _is_gated(state, report)]
 
 
-def should_remove_member(name: str, is_learner: bool, state: ReplicaState, view: View) -> bool:
-    """Return whether a rejoining replica removes the member `name`. etcd allows one learner."""
+def should_remove_learner(name: str, state: ReplicaState, view: View) -> bool:
+    """Return whether a rejoining replica removes the learner `name`. etcd allows one learner."""
     is_present = name in view.reports or (
         name in view.legacy_names and state.epoch == CREDENTIAL_EPOCH
     )
     is_dead = not is_present and view.uptime_s >= WITNESS_TIMEOUT_S
-    return name == state.name or (is_learner and is_dead)
+    return name == state.name or is_dead
+
+
+def may_remove_voter(voter_count: int, replica_count: int) -> bool:
+    """Return whether the others' quorum is still a majority of the configured replicas."""
+    return count_majority(voter_count - 1) >= count_majority(replica_count)
+
+
+def _find_successor_address(state: ReplicaState, view: View, source: str) -> str | None:
+    """Return the address of a machine that has taken over this replica's name from this one."""
+    report = view.reports.get(source)
+    address = report.peer_addresses.get(state.name) if report else None
+    is_elsewhere = view.has_data and state.is_superseded and address != view.peer_address
+    return address if is_elsewhere else None
 
 
 def _choose_source(state: ReplicaState, view: View) -> str | None:
@@ -177,15 +233,22 @@ def _decide_announcement(state: ReplicaState, view: View, has_leader: bool) -> W
             reason += f"; upgrade {', '.join(sorted(view.legacy_names))} from release 0.6.0"
         return Wait(reason)
     machines = state.router_machines.union(*(r.router_machines for r in view.reports.values()))
-    silent = sorted(machines - view.router_machines)
+    answered = set(view.router_machines)
+    if any(report.has_voted for report in view.reports.values()):
+        # That supervisor still has in memory what it witnessed together with these routers.
+        answered |= view.forgetful_machines
+    silent = sorted(machines - answered)
     is_replica_silent = present_count + len(view.legacy_names) < view.replica_count
     # A replica of release 0.6.0 never passes a gate, so an election gets the same time.
     needs_gate = not has_leader and present_count < view.replica_count
-    if (silent or is_replica_silent or needs_gate) and view.uptime_s < WITNESS_TIMEOUT_S:
+    is_router_silent = not view.forgetful_machines >= set(silent)
+    if (is_router_silent or is_replica_silent or needs_gate) and view.uptime_s < WITNESS_TIMEOUT_S:
         return Wait("comparing this disk with every replica and router")
-    is_overdue = view.router_machines and view.uptime_s >= ROUTER_QUORUM_TIMEOUT_S
+    is_overdue = answered and view.uptime_s >= ROUTER_QUORUM_TIMEOUT_S
     if needs_gate and 2 * len(silent) > len(machines) and not is_overdue:
         reason = f"a start needs every replica, or the routers on {', '.join(silent)}"
+        if not view.forgetful_machines.isdisjoint(silent):
+            reason += " with the histories that were in their witness_directory"
         return Wait(reason, needs_router=True)
     return Announce(needs_gate)
 

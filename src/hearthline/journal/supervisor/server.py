@@ -10,11 +10,13 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from hearthline.config import ConfigError
+from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.consistency import fetch_digest
 from hearthline.journal.supervisor.credentials import check_journal_credentials
 from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.group import SNAPSHOT_CONTENT_TYPE, Group
-from hearthline.journal.supervisor.programs import check_etcd_version
+from hearthline.journal.supervisor.programs import check_etcd_version, find_tool
 from hearthline.journal.supervisor.replica import Replica
 from hearthline.journal.supervisor.state import PeerEpoch, PeerReport
 from hearthline.journal.supervisor.supervisor import Supervisor
@@ -32,6 +34,8 @@ _ROUTER_PATHS = ("/status", WITNESS_PATH)
 async def serve_replica(config: SupervisorConfig) -> None:
     """Run until cancelled, or until a signal from elsewhere ends etcd."""
     await check_etcd_version(config.etcd_command)
+    if config.other_replicas:
+        find_tool("etcdctl", config.etcd_command)
     if config.credentials_directory:
         check_journal_credentials(config.credentials_directory)
     disk, addresses = ReplicaDisk(config.data_directory), config.own_replica
@@ -73,6 +77,7 @@ class _Endpoints:
             web.get("/revocations", self._send_revocations),
             web.post("/exchange", self._exchange_reports),
             web.post(WITNESS_PATH, self._exchange_histories),
+            web.post("/digest", self._send_digest),
             web.post("/bootstrap", self._run_bootstrap),
             web.post("/force-recovery", self._run_forced_recovery),
             web.post("/restore", self._run_restore),
@@ -110,15 +115,24 @@ class _Endpoints:
             self._exchange.build_own_report().histories,
             self._replica.config.supervisor_urls,
         )
-        return _create_response(WitnessResponse(histories, urls, self._replica.get_status()))
+        trust, version = self._replica.group.trust, body.trust_version
+        trust_list = (
+            trust.content if trust and version is not None and version < trust.version else b""
+        )
+        status = self._replica.get_status()
+        return _create_response(WitnessResponse(histories, urls, status, trust_list))
+
+    async def _send_digest(self, request: web.Request) -> web.Response:
+        revision, config = msgspec.json.decode(await request.read(), type=int), self._replica.config
+        digest = await fetch_digest(config, self._replica.group, config.name, revision)
+        return _create_response(digest)
 
     async def _run_bootstrap(self, request: web.Request) -> web.Response:
         await self._supervisor.bootstrap(msgspec.json.decode(await request.read(), type=PeerEpoch))
         return web.Response()
 
     async def _run_forced_recovery(self, _: web.Request) -> web.Response:
-        await self._supervisor.force_recovery()
-        return web.Response()
+        return web.Response(text=await self._supervisor.force_recovery())
 
     async def _run_restore(self, request: web.Request) -> web.Response:
         max_bytes = 2 * self._replica.config.backend_quota_bytes
@@ -160,7 +174,7 @@ async def _guard_request(request: web.Request, handler: Handler) -> web.StreamRe
         raise web.HTTPUnsupportedMediaType(text=f"expected a Content-Type in {content_types}")
     try:
         return await handler(request)
-    except (ConfigError, OSError) as error:
+    except (ConfigError, OSError, StoreUnavailableError) as error:
         raise web.HTTPConflict(text=str(error)) from error
     except (ValueError, msgspec.DecodeError) as error:
         raise web.HTTPBadRequest(text=str(error)) from error

@@ -58,6 +58,12 @@ class PeerReport(msgspec.Struct, frozen=True):
     should_rejoin: bool
     is_voter: bool
     fsync_samples_s: tuple[float, ...] = ()
+    peer_addresses: dict[str, str] = {}
+    """By replica name, as in the sender's configuration. Empty from release 0.7.0."""
+    has_voted: bool = False
+    """Whether the sender's etcd has been a voter since its supervisor started."""
+    is_private: bool = False
+    """Whether the sender's etcd runs with a client address that only its supervisor knows."""
 
 
 class ReplicaState(msgspec.Struct, frozen=True):
@@ -67,7 +73,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
     witnessed: Histories = ()
     epoch: PeerEpoch = CREDENTIAL_EPOCH
     router_machines: frozenset[str] = frozenset()
-    """The machines whose routers have recently stored this replica's history on disk."""
+    """The machines whose routers have recently asked for this replica's history."""
     peer_serial_numbers: tuple[int, ...] = ()
     """Of the latest credentials to whose holders this replica has sent the secret of an epoch."""
     stale_reason: str = ""
@@ -79,6 +85,10 @@ class ReplicaState(msgspec.Struct, frozen=True):
     is_learner: bool = False
     position: tuple[int, int] | None = None
     """The Raft term and commit index that etcd last reported as a voter."""
+    durable_index: int = 0
+    """A commit index that etcd has synced to its log, so that an intact log replays up to it."""
+    authority_fingerprints: frozenset[str] = frozenset()
+    """Of the journal authorities whose credentials could obtain the secret of `epoch`."""
 
     @property
     def histories(self) -> Histories:
@@ -97,6 +107,13 @@ class ReplicaState(msgspec.Struct, frozen=True):
     def should_rejoin(self) -> bool:
         """Whether the disk may vote, but should be replaced once the group can spare it."""
         return self.has_forked or (self.has_plain_peer_url and self.epoch != CREDENTIAL_EPOCH)
+
+    @property
+    def is_superseded(self) -> bool:
+        """Whether another disk has joined under this name since this one did."""
+        own = self.history
+        members = (h.member for h in self.witnessed if h.member.name == self.name)
+        return own is not None and any(member > own.member for member in members)
 
     def build_report(self, is_voter: bool, fsync_samples_s: Iterable[float] = ()) -> PeerReport:
         return PeerReport(
@@ -186,7 +203,13 @@ class ReplicaState(msgspec.Struct, frozen=True):
 
     def _start_member(self, history: History, epoch: PeerEpoch, entropy: Entropy) -> "ReplicaState":
         return ReplicaState(
-            self.name, history, (), epoch, self.router_machines, self.peer_serial_numbers
+            self.name,
+            history,
+            (),
+            epoch,
+            self.router_machines,
+            self.peer_serial_numbers,
+            authority_fingerprints=self.authority_fingerprints,
         ).add_incarnation(entropy)
 
 

@@ -5,7 +5,9 @@ Only `ReplicaState` and the directories survive a crash, and every step may be r
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
+import math
 import secrets
 import shutil
 import signal
@@ -18,7 +20,8 @@ from msgspec.structs import replace
 
 from hearthline.config import ConfigError
 from hearthline.journal.store import StoreUnavailableError
-from hearthline.journal.supervisor import membership, rules, snapshots
+from hearthline.journal.supervisor import isolation, membership, rules, snapshots, temporary_quorum
+from hearthline.journal.supervisor.data_check import DataCheck
 from hearthline.journal.supervisor.etcd_process import (
     RESTART_FLAGS,
     format_membership_flags,
@@ -39,6 +42,9 @@ from hearthline.journal.witness.messages import Phase
 _logger = logging.getLogger(__name__)
 _RETRY_INTERVAL_S = 0.1
 _RESTART_BACKOFF_S = 1.0
+_REPLAY_STALL_TIMEOUT_S = 2.0
+"""Multiplied by the number of the attempt, up to `_MAX_REPLAY_STALL_TIMEOUT_S`."""
+_MAX_REPLAY_STALL_TIMEOUT_S = 10.0
 _STOP_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT)
 
 _ServerFactory = Callable[[], contextlib.AbstractAsyncContextManager[None]]
@@ -84,18 +90,36 @@ class Supervisor:
             state = self._exchange.state.start_generation(epoch, draw_entropy())
             await self._start_member(state, [*format_membership_flags("new", urls), token_flag])
 
-    async def force_recovery(self) -> None:
-        """Make this replica's data the start of a new generation."""
-        if self._exchange.state.is_learner or not self._disk.has_data():
+    async def force_recovery(self) -> str:
+        """Make this replica's data the start of a new generation. Return a warning, or ""."""
+        config, disk, exchange = self._config, self._disk, self._exchange
+        if exchange.state.is_learner or not disk.has_data():
             raise ConfigError("this replica has no voter's log")
         async with self._use_restore_directory() as directory, self._stop_control_loop():
             self._replica.set_phase(Phase.WAITING, "an operator forced recovery from this disk")
-            path = await snapshots.replay_log(
-                self._config, self._disk, self._replica.group, self._exchange.state
-            )
+            path, warning = directory / "snapshot", ""
+            replay = await self._replay_log(_MAX_REPLAY_STALL_TIMEOUT_S)
+            if replay.is_complete:
+                exchange.state = exchange.state.mark_stale("a forced recovery was interrupted")
+                await exchange.save_state()
+                if not await temporary_quorum.save_whole_log(
+                    config, disk, self._replica.group, path
+                ):
+                    warning = "the entries that it did not know to be committed are lost"
+            elif replay.progress or await self._can_etcd_start():
+                warning = "its log is damaged, so the writes after the damage may be lost"
+            else:
+                raise ConfigError(
+                    "etcd does not start even from an empty directory; check the free disk space, "
+                    "etcd_command and this replica's addresses"
+                )
+            if warning:
+                path = await snapshots.find_own_database(config, disk)
+                _logger.warning("recovering from the database alone", extra={"reason": warning})
             data_directory = directory / "etcd"
-            await snapshots.restore_database(self._config, path, data_directory, has_checksum=False)
+            await snapshots.restore_database(config, path, data_directory, has_checksum=not warning)
             await self._install_generation(data_directory)
+            return warning
 
     async def restore(self, chunks: AsyncIterable[bytes]) -> None:
         """Make a backup the start of a new generation. An invalid backup changes nothing."""
@@ -127,12 +151,17 @@ class Supervisor:
                 exchange.check = rules.Check.ANNOUNCED
             case rules.AdvanceEpoch():
                 state = exchange.state.remove_peers(view.revoked_serial_numbers)
+                state = replace(
+                    state, authority_fingerprints=frozenset(view.authority_fingerprints)
+                )
                 exchange.state = state.advance_epoch(draw_entropy())
+            case rules.CheckLog():
+                return await self._check_log(view)
             case rules.Rejoin():
                 await self._rejoin(decision, view)
             case rules.Run():
                 exchange.check = rules.Check.VERIFIED
-                return await self._run_member(RESTART_FLAGS)
+                return await self._restart_member()
         await exchange.save_state()
         return None
 
@@ -156,21 +185,96 @@ class Supervisor:
         view = await self._replica.observe_group(should_probe=True)
         return rules.decide_action(self._exchange.state, view), view
 
+    async def _check_log(self, view: rules.View) -> int | None:
+        replica, exchange = self._replica, self._exchange
+        if not replica.failed_start_count and replica.readable_index is not None:
+            replica.set_phase(Phase.WAITING, "checking its log")
+
+        def should_stop() -> bool:
+            current = dataclasses.replace(view, reports=exchange.get_reports())
+            return self._is_stop_requested or not rules.needs_log_check(exchange.state, current)
+
+        timeout_s = (1 + replica.failed_start_count) * _REPLAY_STALL_TIMEOUT_S
+        replay = await self._replay_log(min(timeout_s, _MAX_REPLAY_STALL_TIMEOUT_S), should_stop)
+        if replay.is_complete:
+            replica.log_check, replica.readable_index = rules.LogCheck.PASSED, math.inf
+        elif progress := replay.progress:
+            replica.log_check = rules.LogCheck.PENDING
+            replica.readable_index = progress.applied_index
+            replica.failed_start_count += 1
+            reason = (
+                f"its log ends at index {progress.applied_index}, "
+                f"expected at least {exchange.state.durable_index}"
+            )
+            replica.set_phase(Phase.WAITING, reason)
+            # A sole voter elects itself, and appends entries that would hide the damage in time.
+            if progress.has_leader and progress.applied_index >= progress.commit_index:
+                exchange.state = exchange.state.mark_stale(reason)
+                await exchange.save_state()
+        elif replay.exit_code is not None:
+            replica.log_check, replica.readable_index = rules.LogCheck.PENDING, None
+            replica.set_phase(Phase.WAITING, f"etcd exited with code {replay.exit_code}")
+        return await self._count_failed_start(replay.exit_code)
+
+    async def _replay_log(
+        self, stall_timeout_s: float, should_stop: Callable[[], bool] = lambda: False
+    ) -> isolation.Replay:
+        replica, state = self._replica, self._exchange.state
+        if state.has_plain_peer_url:  # No epoch isolates a member whose peers use plain HTTP.
+            return isolation.Replay(is_complete=True)
+        if replica.revocations:
+            await replica.revocations.prepare_start()
+        return await isolation.replay_log(
+            self._config,
+            self._disk,
+            replica.group,
+            state.durable_index,
+            stall_timeout_s,
+            should_stop,
+        )
+
+    async def _restart_member(self) -> int | None:
+        replica = self._replica
+        if replica.is_data_checked or not self._config.other_replicas:
+            return await self._run_member(RESTART_FLAGS)
+        exit_code = await self._runner.run_private_member(RESTART_FLAGS)
+        if replica.is_data_checked:
+            self._first_start_flags = RESTART_FLAGS
+        return await self._count_failed_start(exit_code)
+
     async def _run_member(self, flags: Sequence[str]) -> int | None:
-        exit_code = await self._runner.run_member(flags)
-        self._replica.failed_start_count += exit_code is not None
+        return await self._count_failed_start(await self._runner.run_member(flags))
+
+    async def _count_failed_start(self, exit_code: int | None) -> int | None:
+        """Count an exit of etcd against its data, unless etcd fails without that data too."""
+        if exit_code is not None and -exit_code not in _STOP_SIGNALS:
+            count = self._replica.failed_start_count
+            self._replica.failed_start_count = count + 1 if await self._can_etcd_start() else 0
         return exit_code
 
+    async def _can_etcd_start(self) -> bool:
+        return await isolation.check_empty_start(self._config, self._disk, self._replica.group)
+
     async def _rejoin(self, decision: rules.Rejoin, view: rules.View) -> None:
-        """The data is moved only after the removal, which commits without this replica."""
-        config, exchange = self._config, self._exchange
+        """The data is moved only once the group has accepted the new member."""
+        config, exchange, group = self._config, self._exchange, self._replica.group
         if view.has_data:
             self._replica.set_phase(
                 Phase.WAITING, f"replacing this disk, because {decision.reason}"
             )
-        voter = self._replica.group.get_endpoint(decision.source)
-        should_remove = partial(rules.should_remove_member, state=exchange.state, view=view)
-        await membership.remove_members(voter, config, should_remove)
+        voter = group.get_endpoint(decision.source)
+        should_remove = partial(rules.should_remove_learner, state=exchange.state, view=view)
+        await membership.prepare_join(voter, config, should_remove)
+        # The leader sends its database to a new member.
+        if not (leader := await group.find_leader()):
+            raise StoreUnavailableError("no replica that serves is the leader")
+        other_names = (replica.name for replica in config.other_replicas)
+        await DataCheck(config, group).check_source(leader[0], other_names)
+        source = view.reports.get(decision.source)
+        has_epoch = source and source.epoch != CREDENTIAL_EPOCH
+        is_plain = not (has_epoch or config.credentials_directory)
+        peer_url = format_peer_url(config.own_replica.peer_address, is_plain)
+        join_index, flags = await membership.add_learner(voter, config, peer_url)
         state = exchange.state.mark_stale(decision.reason)
         exchange.state = replace(state, has_forked=decision.should_archive)
         await exchange.save_state()
@@ -178,11 +282,6 @@ class Supervisor:
         if decision.should_archive:
             fields = {"reason": decision.reason}
             _logger.warning("archived data that may hold lost commits", extra=fields)
-        source = view.reports.get(decision.source)
-        has_epoch = source and source.epoch != CREDENTIAL_EPOCH
-        is_plain = not (has_epoch or config.credentials_directory)
-        peer_url = format_peer_url(config.own_replica.peer_address, is_plain)
-        join_index, flags = await membership.add_learner(voter, config, peer_url)
         state = exchange.state.join_group(join_index, source, draw_entropy())
         await self._start_member(replace(state, has_plain_peer_url=is_plain), flags)
 
@@ -199,6 +298,7 @@ class Supervisor:
         """A new member has no past to compare, so the next step starts it."""
         self._exchange.state, self._exchange.check = state, rules.Check.VERIFIED
         self._first_start_flags, self._replica.failed_start_count = flags, 0
+        self._replica.is_data_checked, self._replica.readable_index = True, math.inf
         await self._exchange.save_state()
 
     def _check_empty(self) -> None:

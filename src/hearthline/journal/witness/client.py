@@ -18,16 +18,19 @@ from hearthline.journal.witness.messages import (
     SUPERVISORS_KEY,
     TICK_INTERVAL_S,
     WITNESS_PATH,
+    Phase,
     SupervisorStatus,
     WitnessRequest,
     WitnessResponse,
 )
 from hearthline.journal.witness.state_file import CorruptStateError, StateFile
+from hearthline.protocol.trust import TrustStore
 from hearthline.runtime import Runtime
 
 _logger = logging.getLogger(__name__)
 _EXCHANGE_TIMEOUT_S = 2.0
 _DISCOVERY_INTERVAL_S = 1.0
+_TRUST_INTERVAL_S = 0.5
 _MAX_CLUSTER_COUNT = 16
 
 
@@ -42,13 +45,25 @@ class _WitnessState(msgspec.Struct):
     revision: int = 0
     """The highest that this router has seen under `cluster_id`."""
     regression: str = ""
+    has_forgotten: bool = False
+    """True from a start without the latest state, until a voter has sent its histories."""
+    trust_list: bytes = b""
+    """The newest that a supervisor has sent, because a push can miss this machine."""
 
 
 class Witness:
     """Without `state_path`, or while that cannot be written, the state is only in memory."""
 
-    def __init__(self, state_path: Path | None = None, journal_ids: Sequence[str] = ()) -> None:
-        """Blocks while it reads `state_path`."""
+    def __init__(
+        self,
+        state_path: Path | None = None,
+        journal_ids: Sequence[str] = (),
+        trust: TrustStore | None = None,
+        is_router: bool = False,
+    ) -> None:
+        """Blocks while it reads `state_path`. A start of a replica can wait only for a router."""
+        self.trust = trust
+        self._is_router = is_router
         self.statuses: dict[str, SupervisorStatus] = {}
         """By URL, of each supervisor that answered its latest request."""
         self.is_durable = False
@@ -56,7 +71,8 @@ class Witness:
         state = _read_state(self._file) if self._file else None
         # The generation of another journal could make every disk of this one stale.
         if not state or set(state.journal_ids).isdisjoint(journal_ids):
-            state = _WitnessState()
+            state = _WitnessState(has_forgotten=True)
+        self._merge_trust_list(state.trust_list)
         self._state = replace(state, journal_ids=tuple(journal_ids))
         self._replaced_cluster_ids = self._list_replaced_cluster_ids()
         self._machine = socket.gethostname()
@@ -106,12 +122,15 @@ class Witness:
     ) -> None:
         """Exchange histories with the supervisors until cancelled."""
         self._ssl_context = ssl_context
-        self._runtime.spawn_task(self._discover_supervisors(store, etcd_urls))
+        loops = [self._discover_supervisors(store, etcd_urls), self._poll_supervisors()]
         if self._file:
-            self._runtime.spawn_task(self._save_changes(self._file))
+            loops.append(self._save_changes(self._file))
+        if self.trust:
+            loops.append(_follow_trust_file(self.trust))
         try:
-            await self._poll_supervisors()
+            await asyncio.gather(*map(self._runtime.spawn_task, loops))
         finally:
+            self.statuses, self.is_durable = {}, False
             await self._runtime.cancel_tasks()
             for endpoint in self._endpoints.values():
                 endpoint.close()
@@ -146,10 +165,19 @@ class Witness:
 
     async def _exchange(self, url: str) -> None:
         state = self._state
-        request = WitnessRequest(self._machine, self.is_durable, state.histories, state.regression)
+        request = WitnessRequest(
+            self._machine,
+            self.is_durable,
+            state.histories,
+            state.regression,
+            self._is_router,
+            state.has_forgotten,
+            self.trust.version if self.trust else None,
+        )
         try:
             if not (endpoint := self._endpoints.get(url)):
-                endpoint = self._endpoints[url] = Endpoint(url, self._ssl_context, WITNESS_PATH)
+                endpoint = Endpoint(url, self._ssl_context, WITNESS_PATH, self.trust)
+                self._endpoints[url] = endpoint
             body = await endpoint.call(b"", msgspec.json.encode(request), _EXCHANGE_TIMEOUT_S)
             response = msgspec.json.decode(body, type=WitnessResponse)
         except (StoreUnavailableError, ValueError):
@@ -158,10 +186,20 @@ class Witness:
         status = self.statuses[url] = response.status
         state.histories = merge_histories(state.histories, response.histories)
         state.supervisor_urls = response.supervisor_urls
+        state.has_forgotten &= status.phase is not Phase.VOTER
+        if self._merge_trust_list(response.trust_list):
+            state.trust_list = response.trust_list
         if status.cluster_id:
             clusters = {*state.clusters, (status.generation, status.cluster_id)}
             state.clusters = tuple(sorted(clusters)[-_MAX_CLUSTER_COUNT:])
         self._replaced_cluster_ids = self._list_replaced_cluster_ids()
+
+    def _merge_trust_list(self, content: bytes) -> bool:
+        """Return whether `content` is a valid list, and newer than the current one."""
+        try:
+            return bool(content and self.trust and self.trust.merge_list(content))
+        except ValueError:
+            return False
 
     def _list_replaced_cluster_ids(self) -> list[int]:
         latest = get_generation(self._state.histories)
@@ -182,16 +220,32 @@ class Witness:
                             message = "cannot write to journal.witness_directory"
                             _logger.warning(message, extra={"error": str(error)})
                         has_failed = True
+                        # A later start must not take the outdated file for all that it knew.
+                        with contextlib.suppress(OSError):
+                            await asyncio.to_thread(file.delete)
                     self.is_durable = not has_failed
                 await asyncio.sleep(TICK_INTERVAL_S)
+
+
+async def _follow_trust_file(trust: TrustStore) -> None:
+    while True:
+        await asyncio.sleep(_TRUST_INTERVAL_S)
+        trust.reload_file()
 
 
 def _read_state(file: StateFile[_WitnessState]) -> _WitnessState | None:
     """A router starts even without its state. The first write reports a lasting failure."""
     with contextlib.suppress(OSError):
         try:
-            return file.read_value()
+            state = file.read_value()
         except CorruptStateError as error:
             _logger.warning("discarding the witness state", extra={"error": str(error)})
             file.delete()
+            return None
+        if state:
+            try:
+                file.write_value(state)
+            except OSError:  # Then the previous run may not have saved its state either.
+                state.has_forgotten = True
+        return state
     return None

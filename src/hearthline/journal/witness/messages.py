@@ -42,6 +42,8 @@ class SupervisorStatus(msgspec.Struct, frozen=True):
     has_archived_data: bool = False
     regression: str = ""
     """The `regression` of any router that has just reported one."""
+    is_position_unchecked: bool = False
+    """Whether the first check of the log, which can lower `position`, has yet to end."""
 
 
 class WitnessRequest(msgspec.Struct, frozen=True):
@@ -51,9 +53,17 @@ class WitnessRequest(msgspec.Struct, frozen=True):
     histories: Histories
     regression: str = ""
     """How the store was behind a commit that this router had seen, if it was."""
+    is_router: bool = False
+    """False for a command's client, and for a router of release 0.7.0."""
+    has_forgotten: bool = False
+    """Whether `histories` may end before a commit that this router has acknowledged."""
+    trust_version: int | None = None
+    """Of the router's trust list. None if it takes no list from a supervisor."""
 
 
 class WitnessResponse(msgspec.Struct, frozen=True):
     histories: Histories
     supervisor_urls: tuple[str, ...]
     status: SupervisorStatus
+    trust_list: bytes = b""
+    """The supervisor's, if it is newer than the request's `trust_version`."""

@@ -1,0 +1,152 @@
+"""Runs of etcd that no other replica and no router can reach, which show what a disk holds."""
+
+import asyncio
+import contextlib
+import secrets
+import shutil
+import socket
+from collections.abc import AsyncIterator, Callable, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.disk import ReplicaDisk
+from hearthline.journal.supervisor.disk_monitor import parse_metrics
+from hearthline.journal.supervisor.etcd_process import (
+    NO_OVERRIDES,
+    RESTART_FLAGS,
+    Overrides,
+    format_listen_flag,
+    format_membership_flags,
+    format_peer_url,
+    reserve_address,
+    resolve_address,
+    run_etcd,
+)
+from hearthline.journal.supervisor.group import Group
+from hearthline.journal.supervisor.state import PeerEpoch, ReplicaState
+from hearthline.protocol.addresses import split_address
+
+POLL_INTERVAL_S = 0.05
+
+_EMPTY_START_TIMEOUT_S = 30.0
+_METRIC_NAMES = (
+    "etcd_server_proposals_applied_total",
+    "etcd_server_proposals_committed_total",
+    "etcd_server_has_leader",
+)
+
+
+class Progress(NamedTuple):
+    applied_index: int
+    commit_index: int
+    """0 until there is a leader."""
+    has_leader: int
+
+
+@dataclass(frozen=True, slots=True)
+class IsolatedEtcd:
+    process: asyncio.subprocess.Process
+    client_address: str
+    metrics_url: str
+    """Without a leader, etcd does not serve its client address."""
+
+    async def fetch_progress(self, group: Group) -> Progress | None:
+        """Return None until etcd has loaded its database."""
+        values = parse_metrics(await group.fetch_metrics("", self.metrics_url), *_METRIC_NAMES)
+        return Progress(*map(int, values)) if values else None
+
+
+@dataclass(frozen=True, slots=True)
+class Replay:
+    is_complete: bool = False
+    progress: Progress | None = None
+    """Where an incomplete replay has stalled."""
+    exit_code: int | None = None
+
+
+def create_isolated_epoch() -> PeerEpoch:
+    return PeerEpoch(0, 1, secrets.token_bytes())
+
+
+@contextlib.asynccontextmanager
+async def run_isolated_etcd(
+    config: SupervisorConfig,
+    disk: ReplicaDisk,
+    epoch: PeerEpoch,
+    extra_flags: Sequence[str] = RESTART_FLAGS,
+    overrides: Overrides = NO_OVERRIDES,
+) -> AsyncIterator[IsolatedEtcd]:
+    """Run etcd on free ports. Only another holder of `epoch` can be its peer."""
+    with (
+        reserve_address(config.own_replica.client_address) as client_address,
+        reserve_address() as peer_address,
+        reserve_address() as metrics_address,
+    ):
+        metrics_url = f"http://{metrics_address}"
+        flags = {
+            **format_listen_flag(config, client_address),
+            "listen-peer-urls": format_peer_url(peer_address),
+            "listen-metrics-urls": metrics_url,
+            **overrides.flags,
+        }
+        # etcd's JSON gateway dials the client address.
+        environment = {"NO_PROXY": resolve_address(client_address), **overrides.environment}
+        overrides = Overrides(flags, environment, overrides.peer_hosts)
+        state = ReplicaState(config.name, epoch=epoch)
+        async with run_etcd(config, disk, state, extra_flags, overrides) as process:
+            yield IsolatedEtcd(process, client_address, metrics_url)
+
+
+async def replay_log(
+    config: SupervisorConfig,
+    disk: ReplicaDisk,
+    group: Group,
+    durable_index: int,
+    stall_timeout_s: float,
+    should_stop: Callable[[], bool] = lambda: False,
+) -> Replay:
+    """Let etcd apply its log up to `durable_index`. Only time in which it responds is a stall."""
+    async with run_isolated_etcd(config, disk, create_isolated_epoch()) as etcd:
+        previous, stall_s = None, 0.0
+        while etcd.process.returncode is None and not should_stop():
+            await asyncio.sleep(POLL_INTERVAL_S)
+            if not (progress := await etcd.fetch_progress(group)):
+                continue
+            if progress.applied_index >= durable_index:
+                return Replay(is_complete=True)
+            stall_s = stall_s + POLL_INTERVAL_S if progress == previous else 0.0
+            if stall_s >= stall_timeout_s:
+                return Replay(progress=progress)
+            previous = progress
+        return Replay(exit_code=etcd.process.returncode)
+
+
+async def check_empty_start(config: SupervisorConfig, disk: ReplicaDisk, group: Group) -> bool:
+    """Return whether etcd starts on this machine from an empty data directory.
+
+    If so, a failed start from the replica's data is due to that data, and not to a full disk, a
+    broken program or an address that is in use.
+    """
+    own, directory = config.own_replica, disk.scratch_directory
+    flags = format_membership_flags("new", {own.name: format_peer_url(own.peer_address)})
+    overrides = Overrides({"data-dir": directory})
+    await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
+    try:
+        for address in (own.client_address, own.peer_address):
+            host, port = split_address(await asyncio.to_thread(resolve_address, address))
+            family = socket.AF_INET6 if ":" in host else socket.AF_INET
+            socket.create_server((host, port), family=family).close()
+        async with (
+            asyncio.timeout(_EMPTY_START_TIMEOUT_S),
+            run_isolated_etcd(config, disk, create_isolated_epoch(), flags, overrides) as etcd,
+        ):
+            while etcd.process.returncode is None:
+                await asyncio.sleep(POLL_INTERVAL_S)
+                if (progress := await etcd.fetch_progress(group)) and progress.has_leader:
+                    return True
+            return False
+    except OSError:
+        return False
+    finally:
+        await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)

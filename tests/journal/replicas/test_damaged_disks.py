@@ -1,0 +1,148 @@
+"""A replica whose log or database is damaged neither decides an election nor answers a router."""
+
+import asyncio
+import contextlib
+import os
+import sys
+
+import pytest
+
+from hearthline.journal.store import StoreUnavailableError, Transaction
+from hearthline.journal.supervisor import operations
+from hearthline.journal.witness.messages import Phase
+from tests.support.journal import (
+    BLOCK_BYTES,
+    WITNESS_DELAY_S,
+    ReplicaGroup,
+    assert_recovered,
+    corrupt_value,
+    start_router_load,
+)
+from tests.support.waiting import wait_for_result
+
+FREQUENT_CHECKS_COMMAND = (
+    sys.executable,
+    "-c",
+    "import runpy, hearthline.journal.supervisor.member as member;"
+    "member.DATA_CHECK_INTERVAL_S = 1; member._DATA_CHECK_INTERVAL_FACTOR = 1;"
+    "runpy.run_module('hearthline', run_name='__main__')",
+)
+
+
+async def wait_for_durable_index(group, name):
+    """Return once the replica has recorded that its log holds every earlier commit."""
+    for _ in range(3):
+        position = (await group.fetch_status(name)).position
+
+        async def has_advanced(position=position):
+            return (await group.fetch_status(name)).position != position
+
+        await wait_for_result(has_advanced)
+    await asyncio.sleep(WITNESS_DELAY_S)
+
+
+async def store_value(group, load, name):
+    """Return a random value of `b"key"`, and the database of replica `name` that now holds it."""
+    value, path = os.urandom(32), group.directory / name / "etcd/member/snap/db"
+    await wait_for_result(lambda: load.store.transact(Transaction(puts=[(b"key", value)])))
+    await wait_for_result(lambda: value in path.read_bytes())
+    return value, path
+
+
+@pytest.mark.parametrize("damage", ["zeroed block", "older log"])
+async def test_damaged_log_does_not_elect_a_lagging_replica(start_group, damage):
+    group, load = await start_group()
+    group.kill("c")
+    group.back_up_disk("b")
+    block_index = group.get_log_size("b") // BLOCK_BYTES + 1
+    await load.wait_for_writes(100)
+    await wait_for_durable_index(group, "b")
+    group.kill("a", "b")
+    if damage == "zeroed block":
+        group.zero_log_block("b", block_index)
+    else:
+        group.roll_back_etcd("b")
+    group.start("b", "c")
+
+    async def fetch_decided_status():
+        status = await group.fetch_status("b")
+        is_damaged = status and ("log ends" in status.reason or "exited" in status.reason)
+        return status if is_damaged or (status and status.phase is Phase.VOTER) else None
+
+    assert (await wait_for_result(fetch_decided_status)).phase is Phase.WAITING
+    group.start("a")
+    await assert_recovered(group, load)
+
+
+@pytest.mark.parametrize("stopped_names", ["b", "abc"])
+async def test_damaged_database_answers_no_router_and_is_replaced(start_group, stopped_names):
+    group, load = await start_group(has_tls=True)
+    value, path = await store_value(group, load, "b")
+    group.kill(*stopped_names)
+    corrupt_value(path, value)
+    group.start(*stopped_names)
+    with_one_member = await group.open_store(names="b")
+    try:
+        read = await wait_for_result(lambda: with_one_member.transact(Transaction(reads=[b"key"])))
+    finally:
+        await with_one_member.close()
+    assert read.entries[0].value == value
+    await assert_recovered(group, load)
+    assert [(await group.fetch_status(name)).has_archived_data for name in "abc"] == [0, 1, 0]
+
+
+async def test_bare_majority_with_different_data_waits_for_the_third_replica(start_group):
+    group, load = await start_group()
+    value, path = await store_value(group, load, "b")
+    group.kill(*group.names)
+    corrupt_value(path, value)
+    group.start("a", "b")
+
+    async def fetch_decided_status():
+        status = await group.fetch_status("b")
+        return status and (status.phase is Phase.VOTER or "data differ" in status.reason)
+
+    await wait_for_result(fetch_decided_status)
+    with pytest.raises(StoreUnavailableError):
+        await load.store.transact(Transaction(reads=[b"key"]))
+    group.start("c")
+    await assert_recovered(group, load)
+    assert await group.read_replica("b", b"key") == {b"key": value}
+
+
+async def test_database_that_is_damaged_while_it_serves_is_replaced(tmp_path):
+    async with contextlib.AsyncExitStack() as stack:
+        group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3)))
+        group.commands["b"] = FREQUENT_CHECKS_COMMAND
+        await group.bootstrap()
+        load = await start_router_load(group)
+        stack.push_async_callback(load.close)
+        value, path = await store_value(group, load, "b")
+
+        corrupt_value(path, value)
+        await wait_for_result(lambda: any((tmp_path / "b").glob("archived/*")))
+        await assert_recovered(group, load)
+
+
+async def test_damaged_leader_is_the_source_of_no_rejoin_and_no_backup(start_group, tmp_path):
+    group, load = await start_group()
+    leader = await group.wait_for_leader()
+    empty, _ = (name for name in group.names if name != leader)
+    value, path = await store_value(group, load, leader)
+    group.kill(empty)
+    group.erase_disk(empty)
+
+    async def is_inconsistent():
+        corrupt_value(path, value)
+        return (await operations.describe_group(group.config)).inconsistency
+
+    await wait_for_result(is_inconsistent)
+    group.start(empty)
+
+    async def fetch_decided_status():
+        status = await group.fetch_status(empty)
+        return status if status and ("differ" in status.reason or not status.is_empty) else None
+
+    assert (await wait_for_result(fetch_decided_status)).is_empty
+    backup = await group.run_command(leader, "backup", str(tmp_path / "backup"))
+    assert (backup.returncode != 0, "differ" in backup.stderr) == (True, True)

@@ -1,0 +1,145 @@
+"""etcd's quorum stays a majority of the configured replicas, and its voters stay those replicas."""
+
+import asyncio
+import os
+import signal
+import socket
+import tomllib
+
+import pytest
+
+from hearthline.config import load_config
+from hearthline.journal.supervisor import operations
+from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.witness.messages import Phase
+from hearthline.protocol.addresses import split_address
+from tests.support.journal import WITNESS_DELAY_S, assert_recovered
+from tests.support.waiting import wait_for_result
+
+
+def read_replicas(group):
+    return tomllib.loads(group.config_path.read_text())["replicas"]
+
+
+async def restart_with_replicas(group, replicas, *names):
+    for name in names:
+        group.update_config(name, replicas=replicas)
+        group.kill(name)
+        group.start(name)
+        await group.wait_for_phase(name, Phase.VOTER)
+
+
+@pytest.mark.parametrize("cause", ["broken etcd", "full disk", "address in use"])
+async def test_start_that_fails_for_a_passing_reason_is_retried(start_group, cause):
+    group, load = await start_group()
+    member_id = (await group.fetch_status("c")).member_id
+    group.kill("c")
+    with socket.socket() as listener:
+        if cause == "address in use":
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
+            listener.bind(split_address(group.config.get_replica("c").peer_address))
+            listener.listen()
+        else:
+            refuse_writes = "{ exec >/dev/null 2>&1; ulimit -f 0; }"
+            group.wrap_etcd("c", "exit 1" if cause == "broken etcd" else refuse_writes)
+        group.start("c")
+        log_path = group.directory / "c.log"
+        await wait_for_result(lambda: "etcd exited" in log_path.read_text())
+        await asyncio.sleep(6)  # About four more failed starts.
+        assert len(await group.list_voter_urls()) == 3
+        group.wrap_etcd("c", "true")
+    assert (await group.wait_for_phase("c", Phase.VOTER)).member_id == member_id
+    await assert_recovered(group, load)
+
+
+async def test_second_rejoin_of_five_replicas_keeps_a_quorum_of_three(start_group):
+    group, load = await start_group(5)
+    group.kill("d", "e")
+    for name in "ed":
+        group.erase_disk(name)
+        group.wrap_etcd(name, "exec sleep 600")  # Its learner is never promoted.
+        group.start(name)
+        await group.wait_for_phase(name, Phase.LEARNER)
+        assert len(await group.list_voter_urls()) == 4
+        group.kill(name)
+        group.wrap_etcd(name, "true")
+    group.start("d", "e")
+    await assert_recovered(group, load)
+    expected = {f"https://{replica.peer_address}" for replica in group.config.replicas}
+    assert set(await group.list_voter_urls()) == expected
+
+
+async def test_replacement_with_a_new_name_takes_the_lost_replicas_vote(start_group):
+    group, load = await start_group()
+    group.kill("c")
+    replicas = [*read_replicas(group)[:2], group.describe_replica("d")]
+    await restart_with_replicas(group, replicas, "a", "b")
+    group.names.append("d")
+    group.config_paths["d"] = group.config_paths["a"]
+    group.config = load_config(group.config_paths["a"], SupervisorConfig)
+    group.start("d")
+    await assert_recovered(group, load)
+    assert len(await group.list_voter_urls()) == 3
+    group.kill("b")
+    await assert_recovered(group, load)
+
+
+async def test_status_fails_until_voters_that_the_file_lacks_are_removed(start_group):
+    group, load = await start_group(5)
+    replicas = read_replicas(group)[:3]
+    group.update_config("a", replicas=replicas)
+    status = await group.run_command("a", "status")
+    assert (status.returncode, "does not list" in status.stderr) == (1, True)
+    await restart_with_replicas(group, replicas, "a", "b", "c")
+    group.kill("d", "e")
+    config = load_config(group.config_paths["a"], SupervisorConfig)
+
+    async def is_healthy():
+        return (await operations.describe_group(config)).is_healthy
+
+    await wait_for_result(is_healthy)
+    assert len(await group.list_voter_urls()) == 3
+    await assert_recovered(group, load)
+
+
+async def test_replaced_machine_that_runs_again_leaves_its_successor_alone(start_group):
+    group, load = await start_group()
+    group.kill("c")
+    old_config, old_directory = group.config, group.directory / "old"
+    (group.directory / "c").rename(old_directory)
+    replicas = [*read_replicas(group)[:2], group.describe_replica("c")]
+    await restart_with_replicas(group, replicas, "a", "b")
+    group.update_config("c", replicas=replicas)
+    group.config = new_config = load_config(group.config_paths["c"], SupervisorConfig)
+    group.start("c")
+    member_id = (await group.wait_for_phase("c", Phase.VOTER)).member_id
+    await asyncio.sleep(WITNESS_DELAY_S)
+    group.config_paths["old"], group.config = group.config_path, old_config
+    group.start_process("old", [*group.format_command("old"), "--name=c"])
+
+    async def fetch_decided_status():
+        status = await group.fetch_status("c")
+        is_decided = status and ("has replaced this" in status.reason or status.member_id)
+        return status if is_decided else None
+
+    assert (await wait_for_result(fetch_decided_status)).phase is Phase.WAITING
+    group.kill("old")
+    group.erase_disk("old")
+    group.config = new_config
+    assert (await group.fetch_status("c")).member_id == member_id
+    await assert_recovered(group, load)
+
+
+async def test_hung_etcd_is_not_reported_as_a_voter(start_group):
+    group, load = await start_group()
+    etcd_pid = (await group.fetch_status("b")).etcd_pid
+    os.kill(etcd_pid, signal.SIGSTOP)
+
+    def count_voters():
+        return sum(s.phase is Phase.VOTER for s in load.store.witness.statuses.values())
+
+    await group.wait_for_phase("b", Phase.WAITING, "no write has committed")
+    await wait_for_result(lambda: count_voters() == 2)
+    assert (await group.run_command("a", "status")).returncode == 1
+    os.kill(etcd_pid, signal.SIGCONT)
+    await assert_recovered(group, load)
