@@ -3,12 +3,9 @@
 import asyncio
 
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.etcd.security import (
-    create_client_context,
-    list_authority_fingerprints,
-    load_trust_store,
-)
+from hearthline.journal.etcd.security import create_client_context, list_authority_fingerprints
 from hearthline.journal.etcd.store import EtcdStore
+from hearthline.journal.etcd.trust import load_trust_store
 from hearthline.journal.sqlite_store import SqliteStore
 from hearthline.journal.store import Store
 from hearthline.journal.witness.client import Witness

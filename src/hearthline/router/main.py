@@ -19,6 +19,7 @@ from hearthline.protocol.authority import check_identity
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.listener import Listener
 from hearthline.protocol.tls_network import TlsNetwork
+from hearthline.protocol.trust_cache import attach_trust_cache
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.admin.enrolment import create_enrolment_application
 from hearthline.router.admin.views import Views
@@ -49,6 +50,8 @@ async def serve_router(
             check_identity(config.credentials_directory, identity)
             network = TlsNetwork(config.credentials_directory)
             stack.push_async_callback(network.abort_connections)
+            state_directory = config.journal.witness_directory or config.credentials_directory
+            attach_trust_cache(network.trust, state_directory / f"trust-{config.router_id}.json")
             store = await open_store(config.journal, config.router_id)
             stack.push_async_callback(store.close)
             router = Router(config, runtime, store, network, create_placer)

@@ -45,7 +45,9 @@ async def store_value(group, load, name):
     """Return a random value of `b"key"`, and the database of replica `name` that now holds it."""
     value, path = os.urandom(32), group.directory / name / "etcd/member/snap/db"
     await wait_for_result(lambda: load.store.transact(Transaction(puts=[(b"key", value)])))
+    await load.wait_for_writes(100)  # Later commits then leave its page alone.
     await wait_for_result(lambda: value in path.read_bytes())
+    await asyncio.sleep(WITNESS_DELAY_S)
     return value, path
 
 

@@ -93,6 +93,7 @@ async def test_status_fails_if_one_value_differs_between_voters(start_group):
     await wait_for_result(lambda: load.store.transact(Transaction(puts=[(b"key", value)])))
     assert (await operations.describe_group(group.config)).is_healthy
     path = group.directory / "b/etcd/member/snap/db"
+    await load.wait_for_writes(100)  # Later commits then leave its page alone.
     await wait_for_result(lambda: value in path.read_bytes())
     group.kill("c")  # No majority can then replace the damaged disk.
     corrupt_value(path, value)

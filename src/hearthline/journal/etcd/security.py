@@ -8,7 +8,6 @@ from urllib.parse import urlsplit
 from hearthline.config import ConfigError
 from hearthline.protocol import credentials
 from hearthline.protocol.addresses import is_loopback, split_address
-from hearthline.protocol.trust import TrustStore
 
 
 def check_url_security(url: str, credentials_directory: Path | None) -> None:
@@ -26,15 +25,6 @@ def create_client_context(credentials_directory: Path | None) -> ssl.SSLContext 
         return None
     try:
         return credentials.create_client_context(credentials_directory)
-    except (OSError, ValueError) as error:
-        raise ConfigError(f"credentials_directory {credentials_directory}: {error}") from error
-
-
-def load_trust_store(credentials_directory: Path | None) -> TrustStore | None:
-    if credentials_directory is None:
-        return None
-    try:
-        return TrustStore(credentials_directory)
     except (OSError, ValueError) as error:
         raise ConfigError(f"credentials_directory {credentials_directory}: {error}") from error
 

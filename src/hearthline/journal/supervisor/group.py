@@ -11,11 +11,8 @@ import msgspec
 from hearthline.config import ConfigError
 from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.etcd.maintenance import MemberStatus, commit_barrier, fetch_status
-from hearthline.journal.etcd.security import (
-    create_client_context,
-    list_authority_fingerprints,
-    load_trust_store,
-)
+from hearthline.journal.etcd.security import create_client_context, list_authority_fingerprints
+from hearthline.journal.etcd.trust import load_trust_store
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
 from hearthline.journal.supervisor.state import PeerReport

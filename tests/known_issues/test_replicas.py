@@ -1,0 +1,64 @@
+"""Open bugs of the journal's replicas."""
+
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.journal.store import Transaction
+from hearthline.journal.supervisor import rules
+from hearthline.journal.witness.messages import Phase
+from tests.journal.replicas.test_damaged_disks import store_value
+from tests.journal.replicas.test_forced_recovery import roll_back_unwitnessed
+from tests.journal.test_recovery_rules import create_states, decide_action
+from tests.support.journal import ReplicaGroup, corrupt_value, start_router_load
+from tests.support.waiting import wait_for_result
+
+
+@pytest.fixture
+async def running_group(tmp_path):
+    with contextlib.closing(ReplicaGroup(tmp_path, 3)) as group:
+        await group.bootstrap()
+        load = await start_router_load(group, max_delay_s=0)
+        yield group, load
+        await load.close()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K3: nothing shows a loss of a disk's last 0.5 s"
+)
+async def test_disk_that_has_lost_its_last_moments_does_not_vote(running_group):
+    group, load = running_group
+    await roll_back_unwitnessed(group, load)
+
+    async def fetch_decided_status():
+        status = await group.fetch_status("b")
+        is_decided = status and (status.phase is Phase.VOTER or "needs a leader" in status.reason)
+        return status if is_decided else None
+
+    assert (await wait_for_result(fetch_decided_status)).phase is not Phase.VOTER
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="K5, K90: a value that is damaged while its replica serves is read until a comparison",
+)
+async def test_value_that_is_damaged_on_one_serving_replica_is_never_read(running_group):
+    group, load = running_group
+    value, path = await store_value(group, load, "b")
+    await load.close()
+    group.kill("c")  # No comparison can then replace the disk before the read.
+    corrupt_value(path, value)
+    load.resume(store := await group.open_store(names="b"))
+    result = await wait_for_result(lambda: store.transact(Transaction(reads=[b"key"])))
+    assert result.entries[0].value == value
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K28: a start waits up to 60 s for silent routers"
+)
+def test_bare_majority_with_one_router_starts_within_15_seconds():
+    a, b, _ = create_states()
+    b = replace(b, router_machines=frozenset("xyz"))
+    assert isinstance(decide_action(a, [b], router_machines={"x"}, uptime_s=15), rules.Announce)
