@@ -57,6 +57,15 @@ def get_error_code(record):
     return record.calls[0].error_code
 
 
+def list_usage(cluster):
+    return [
+        record
+        for key, entry in cluster.journals[METRO].database.entries.items()
+        if key.startswith(keys.USAGE_BATCH)
+        for record in decode_usage_batch(entry).records
+    ]
+
+
 @expect_failure("K243: a moved request is sent to homes whose context is too small")
 @pytest.mark.parametrize("is_queued", [True, False], ids=["queued flex", "running"])
 def test_long_prompt_waits_for_the_restart_of_the_only_large_home(monkeypatch, is_queued):
@@ -172,12 +181,7 @@ def test_request_that_is_cancelled_in_its_prefill_pays_for_the_prompt():
         await asyncio.sleep(40)
 
     cluster.scheduler.run(cancel_request())
-    (record,) = (
-        record
-        for key, entry in cluster.journals[METRO].database.entries.items()
-        if key.startswith(keys.USAGE_BATCH)
-        for record in decode_usage_batch(entry).records
-    )
+    (record,) = list_usage(cluster)
     assert record.prompt_tokens
 
 
@@ -232,3 +236,19 @@ def test_adopted_flex_backlog_leaves_memory_for_other_tenants(monkeypatch):
         return await submit_background(cluster, survivor_id, other_request)
 
     assert get_error_code(cluster.scheduler.run(stop_router())) is None
+
+
+@expect_failure("K260: a forwarder's confirmation does not make the client known")
+def test_forwarded_background_response_is_billed_without_a_fetch():
+    metros = Metro("entry", nodes=0, routers=1), Metro(METRO, nodes=2, routers=1)
+    cluster = create_cluster(metros=metros, forwarding=True)
+
+    async def submit_at_entry():
+        await cluster.wait_until_ready()
+        await start_request(cluster, "entry-router-0", create_request(0, 0, 30, 50))
+        await asyncio.sleep(60)
+
+    cluster.scheduler.run(submit_at_entry())
+    assert [(each.status, each.completion_tokens) for each in list_usage(cluster)] == [
+        ("completed", 30)
+    ]
