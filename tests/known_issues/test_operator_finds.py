@@ -1,0 +1,144 @@
+"""Bugs in the operator's and homeowner's tools. `journal/bugs/` has a file for each ID."""
+
+import asyncio
+import contextlib
+import math
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+import tomli_w
+
+from hearthline.cli._usage_file import open_usage_file
+from hearthline.cli._usage_totals import read_rows
+from hearthline.config import ConfigError, load_config
+from hearthline.journal.records import UsageRecord
+from hearthline.node.config import NodeConfig
+from hearthline.node.kinds import create_adapter
+from hearthline.node.watchdog.launcher import WatchdogLauncher
+from hearthline.router.admin.schema import UsagePage
+from hearthline.router.config import TenantConfig
+from hearthline.runtime import Runtime
+from tests.node.test_watchdog import WatchedHome
+from tests.support.commands import HEARTHLINE
+from tests.support.node import IDLE_WATTS, SLOT_WATTS, build_node_config, run_in_virtual_time
+from tests.support.operations import invoke_command
+
+NODE_TABLE = {
+    "node_id": "home",
+    "metro": "denver",
+    "credentials_directory": "credentials",
+    "state_directory": "state",
+    "routers": ["127.0.0.1:1"],
+    "panel_url": "http://127.0.0.1:1",
+    "engines": [
+        {
+            "kind": "llama-server",
+            "model": "model",
+            "model_path": "model.gguf",
+            "program": "./llama-server",
+            "idle_watts": 50,
+            "active_watts": 300,
+        }
+    ],
+}
+
+
+def build_page(metro, indexes, next_cursor=1):
+    records = [
+        UsageRecord(f"req_denver_{index:04}", "acme", "model", "home", 1.0, "completed", 5, 5)
+        for index in indexes
+    ]
+    return UsagePage(metro, records, next_cursor, has_more=False, journal_id="1")
+
+
+def append_page(path, page):
+    with open_usage_file(path) as usage_file:
+        usage_file.append_page(page)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K233: no check of a backup's metro")
+def test_backup_of_another_metro_repeats_no_usage_record(tmp_path):
+    append_page(path := tmp_path / "usage.jsonl", build_page("denver", [1]))
+    with contextlib.suppress(ConfigError), open_usage_file(path) as usage_file:
+        usage_file.reset_cursor("boulder")
+        usage_file.append_page(build_page("boulder", [1]))
+    assert len(list(read_rows(path))) == 1
+
+
+def test_infinite_rate_limit_is_refused_or_not_stored():
+    with contextlib.suppress(ConfigError):
+        table = {"name": "acme", "key_hashes": [], "requests_per_s": math.inf}
+        assert math.isfinite(load_config(None, TenantConfig, table).requests_per_s or 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K237: `python -m` without `-P`")
+async def test_watchdog_imports_nothing_from_the_working_directory(tmp_path, monkeypatch):
+    marker_path = tmp_path / "marker"
+    (tmp_path / "click.py").write_text(f"open({str(marker_path)!r}, 'w').close()\n")
+    monkeypatch.chdir(tmp_path)
+    # The engine has no `pid_path`, so the watchdog exits after its imports.
+    launcher = WatchdogLauncher(build_node_config(state_directory=tmp_path), Runtime())
+    task = asyncio.create_task(launcher.supervise())
+    while not (child := launcher._child):
+        await asyncio.sleep(0.01)
+    task.cancel()
+    child.wait()
+    assert not marker_path.exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K241: SIGHUP has no handler yet")
+def test_sighup_does_not_end_a_starting_router(tmp_path):
+    os.mkfifo(path := tmp_path / "router.toml")
+    with subprocess.Popen([*HEARTHLINE, "router", "--config", path]) as process, path.open("w"):
+        process.send_signal(signal.SIGHUP)  # The router is reading its file, which stays empty.
+    assert process.returncode == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K242: only `node` resolves symlinks")
+def test_enrolment_and_agent_agree_on_paths_behind_a_symlink(tmp_path, monkeypatch):
+    (tmp_path / "target").mkdir()
+    (tmp_path / "target/node.toml").write_text(tomli_w.dumps(NODE_TABLE))
+    (path := tmp_path / "node.toml").symlink_to("target/node.toml")
+    directories = set()
+
+    def record_directory(config, *arguments, **keywords):
+        directories.add(config.credentials_directory.resolve())
+
+    async def enrol_home(config, *arguments):
+        record_directory(config)
+
+    monkeypatch.setattr("hearthline.cli.home.enrol_home", enrol_home)
+    monkeypatch.setattr("hearthline.cli.node.set_paused", record_directory)
+    invoke_command("home", "enrol", "--config", path, stdin="token")
+    invoke_command("node", "pause", "--config", path)
+    assert len(directories) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K242: `program` starts at /")
+def test_relative_program_starts_at_the_directory_of_the_file(tmp_path):
+    (path := tmp_path / "node.toml").write_text(tomli_w.dumps(NODE_TABLE))
+    (engine,) = load_config(path, NodeConfig).engines
+    program = create_adapter(engine).build_command(1024).arguments[0]
+    assert Path("/", program) == tmp_path / "llama-server"
+
+
+async def create_idle_home(runtime):
+    home = WatchedHome(runtime)
+    home.panel.budget_watts = 2 * IDLE_WATTS + SLOT_WATTS
+    home.start_watchdog()
+    await asyncio.sleep(1)
+    return home
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K257: both count as expendable")
+@run_in_virtual_time(create_idle_home)
+async def test_watchdog_suspends_a_cancelled_prefill_before_a_live_one(home):
+    live, cancelled = home.engines
+    cancelled.record.hidden_work_until = home.runtime.get_time() + 120
+    live.set_counts(1, 1)
+    live.active_count, live.record.hidden_work_until = 0, math.inf
+    await asyncio.sleep(5)
+    assert not live.signals
