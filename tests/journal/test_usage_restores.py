@@ -14,11 +14,7 @@ from msgspec.structs import replace
 from hearthline.cli.usage import command
 from hearthline.config import ConfigError
 from hearthline.journal import keys
-from hearthline.journal.generation import (
-    ForeignJournalError,
-    encode_generation,
-    register_generation,
-)
+from hearthline.journal.generation import ForeignJournalError, register_generation
 from hearthline.journal.store import Transaction, select_prefix
 from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
 from hearthline.router.admin.application import convert_errors
@@ -183,8 +179,10 @@ async def test_export_continues_after_a_bootstrap_and_then_a_restore(store, oper
 
 async def test_backup_of_another_metro_is_neither_served_nor_exported(store, operator):
     sessions = select_prefix(keys.SESSION, 10)
+    await register_generation(store, sessions, 0, "boulder")
     await write_batches(store, [0])
-    await store.transact(Transaction(puts=[encode_generation(cluster_id=0, metro="boulder")]))
+    operator.back_up_journal()
+    await operator.restore_journal()
     with pytest.raises(ForeignJournalError):
         await register_generation(store, sessions, 0, "denver")
     assert "backup of the metro boulder" in (await operator.run_export()).stderr

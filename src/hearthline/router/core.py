@@ -74,7 +74,12 @@ class Router:
         self.metrics = Metrics()
         member = Member(config.router_id, config.advertised_link_address or config.link_address)
         self.membership = membership = Membership(
-            store, runtime, member, self._handle_session_end, self._handle_member_change
+            store,
+            runtime,
+            member,
+            self._handle_session_end,
+            self._handle_member_change,
+            config.metro,
         )
         self.fleet = fleet = Fleet(config.metro, runtime, prefix_affinity=config.prefix_affinity)
         self.homes = Homes(fleet)

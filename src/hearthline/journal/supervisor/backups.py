@@ -76,9 +76,9 @@ def restore_sqlite(backup_path: Path, sqlite_path: Path, may_replace: bool) -> N
         with _open_database(path) as copy:
             copy.execute("DROP TABLE IF EXISTS identity")
             copy.execute(f"CREATE TABLE identity AS SELECT {secrets.randbits(63)} AS cluster_id")
-            # No cluster has the ID 0, so the first router registers a restore.
+            # A backup of release 0.7.0 lacks the key. No cluster has the ID 0.
             row = encode_generation(cluster_id=0)
-            copy.execute("REPLACE INTO entries SELECT ?, revision, ? FROM counter", row)
+            copy.execute("INSERT OR IGNORE INTO entries SELECT ?, revision, ? FROM counter", row)
             sessions = select_prefix(keys.SESSION, 1)
             query = "DELETE FROM entries WHERE key >= ? AND key < ?"
             copy.execute(query, (sessions.start, sessions.end))

@@ -1,0 +1,18 @@
+# K233: Another metro's backup was restored, and billed twice
+
+**Status:** fixed.
+
+**Found by:** an independent model-run test.
+
+**Symptom:** The export appended the other metro's records again.
+
+**Cause:** A journal did not name its metro.
+
+**Fix:** The generation key of [K91](K91.md) names it. Routers neither use nor export a restored journal of another metro. The restore
+command itself still exits 0, because it does not read an etcd snapshot's keys. A backup of 0.7.0 has no name.
+
+**Test:** `tests/journal/test_usage_restores.py`.
+
+**Cost:** The metro is unavailable until the right backup is restored.
+
+**Failed attempts:** None.
