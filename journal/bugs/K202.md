@@ -1,0 +1,21 @@
+# K202: Keys ran twice when a metro joined the fleet
+
+**Status:** fixed
+
+**Found by:** an independent model-run test
+
+**Symptom:** A metro accepted keyed requests and then got the fleet's table. Their repeats went to other metros, and ran and were billed again.
+
+**Cause:** Keys from before the table were looked for only until the table's first pruning, whichever metro had joined since.
+
+**Fix:** An owner asks every metro of the current routing that has not settled on a routing which the table still has. A metro that the table does not
+name yet looks in its own journal before it forwards a keyed request. `forwarding set` adds a metro only once it answers, so that one which is not up
+yet blocks no key.
+
+**Test:** `tests/journal/test_routing.py::test_metro_that_joins_later_is_asked_for_the_keys_that_it_had_before`, and
+`tests/simulator/test_forwarding.py::test_metro_that_the_table_does_not_name_finds_its_own_keys`
+
+**Cost:** Until a new metro has settled, each keyed request costs one call to it, and gets 503 while it is down.
+
+**Failed attempts:** Asking every configured metro was rejected: pushing the file of a new metro would refuse all keyed requests until that metro
+runs.
