@@ -28,8 +28,7 @@ class AnswerTimeout:
         except StoreUnavailableError:
             self._timeout_s = TRANSACTION_TIMEOUT_S
             if get_time() - started_at >= self._heartbeat_timeout_s / 2:
-                timeout_s = 2 * self._heartbeat_timeout_s
-                self._heartbeat_timeout_s = min(timeout_s, MAX_TRANSACTION_TIMEOUT_S)
+                self._heartbeat_timeout_s = MAX_TRANSACTION_TIMEOUT_S
             raise
         needed_s = _LATENCY_MARGIN * (get_time() - started_at)
         timeout_s = max(TRANSACTION_TIMEOUT_S, needed_s, self._timeout_s / 2)
