@@ -1,13 +1,17 @@
-# K227: One early failure costs a stream its retry after a silence
+# K227: One early failure cost a stream its retry after a silence
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** The first URL refused the connection. After 65 s of keep-alives on a flex stream the router was paused, and `ResumingHttpClient` raised
-`APITimeoutError` without trying the next router.
+**Symptom:** After a refused connection and 65 s of keep-alives, a silent router raised `APITimeoutError` without a try of the next.
 
-**Cause:** `_record_failure` in `client/calls.py` resets the recovery timer for a long connection only if that did not end in a timeout, and a
-keep-alive is no progress.
+**Cause:** A connection that ended in a timeout never reset the recovery timer.
 
-**Test:** `tests/known_issues/test_client_finds.py::test_silence_is_retried_after_an_early_failure_and_70_s_of_keep_alives`
+**Fix:** A keep-alive on a connection of over 30 s resets it.
+
+**Test:** `tests/api/test_http_clients.py::test_silence_is_retried_after_an_early_failure_and_70_s_of_keep_alives`
+
+**Cost:** None measured.
+
+**Failed attempts:** None.

@@ -1,12 +1,18 @@
-# K241: SIGHUP ends a router that is starting
+# K241: SIGHUP ended a router that was starting
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** A SIGHUP 0.3 s after the start ended the router. systemd counts the unit as active by then, so `systemctl reload` and `push` can send
-one.
+**Symptom:** A reload 0.3 s after the start ended the router.
 
-**Cause:** `serve_router` (`router/main.py`) installs the handler only after its listeners have started.
+**Cause:** Its handler was installed only after the listeners had started.
 
-**Test:** `tests/known_issues/test_operator_finds.py::test_sighup_does_not_end_a_starting_router`.
+**Fix:** The command blocks SIGHUP before it imports the router, and unblocks it once the handler exists, so the reload then happens. The
+interpreter's own start, some tens of milliseconds, remains unprotected.
+
+**Test:** `tests/operations/test_deployment.py::test_sighup_does_not_end_a_starting_router`
+
+**Cost:** None measured.
+
+**Failed attempts:** None.

@@ -1,7 +1,9 @@
 """The resuming HTTP clients, on the real API with a scripted service and a faulty connection."""
 
 import asyncio
+import contextlib
 import random
+from types import SimpleNamespace
 
 import httpx2
 import openai
@@ -172,3 +174,48 @@ def test_max_retries_applies_to_busy_replies_after_a_broken_connection():
     ):
         client.chat.completions.create(model=MODEL, messages=MESSAGES)
     assert keys == keys[:1] * 8
+
+
+def test_silence_is_retried_after_an_early_failure_and_70_s_of_keep_alives(monkeypatch):
+    now, delay_s = 0.0, None
+    monkeypatch.setattr(calls, "time", SimpleNamespace(monotonic=lambda: now))
+    request = httpx2.Request("POST", "http://router/v1/chat/completions", json={"stream": True})
+    call = calls.Routers([], 60).create_call(request)
+    call.check_exception(httpx2.ConnectError("connection refused"))
+    call.build_request()
+    headers = {"content-type": "text/event-stream", "x-request-id": "req_1"}
+    call.accept_stream(httpx2.Response(200, headers=headers))
+    for _ in range(7):
+        now += 10
+        call.filter_frame(*call.split_frames(b": keep-alive\n\n"))
+    now += 15
+    with contextlib.suppress(openai.APITimeoutError):
+        delay_s = call.check_exception(httpx2.ReadTimeout("no data for 15 s"))
+    assert delay_s is not None
+
+
+@pytest.mark.parametrize(("answered_at_s", "expected_id"), [(300, "req_1"), (None, None)])
+def test_call_without_a_stream_outlasts_silence_only_while_a_router_answers(
+    monkeypatch, answered_at_s, expected_id
+):
+    now, posts = 0.0, []
+    monkeypatch.setattr(calls, "time", SimpleNamespace(monotonic=lambda: now))
+
+    def handle_request(request):
+        nonlocal now
+        if request.method == "POST":
+            posts.append(request)
+        if answered_at_s and (request.method == "GET" or now >= answered_at_s):
+            return httpx2.Response(200, json={"id": "req_1"})
+        now += request.extensions["timeout"]["read"]
+        raise httpx2.ReadTimeout("timed out")
+
+    http_client = ResumingHttpClient(BASE_URLS, transport=httpx2.MockTransport(handle_request))
+    completion_id = None
+    with (
+        openai.OpenAI(base_url=BASE_URLS[0], api_key=API_KEY, http_client=http_client) as client,
+        contextlib.suppress(openai.APITimeoutError),
+    ):
+        completion_id = client.chat.completions.create(model=MODEL, messages=MESSAGES).id
+    assert (completion_id, now) == (expected_id, answered_at_s or 75)
+    assert len({request.headers["Idempotency-Key"] for request in posts}) == 1

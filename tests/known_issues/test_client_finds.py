@@ -6,16 +6,12 @@ import json
 import logging
 import os
 import pwd
-from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
-import httpx2
 import msgspec
-import openai
 import pytest
 from msgspec.structs import replace
 
-from hearthline.client import calls
 from hearthline.journal.models import Canary, Model
 from hearthline.journal.records import Mode
 from hearthline.journal.registry import SetModel
@@ -105,25 +101,6 @@ def test_call_with_empty_arguments_and_no_index_stays_separate():
         chunk = sanitizer.sanitize_chunk(build_chunk({"tool_calls": [call]}), is_last=False)
         indexes.append(json.loads(chunk.json)["choices"][0]["delta"]["tool_calls"][0]["index"])
     assert indexes == [0, 1]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K227: a silence gets no retry")
-def test_silence_is_retried_after_an_early_failure_and_70_s_of_keep_alives(monkeypatch):
-    now, delay_s = 0.0, None
-    monkeypatch.setattr(calls, "time", SimpleNamespace(monotonic=lambda: now))
-    request = httpx2.Request("POST", "http://router/v1/chat/completions", json={"stream": True})
-    call = calls.Routers([], 60).create_call(request)
-    call.check_exception(httpx2.ConnectError("connection refused"))
-    call.build_request()
-    headers = {"content-type": "text/event-stream", "x-request-id": "req_1"}
-    call.accept_stream(httpx2.Response(200, headers=headers))
-    for _ in range(7):
-        now += 10
-        call.filter_frame(*call.split_frames(b": keep-alive\n\n"))
-    now += 15
-    with contextlib.suppress(openai.APITimeoutError):
-        delay_s = call.check_exception(httpx2.ReadTimeout("no data for 15 s"))
-    assert delay_s is not None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K228: a poll gets a stale answer")

@@ -3,9 +3,6 @@
 import asyncio
 import contextlib
 import math
-import os
-import signal
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -22,7 +19,6 @@ from hearthline.router.admin.schema import UsagePage
 from hearthline.router.config import TenantConfig
 from hearthline.runtime import Runtime
 from tests.node.test_watchdog import WatchedHome
-from tests.support.commands import HEARTHLINE
 from tests.support.node import IDLE_WATTS, SLOT_WATTS, build_node_config, run_in_virtual_time
 from tests.support.operations import invoke_command
 
@@ -87,14 +83,6 @@ async def test_watchdog_imports_nothing_from_the_working_directory(tmp_path, mon
     task.cancel()
     child.wait()
     assert not marker_path.exists()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K241: SIGHUP has no handler yet")
-def test_sighup_does_not_end_a_starting_router(tmp_path):
-    os.mkfifo(path := tmp_path / "router.toml")
-    with subprocess.Popen([*HEARTHLINE, "router", "--config", path]) as process, path.open("w"):
-        process.send_signal(signal.SIGHUP)  # The router is reading its file, which stays empty.
-    assert process.returncode == 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K242: only `node` resolves symlinks")

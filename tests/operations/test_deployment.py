@@ -1,8 +1,11 @@
 """The files in deploy/, and the commands that create a deployment's secrets."""
 
+import os
 import re
 import shlex
 import shutil
+import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -16,7 +19,7 @@ from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.trust import TrustStore
 from hearthline.router.config import RouterConfig
-from tests.support.commands import run_hearthline
+from tests.support.commands import HEARTHLINE, run_hearthline
 from tests.support.operations import invoke_command
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
@@ -123,3 +126,10 @@ def test_revoke_covers_the_issuer_and_unrecorded_credentials(tmp_path):
         shutil.copy(directory / source / "trust.json", tmp_path / name)
         expected = {each.serial_number for each in (read_certificate(tmp_path / name), *others)}
         assert TrustStore(tmp_path / name).revoked_serial_numbers == expected
+
+
+def test_sighup_does_not_end_a_starting_router(tmp_path):
+    os.mkfifo(path := tmp_path / "router.toml")
+    with subprocess.Popen([*HEARTHLINE, "router", "--config", path]) as process, path.open("w"):
+        process.send_signal(signal.SIGHUP)  # The router is reading its file, which stays empty.
+    assert process.returncode == 2

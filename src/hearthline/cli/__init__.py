@@ -7,6 +7,7 @@ a node agent does not pay for the router's imports.
 import gc
 import importlib
 import pkgutil
+import signal
 import sys
 from types import ModuleType
 
@@ -27,6 +28,11 @@ def _import_without_collections(name: str) -> ModuleType:
         gc.enable()
 
 
+def _restore_signal_mask(mask: set[int | signal.Signals]) -> None:
+    signal.sigtimedwait([signal.SIGHUP], 0)  # A pending one would replace the exit code.
+    signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+
 class _LazyGroup(click.Group):
     def list_commands(self, ctx: click.Context) -> list[str]:
         names = (module.name for module in pkgutil.iter_modules(__path__))
@@ -38,6 +44,14 @@ class _LazyGroup(click.Group):
         module = _import_without_collections(f"{__name__}.{cmd_name.replace('-', '_')}")
         command: click.Command = module.command
         return command
+
+    def resolve_command(
+        self, ctx: click.Context, args: list[str]
+    ) -> tuple[str | None, click.Command | None, list[str]]:
+        if args[0] == "router":  # A reload during its imports and start waits for its handler.
+            mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
+            ctx.call_on_close(lambda: _restore_signal_mask(mask))
+        return super().resolve_command(ctx, args)
 
     def invoke(self, ctx: click.Context) -> object:
         try:

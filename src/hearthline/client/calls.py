@@ -23,6 +23,8 @@ _STREAM_TIMEOUT_S = 15.0
 """A healthy router sends a keep-alive comment after at most 10 s of silence."""
 _BLOCKING_TIMEOUT_S = 600.0
 """The SDK's default."""
+_DEFAULT_WAIT_S = 30.0
+"""How long a router may hold a fetch, a cancel or a delete that has no `wait`."""
 _ESTABLISHED_S = 30.0
 """A connection that lasted this long counts as progress, even without a token."""
 _FIRST_RETRY_DELAY_S = 0.05
@@ -88,8 +90,10 @@ class Call:
         self._position: dict[str, int] = {}
         """The query parameters that resume the stream."""
         self._partial_frame = b""
-        self._has_output = self._has_finish_reason = False
-        self._sent_at = time.monotonic()
+        self._has_output = self._has_finish_reason = self._is_callers_read_timeout = False
+        self._is_probing = self._has_probed = False
+        """A call that does not stream gets no keep-alives, so a probe follows each silence."""
+        self._started_at = self._sent_at = time.monotonic()
         self._reset_backoff()
 
     def build_request(self) -> httpx2.Request:
@@ -99,16 +103,21 @@ class Call:
             self._headers.pop("Host", None)
         timeouts = dict(self._original.extensions.get("timeout", {}))
         timeouts["connect"] = min(timeouts.get("connect") or math.inf, _CONNECT_TIMEOUT_S)
-        if self._is_streaming:
-            timeouts["read"] = min(timeouts.get("read") or math.inf, _STREAM_TIMEOUT_S)
         self._partial_frame, self._sent_at = b"", time.monotonic()
+        timeouts["read"] = min(self._get_silence_timeout_s(), self._get_callers_timeout_s())
+        self._is_callers_read_timeout = timeouts["read"] < self._get_silence_timeout_s()
+        extensions = {**self._original.extensions, "timeout": timeouts}
+        if self._is_probing:
+            headers = _remove_body_headers(self._headers)
+            url = f"{self._base_url}/models"
+            return httpx2.Request("GET", url, headers=headers, extensions=extensions)
         return httpx2.Request(
             self._method,
             self._base_url + self._path,
             params=self._query.merge(self._position),
             headers=self._headers,
             content=self._original.content if self._method == "POST" else None,
-            extensions={**self._original.extensions, "timeout": timeouts},
+            extensions=extensions,
         )
 
     def accept_stream(self, response: httpx2.Response) -> bool:
@@ -137,6 +146,11 @@ class Call:
 
     def check_response(self, response: httpx2.Response) -> float | None:
         """Return the seconds until the next try, or None if the complete `response` is final."""
+        if self._is_probing:
+            self._is_probing, self._has_probed = False, True
+            if not response.is_server_error:
+                self._reset_backoff()
+            return 0.0
         if not response.is_error:
             return None
         error, is_resuming = _get_error(response), self._reconnections is not None
@@ -151,7 +165,7 @@ class Call:
         if status == HTTPStatus.CONFLICT:
             return None  # The caller's own `wait` has ended.
         delay_s = self._record_failure(has_timed_out=False)
-        if status == HTTPStatus.TOO_MANY_REQUESTS and not is_resuming:
+        if status == HTTPStatus.TOO_MANY_REQUESTS and not (is_resuming or self._has_probed):
             return None  # The SDK's `max_retries` applies.
         if delay_s is None:
             response.headers["x-should-retry"] = "false"
@@ -163,7 +177,10 @@ class Call:
         """Return the seconds until the next try, or raise an error that the SDK does not retry."""
         has_timed_out = isinstance(error, httpx2.TimeoutException)
         delay_s = self._record_failure(has_timed_out=has_timed_out)
-        if delay_s is not None and not self._is_callers_timeout(error) and not self.is_closed:
+        is_silent = isinstance(error, httpx2.ReadTimeout)
+        self._is_probing |= is_silent and self._is_creation and not self._is_streaming
+        is_callers_timeout = is_silent and self._is_callers_read_timeout
+        if delay_s is not None and not is_callers_timeout and not self.is_closed:
             return delay_s
         if has_timed_out:
             raise openai.APITimeoutError(self._original) from error
@@ -178,6 +195,8 @@ class Call:
         """Return what the caller gets for `frame`, or raise `StreamInterruptedError`."""
         data = frame.partition(b"data: ")[2]
         fields = _decode_object(data)
+        if frame.startswith(b":") and time.monotonic() - self._sent_at > _ESTABLISHED_S:
+            self._reset_backoff()  # A keep-alive. The silence that may follow is no progress.
         if error := fields.get("error"):
             if self._follow_next_attempt(error):
                 raise StreamInterruptedError(0.0)
@@ -210,10 +229,22 @@ class Call:
         self._position = {"starting_after": -1, **self._position, "attempt": error["next_attempt"]}
         return True
 
-    def _is_callers_timeout(self, error: Exception) -> bool:
-        timeout_s = self._original.extensions.get("timeout", {}).get("read") or math.inf
-        is_short = timeout_s < (_STREAM_TIMEOUT_S if self._is_streaming else _BLOCKING_TIMEOUT_S)
-        return is_short and isinstance(error, httpx2.ReadTimeout)
+    def _get_silence_timeout_s(self) -> float:
+        if self._is_streaming or self._is_creation:
+            return _STREAM_TIMEOUT_S
+        try:
+            return _STREAM_TIMEOUT_S + max(_DEFAULT_WAIT_S, float(self._query.get("wait", 0)))
+        except ValueError:
+            return _STREAM_TIMEOUT_S  # The router refuses it at once.
+
+    def _get_callers_timeout_s(self) -> float:
+        """Without a stream, a timeout below the SDK's default covers all tries together."""
+        timeout_s: float = self._original.extensions.get("timeout", {}).get("read") or math.inf
+        if self._is_streaming:
+            return timeout_s
+        if timeout_s >= _BLOCKING_TIMEOUT_S:
+            return math.inf
+        return max(_FIRST_RETRY_DELAY_S, self._started_at + timeout_s - self._sent_at)
 
     def _reset_backoff(self) -> None:
         self._timeout_at, self._delay_s = math.inf, _FIRST_RETRY_DELAY_S

@@ -78,6 +78,7 @@ async def serve_router(
         loop.add_signal_handler(
             signal.SIGHUP, _reload_config, router, api_server, api_listener, read_config
         )
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
         _logger.info("router started", extra={"router": config.router_id})
         await _wait_for_stop(router, api_server, stop_signals)
         await views.announce_stop()
