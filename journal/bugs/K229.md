@@ -1,11 +1,17 @@
-# K229: The router's log holds every canary
+# K229: The router's log held every canary
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** After `model add --canaries`, the line `registry changed` has each secret prompt and answer.
+**Symptom:** The line `registry changed` had each canary's prompt and answers.
 
-**Cause:** `_change_registry` in `router/admin/application.py` logs the whole change.
+**Cause:** It logged the whole change.
 
-**Test:** `tests/known_issues/test_client_finds.py::test_log_of_a_registry_change_holds_no_canary`
+**Fix:** It logs the number of canaries instead.
+
+**Test:** `tests/operations/test_registry_merges.py::test_log_of_a_change_holds_no_canary`.
+
+**Cost:** None.
+
+**Failed attempts:** None.

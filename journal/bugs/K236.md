@@ -1,13 +1,18 @@
-# K236: An infinite rate limit in a router's file breaks the tenant and `tenant list`
+# K236: An infinite limit in a router's file was stored for good
 
-**Status:** fixed by 3d28c79
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** `[[tenants]]` refuses `requests_per_s = 0` and accepts `inf`. The router then closed each call of that tenant without a reply, and
-`tenant list` exited 1. Both remained after the file was corrected and the router restarted.
+**Symptom:** `requests_per_s = inf` in `[[tenants]]` broke that tenant's calls and `tenant list`, even after the file was corrected.
 
-**Cause:** `TenantConfig` (`router/config.py`) has no upper bound, and the seed is stored in the registry. `RateLimits.build_headers`
-(`router/admission/rate_limits.py`) raises `OverflowError`, and `/registry` encodes the value as `null`.
+**Cause:** The file required only a positive number, and refused 0, which means no limit in the commands.
 
-**Test:** `tests/known_issues/test_operator_finds.py::test_infinite_rate_limit_is_refused_or_not_stored`.
+**Fix:** The file accepts 0, and at most 1e9 for a limit or a weight. A stored infinite limit is read as none, and an infinite weight as 1e6.
+
+**Test:** `tests/protocol/test_addresses.py::test_infinite_limit_of_a_seed_is_refused` and
+`tests/operations/test_registry_merges.py::test_stored_infinite_limits_are_read_as_finite_ones`.
+
+**Cost:** A router whose file has such a value does not start until it is corrected.
+
+**Failed attempts:** None.

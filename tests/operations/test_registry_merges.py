@@ -1,6 +1,7 @@
 """Changes that metros apply in different orders, and a restore of format 1."""
 
 import itertools
+import math
 import random
 
 import msgspec
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from hearthline.config import ConfigError, load_config
 from hearthline.journal import keys
 from hearthline.journal import registry as changes
-from hearthline.journal.models import Model
+from hearthline.journal.models import Canary, Model
 from hearthline.journal.records import encode_value
 from hearthline.journal.registry import Registry, RegistryError, Tenant
 from hearthline.journal.registry_client import RegistryClient
@@ -203,3 +204,14 @@ async def test_router_writes_back_its_copy_after_a_restore_in_format_1(is_backup
     assert reader.current.drained_homes == set()
     with pytest.raises(RegistryError, match=r"already used|unknown"):
         reader.current.check_token(OLD_HASH, b"another key", 1.0)
+
+
+def test_log_of_a_change_holds_no_canary():
+    change = changes.SetModel("m", Model(canaries=(Canary("Greet me.", ("Hello",)),)))
+    assert changes.describe_change(change)["model"] == {"canaries": 1}
+
+
+def test_stored_infinite_limits_are_read_as_finite_ones():
+    value = msgspec.msgpack.encode({"weight": math.inf, "requests_per_s": math.inf})
+    tenant = RegistryEntry("tenants", "a", 0, value).decode_value()
+    assert (tenant.weight, tenant.requests_per_s) == (1e6, 0.0)

@@ -8,11 +8,12 @@ the stored format, which `registry_entries.py` derives from them.
 """
 
 import abc
+import math
 from collections.abc import Collection, Iterable, Mapping
 from typing import Annotated, TypeAlias
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from hearthline.config import Name, SecretHash
 from hearthline.journal.models import Model, Quarantine
@@ -40,7 +41,8 @@ _FINGERPRINTS_PER_HOME = 4
 _MAX_COMMAND_SKEW_S = 60.0
 """A command's `issued_at` that differs more than this from the router's clock is ignored."""
 _MIN_TIME_STEP_S = 0.001
-_Weight = Annotated[float, msgspec.Meta(ge=1e-3, le=1e6)]
+_MAX_WEIGHT = 1e6
+_Weight = Annotated[float, msgspec.Meta(ge=1e-3, le=_MAX_WEIGHT)]
 _RateLimit = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 
 
@@ -52,6 +54,13 @@ class Tenant(Stored, frozen=True):
     weight: float = 1.0
     requests_per_s: float = 0.0
     """0 is no limit."""
+
+    def __post_init__(self) -> None:
+        """Earlier releases stored infinite values from a router's file."""
+        if math.isinf(self.requests_per_s):
+            force_setattr(self, "requests_per_s", 0.0)
+        if math.isinf(self.weight):
+            force_setattr(self, "weight", _MAX_WEIGHT)
 
 
 class ApiKey(Stored, frozen=True):
@@ -420,6 +429,14 @@ def split_change(change: Change) -> tuple[dict[str, object], dict[str, str]]:
     body = msgspec.to_builtins(change)
     values = {name: body.pop(name) for name in _QUERY_FIELDS if name in body}
     return body, {name: msgspec.json.encode(value).decode() for name, value in values.items()}
+
+
+def describe_change(change: Change) -> dict[str, object]:
+    """Return the fields for a log, whose readers must not learn a model's canaries."""
+    fields = msgspec.to_builtins(change)
+    if isinstance(change, SetModel) and change.model.canaries:
+        fields["model"]["canaries"] = len(change.model.canaries)
+    return dict(fields)
 
 
 def decode_change(body: bytes, query: Mapping[str, str]) -> Change:

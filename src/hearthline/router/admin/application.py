@@ -9,7 +9,7 @@ from aiohttp.typedefs import Handler
 from prometheus_client import ProcessCollector
 from prometheus_client.aiohttp import make_aiohttp_handler
 
-from hearthline.journal.registry import RegistryError, decode_change
+from hearthline.journal.registry import RegistryError, decode_change, describe_change
 from hearthline.journal.scans import has_any_request
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.usage_export import CursorDeletedError, CursorMismatchError
@@ -164,7 +164,7 @@ class _Endpoints:
         check_change_scope(request, change)
         now = self._router.runtime.get_wall_time()
         await self._router.registry.update(lambda registry: change.apply(registry, now))
-        fields = {"change": msgspec.to_builtins(change)} | _describe_caller(request)
+        fields = {"change": describe_change(change)} | _describe_caller(request)
         _logger.info("registry changed", extra=fields)
         return _create_response(None)
 
