@@ -6,15 +6,14 @@ import json
 import logging
 import os
 import pwd
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal.models import Canary, Model
+from hearthline.journal.models import Model
 from hearthline.journal.records import Mode
-from hearthline.journal.registry import SetModel
 from hearthline.node.chunks import EngineError
 from hearthline.node.config import EngineConfig
 from hearthline.node.http import HttpPoller
@@ -23,7 +22,6 @@ from hearthline.node.kinds.ollama import OllamaAdapter
 from hearthline.node.watchdog.managed_engine import _Child
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import ChunkSanitizer
-from hearthline.router.admin import application
 from hearthline.router.api.parsing import build_engine_request
 from hearthline.router.api.responses.endpoints import ResponsesEndpoints
 from hearthline.router.placement.prompts import build_prompt
@@ -120,18 +118,6 @@ async def test_answer_after_an_interim_reply_is_not_taken_for_the_next_polls():
             for poll_index in range(2):
                 with contextlib.suppress(OSError, ValueError):
                     assert await poller.fetch_body(5) == b"%d" % poll_index
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K229: the log holds the canaries")
-async def test_log_of_a_registry_change_holds_no_canary(monkeypatch, caplog):
-    monkeypatch.setattr(application, "check_change_scope", Mock())
-    monkeypatch.setattr(application, "_describe_caller", lambda request: {})
-    change = SetModel("m", Model(canaries=(Canary("CANARY PROMPT", ("CANARY ANSWER",)),)))
-    request = Mock(query={}, read=AsyncMock(return_value=msgspec.json.encode(change)))
-    handler = Mock(_router=Mock(registry=AsyncMock()))
-    with caplog.at_level(logging.INFO):
-        await application._Endpoints._change_registry(handler, request)
-    assert "CANARY" not in repr(list(map(vars, caplog.records)))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K250: a format disables the tools")

@@ -1,4 +1,7 @@
-"""`model add` when its read of the catalogue fails or is out of date."""
+"""`model add` when its read of the catalogue fails or is out of date, and its log line."""
+
+import logging
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -6,7 +9,8 @@ from yarl import URL
 
 from hearthline.cli import _admin
 from hearthline.journal.models import Canary, Model
-from hearthline.journal.registry import Registry, decode_change
+from hearthline.journal.registry import Registry, SetModel, decode_change
+from hearthline.router.admin import application
 from hearthline.router.catalogue import ModelList
 from tests.support.operations import invoke_command
 
@@ -30,3 +34,14 @@ def test_change_of_one_setting_keeps_the_others(tmp_path, monkeypatch, has_read_
     invoke_command(*arguments, exit_code=int(has_read_failed))
     expected = MODEL if has_read_failed else msgspec.structs.replace(MODEL, context_tokens=8192)
     assert registry.models["m"] == expected
+
+
+async def test_log_of_a_registry_change_holds_no_canary(monkeypatch, caplog):
+    monkeypatch.setattr(application, "check_change_scope", Mock())
+    monkeypatch.setattr(application, "_describe_caller", lambda request: {})
+    change = SetModel("m", Model(canaries=(Canary("CANARY PROMPT", ("CANARY ANSWER",)),)))
+    request = Mock(query={}, read=AsyncMock(return_value=msgspec.json.encode(change)))
+    handler = Mock(_router=Mock(registry=AsyncMock()))
+    with caplog.at_level(logging.INFO):
+        await application._Endpoints._change_registry(handler, request)
+    assert "CANARY" not in repr(list(map(vars, caplog.records)))
