@@ -248,6 +248,7 @@ class Supervisor:
     async def _count_failed_start(self, exit_code: int | None) -> int | None:
         """Count an exit of etcd against its data, unless etcd fails without that data too."""
         if exit_code is not None and -exit_code not in _STOP_SIGNALS:
+            self._replica.is_data_checked = False  # A damaged page makes etcd panic.
             count = self._replica.failed_start_count
             self._replica.failed_start_count = count + 1 if await self._can_etcd_start() else 0
         return exit_code

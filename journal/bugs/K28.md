@@ -1,0 +1,17 @@
+# K28: Slow starts and rejoins beside a silent member
+
+**Status:** open.
+
+**Found by:** the project's records.
+
+**Symptom:** A silent replica or router delays a start by 5 s, or by 60 s if fewer than half of the routers' machines answer. A paused replica can delay another's rejoin by 25 s.
+
+**Cause:** The silent process may be the only witness of a rollback. The rejoin's delay is in etcd, which asks every member for its version.
+
+**Fix:** None. Shorter waits would widen [K3](K3.md), and this round prefers correctness to availability.
+
+**Test:** An expected failure in `tests/known_issues/test_replicas.py`.
+
+**Cost:** None.
+
+**Failed attempts:** None was made.

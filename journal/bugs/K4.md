@@ -1,0 +1,18 @@
+# K4: A router with an unwritable `witness_directory` counted as a witness
+
+**Status:** fixed, with the exception below.
+
+**Found by:** the project's records.
+
+**Symptom:** After a power cut, a rolled-back disk voted and erased 60 requests.
+
+**Cause:** As in [K1](K1.md). Also, replicas recorded only the machines of durable routers, so they waited for none.
+
+**Fix:** Replicas record every router's machine. A router whose write fails deletes its file, and one that cannot write at its start reports that it has forgotten.
+A file that could be neither written nor deleted, and is writable again at the next start, still passes for current. That is a case of [K3](K3.md).
+
+**Test:** `tests/journal/replicas/test_witnesses.py`.
+
+**Cost:** As for K1.
+
+**Failed attempts:** None.
