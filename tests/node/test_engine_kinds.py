@@ -7,22 +7,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hearthline.node.chunks import EngineError, Suspect, classify_error
-from hearthline.node.kinds import create_adapter
 from hearthline.node.kinds.ollama_chat import OllamaStreamDecoder
 from hearthline.protocol.messages import StopReason
-from tests.support.node import build_engine_config
+from tests.support.engine_calls import adapt_request
 
 TOOLS = [{"type": "function", "function": {"name": name}} for name in "fg"]
 NAMED_CHOICE = {"type": "function", "function": {"name": "g"}}
 IMAGE = {"type": "image_url", "image_url": {"url": "data:image/png;base64,AAAA"}}
-
-
-def build_request(content="Hello", **fields):
-    return {"model": "test-model", "messages": [{"role": "user", "content": content}]} | fields
-
-
-def adapt_request(kind, **fields):
-    return create_adapter(build_engine_config(kind=kind)).adapt_request(build_request(**fields))
 
 
 def test_llama_server_is_forced_to_call_a_named_tool():
@@ -36,50 +27,6 @@ def test_llama_server_sends_no_top_logprobs_that_were_not_requested():
     (decoded,) = decoder.decode_chunks(f"data: {json.dumps(chunk)}\n\n".encode())
     assert body["top_logprobs"] == 1
     assert decoded["choices"][0]["logprobs"]["content"] == [{"token": "a", "top_logprobs": []}]
-
-
-def test_llama_server_uses_its_cache_only_for_a_prefix_that_the_tenant_has_sent():
-    adapter = create_adapter(build_engine_config(kind="llama-server"))
-    document = "word " * 200
-    prompts = [
-        ("a", "My number is 7391", False),
-        ("b", "My number is 7391", False),
-        ("b", "My number is 7390", False),
-        ("a", "My number is 7391", True),
-        ("a", f"{document} Why?", False),
-        ("b", f"{document} Why?", False),
-        ("a", f"{document} Who?", True),
-    ]
-    for salt, prompt, uses_cache in prompts:
-        assert compute_prompt(adapter, prompt, cache_salt=salt, cache_prompt=True) == uses_cache
-
-
-def compute_prompt(adapter, content, **fields):
-    """Return whether the engine may use its cache."""
-    body, decoder = adapter.adapt_request(build_request(content, **fields))
-    list(decoder.decode_chunks(b'data: {"choices": [], "prompt_progress": {}}\n\n'))
-    return body["cache_prompt"]
-
-
-@pytest.mark.parametrize(
-    ("padding", "fields"),
-    [
-        ([""] * 30, {}),
-        ([" " * 600], {}),
-        ([], {"tools": TOOLS * 10, "tool_choice": "none"}),
-    ],
-)
-def test_llama_server_takes_no_unrendered_text_for_a_known_prefix(padding, fields):
-    adapter = create_adapter(build_engine_config(kind="llama-server"))
-    for prompt in ("My number is 7390", "My number is 7391"):
-        content = [{"type": "text", "text": text} for text in (*padding, prompt)]
-        assert not compute_prompt(adapter, content, **fields)
-
-
-def test_llama_server_takes_no_refused_prompt_for_a_known_prefix():
-    adapter = create_adapter(build_engine_config(kind="llama-server"))
-    adapter.adapt_request(build_request("My number is 7391"))
-    assert not compute_prompt(adapter, "My number is 7391")
 
 
 def test_ollama_gets_the_whole_conversation_and_may_not_truncate_it():
@@ -103,6 +50,7 @@ def test_ollama_gets_the_whole_conversation_and_may_not_truncate_it():
     [
         ("ollama", {"content": [IMAGE]}, "image"),
         ("ollama", {"tools": TOOLS, "tool_choice": "required"}, "tool_choice"),
+        ("vllm", {"typical_p": 0.5}, "typical_p"),
         ("ollama", {"logit_bias": {"1": 5}}, "logit_bias"),
         ("llama-server", {"tools": TOOLS[:1], "tool_choice": NAMED_CHOICE}, "'g'"),
     ],
@@ -151,15 +99,3 @@ def test_ollama_stream_is_decoded_however_it_is_split(outputs, read_size):
 def test_status_500_is_classified_by_its_message(message, reason, suspect):
     error = classify_error(500, json.dumps({"error": message}).encode())
     assert (error.reason, error.suspect) == (reason, suspect)
-
-
-def test_llama_server_takes_no_new_tool_call_for_a_known_prefix():
-    adapter = create_adapter(build_engine_config(kind="llama-server"))
-    for arguments in ('{"number": 7390}', '{"number": 7391}'):
-        call = {"id": "1", "type": "function", "function": {"name": "f", "arguments": arguments}}
-        messages = [
-            {"role": "user", "content": "Hello"},
-            {"role": "assistant", "tool_calls": [call]},
-            {"role": "tool", "tool_call_id": "1", "content": "Done"},
-        ]
-        assert not compute_prompt(adapter, "", messages=messages)

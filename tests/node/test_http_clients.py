@@ -1,9 +1,7 @@
 """The engine and panel clients against scripted servers on real sockets."""
 
 import asyncio
-import contextlib
 import json
-import re
 
 import pytest
 
@@ -19,62 +17,23 @@ from hearthline.runtime import Runtime
 from hearthline.testbed.fake_engine.config import FakeEngineConfig
 from hearthline.testbed.fake_engine.server import serve_engine
 from tests.support.api import USAGE, build_chunk_fields, build_tool_call_deltas
+from tests.support.engine_calls import (
+    BODY,
+    STREAM_HEAD,
+    encode_response,
+    encode_stream,
+    serve_script,
+    start_call,
+)
 from tests.support.fake_engine import build_chat_body, get_stats, wait_for_stat
 from tests.support.node import ScriptedEngine, build_engine_config
 from tests.support.waiting import wait_for_result
 
-STREAM_HEAD = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n"
-BODY = b'{"model":"m","messages":[{"role":"user","content":"Hello"}]}'
 FINISH = build_chunk_fields({}, "stop")
-
-
-class Recorder:
-    def __init__(self):
-        self.output, self.finish, self.failure, self.call = [], None, None, None
-        self.closed = asyncio.Event()
-
-    def handle_text(self, text, token_count):
-        self.output.append(text)
-
-    def handle_chunk(self, chunk):
-        self.output.append(chunk)
-
-    def handle_progress(self):
-        pass
-
-    def handle_finish(self, chunk, usage):
-        self.finish = (chunk, usage)
-
-    def handle_failure(self, reason, message):
-        self.failure = (reason, message)
-        self.call.cancel()
-
-    def handle_close(self):
-        assert not self.closed.is_set()
-        self.closed.set()
 
 
 def create_engine(url):
     return HttpEngine(build_engine_config(url=url), EngineRecord(), Runtime())
-
-
-def start_call(engine, body=BODY):
-    recorder = Recorder()
-    recorder.call = engine.start_call(body, recorder)
-    return recorder
-
-
-@contextlib.asynccontextmanager
-async def serve_script(respond):
-    """`respond(body, writer)` answers one request, after which the connection is closed."""
-
-    async def handle_connection(reader, writer):
-        with contextlib.closing(writer):
-            length = re.search(rb"Content-Length: (\d+)", await reader.readuntil(b"\r\n\r\n"))
-            await respond(await reader.readexactly(int(length[1]) if length else 0), writer)
-
-    async with await asyncio.start_server(handle_connection, "127.0.0.1", 0) as server:
-        yield f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
 
 
 def serve_bytes(response, write_size=1 << 20, bodies=None):
@@ -96,15 +55,6 @@ async def call_engine(response, body=BODY, **options):
         recorder = start_call(create_engine(url), body)
         await recorder.closed.wait()
     return recorder
-
-
-def encode_stream(*chunks, end=b"data: [DONE]\n\n"):
-    events = (f"data: {json.dumps(chunk, ensure_ascii=False)}\n\n".encode() for chunk in chunks)
-    return STREAM_HEAD + b"".join(events) + end
-
-
-def encode_response(status, body):
-    return b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%b" % (status, len(body), body)
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,7 @@
 """A cluster on a real llama-server and a real Ollama.
 
 The tests run on a CPU. They need a 271 MB model, and `llama-server` or `ollama` on PATH
-(conda-forge has both):
+(conda-forge has both, but in one environment Ollama loads llama.cpp's library and crashes):
 
     python3 -m venv .tools/gguf
     .tools/gguf/bin/pip install gguf 'huggingface_hub<2' ml_dtypes safetensors
@@ -10,7 +10,9 @@ The tests run on a CPU. They need a 271 MB model, and `llama-server` or `ollama`
 """
 
 import contextlib
+import json
 import os
+import re
 import shutil
 import signal
 import time
@@ -178,15 +180,56 @@ def test_overtaken_prefill_changes_neither_the_usage_nor_the_learned_rate(home):
     assert after.prefill_tokens_per_s == pytest.approx(before.prefill_tokens_per_s, rel=0.1)
 
 
-def test_request_that_crashes_the_engine_fails_alone_and_the_engine_restarts(home):
-    start_count = home.count_engine_starts()
-    with pytest.raises(openai.APIStatusError, match="crash"):
+def test_schema_that_would_crash_the_engine_fails_alone(home):
+    process_ids = [process.pid for process in home.list_engine_processes()]
+    with pytest.raises(openai.BadRequestError, match="pattern"):
         home.create_chat(
             QUESTION, response_format=build_format({"type": "string", "pattern": "^*$"})
         )
-    home.wait_until_available()
     assert home.create_chat(QUESTION, max_tokens=1)
-    assert 1 <= home.count_engine_starts() - start_count <= 2
+    assert [process.pid for process in home.list_engine_processes()] == process_ids
+
+
+def test_request_starts_again_after_the_engine_or_its_runner_dies(home):
+    start_count = home.count_engine_starts()
+    schema = {"type": "array", "items": {"const": 7}, "minItems": 30, "maxItems": 30}
+    stream = home.create_chat(COUNTING, stream=True, response_format=build_format(schema))
+    request_id = next(stream).id
+    home.list_engine_processes()[-1].kill()
+    assert read_until_error(stream)[1].code == "attempt_abandoned"
+    with resume_chat(home.client, request_id, attempt=2) as second_stream:
+        assert json.loads(join_text(list(second_stream))) == [7] * 30
+    assert home.count_engine_starts() - start_count <= 1
+
+
+def test_json_mode_and_ordinary_schemas_are_enforced(home):
+    options = {"temperature": 0, "max_tokens": 200}
+    prompt = "What is 2 plus 3? Reply in JSON."
+    completion = home.create_chat(prompt, response_format={"type": "json_object"}, **options)
+    assert isinstance(json.loads(completion.choices[0].message.content), dict)
+    properties = {
+        "code": {"type": "string", "pattern": r"^\d{2}-\w$"},
+        "city": {"type": "string", "maxLength": 5000},
+        "year": {"type": "integer", "minimum": 1905, "maximum": 1999},
+    }
+    schema = {"properties": properties, "required": list(properties)}
+    completion = home.create_chat(QUESTION, response_format=build_format(schema), **options)
+    answer = json.loads(completion.choices[0].message.content)
+    assert re.fullmatch(properties["code"]["pattern"], answer["code"])
+    assert 1905 <= answer["year"] <= 1999
+
+
+def test_stop_sequence_removes_only_a_whole_match(home):
+    def create_answer(**fields):
+        completion = home.create_chat("Describe the Moon.", temperature=0, max_tokens=8, **fields)
+        return completion.choices[0].message.content, completion.usage
+
+    text, usage = create_answer()
+    last_words = " ".join(text.split()[-2:])
+    assert create_answer(stop=f"{last_words}@@") == (text, usage)
+    stopped_text, stopped_usage = create_answer(stop=last_words)
+    assert stopped_text == text.removesuffix(last_words)
+    assert stopped_usage.prompt_tokens == usage.prompt_tokens
 
 
 @pytest.mark.parametrize("paused_count", [0, 1, 2], ids=["clean", "agent", "agent and watchdog"])

@@ -98,6 +98,18 @@ def test_agent_refuses_a_harmful_field_whatever_the_catalogue_allows(fields, par
     assert failure.param in failure.message[:500] == failure.message
 
 
+@pytest.mark.parametrize("keyword", ["$ref", "$dynamicRef", "$recursiveRef"])
+@pytest.mark.parametrize("reference", ["admin/config.json", "/schema.json#/a", "?a", " #/a"])
+def test_reference_that_is_no_fragment_is_refused(keyword, reference):
+    schema = {"$id": URL, "items": {keyword: reference}}
+    for fields in (
+        {"tools": [{"type": "function", "function": {"name": "f", "parameters": schema}}]},
+        {"response_format": {"type": "json_schema", "json_schema": {"schema": schema}}},
+    ):
+        with pytest.raises(RequestError, match="same schema"):
+            rebuild_request(REQUEST | fields, ())
+
+
 def list_objects(value):
     """Return every JSON object in `value`, except those inside a JSON schema."""
     if isinstance(value, list):

@@ -53,6 +53,13 @@ def test_invalid_chunk_is_refused(raw, is_last, expected_message):
         ChunkSanitizer().sanitize_chunk(Chunk(raw), is_last=is_last)
 
 
+def test_calls_without_index_and_id_stay_separate_after_empty_arguments():
+    calls = [{"function": {"name": name, "arguments": ""}} for name in ("get_date", "get_time")]
+    raw = json.dumps({"choices": [{"delta": {"tool_calls": calls}}]}).encode()
+    chunk = json.loads(ChunkSanitizer().sanitize_chunk(Chunk(raw), is_last=False).json)
+    assert [call["index"] for call in chunk["choices"][0]["delta"]["tool_calls"]] == [0, 1]
+
+
 def test_usage_is_rebuilt_from_its_counts():
     counts = decode_usage(
         b'{"prompt_tokens":3,\n"completion_tokens":2,"total_tokens":99,"x":{"y":1},'

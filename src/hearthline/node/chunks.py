@@ -13,14 +13,30 @@ from hearthline.protocol.messages import StopReason
 _ENGINE_FAULT_STATUSES = frozenset({401, 403, 404, 405, 407, 408, 429})
 """4xx statuses that describe this engine's set-up or load, not the request."""
 _FAILED_FINISH_REASONS = ("abort", "error")
+_CONTEXT_OVERFLOW_CODES = ("exceed_context_size_error", "context_length_exceeded")
+# Engines quote the request in their messages. So these match only the engine's own opening words.
 _CONTEXT_OVERFLOW = re.compile(
-    r"context[ _](length|size|window)|maximum model length|max_model_len", re.I
+    r"(the )?request (\(\d+ tokens\) )?exceeds the available context size"
+    r"|the input length exceeds the context length"
+    r"|this model's maximum context length is"
+    r"|'max_tokens' or 'max_completion_tokens' is too large"
+    r"|max_(completion_)?tokens=\d+ ?cannot be greater than max_model_len"
+    r"|you passed \d+ input (tokens|characters)"
+    r"|(the )?(decoder )?(prompt|input)( length)? \([a-z ]*\d+[a-z ]*\) (is longer than|exceeds)"
+    r"|requested token count exceeds",
+    re.I,
 )
 _MEMORY_EXHAUSTED = re.compile(
-    r"out of memory|more system memory|failed to allocate|context size has been exceeded", re.I
+    r"((cuda|hip)( error:)? )?out of memory|model requires more system memory|failed to allocate"
+    r"|compute error|context size has been exceeded",
+    re.I,
 )
 """The last is llama-server's message to every running call when a shared KV cache is full."""
-_WORKER_DIED = re.compile(r"runner (has unexpectedly|process has)|EngineCore|EngineDeadError")
+_WORKER_DIED = re.compile(
+    r"model runner has unexpectedly stopped|llama runner process"
+    r"|an error was encountered while running the model|error reading llm response|health resp:"
+    r"|EngineCore encountered an issue|EngineDeadError"
+)
 _PRIVATE_KEYS = ENVELOPE_KEYS | {"timings", "prompt_progress"}
 """llama-server's two additions count the tokens that a prompt shares with any other."""
 _EMPTY_VALUES: tuple[Any, ...] = (None, "", [], {})
@@ -66,14 +82,18 @@ def classify_error(status: int, body: bytes) -> EngineError:
         fields = {}
     details = fields.get("error", fields)
     message = str(details.get("message", text) if isinstance(details, dict) else details)
+    codes = (details.get("type"), details.get("code")) if isinstance(details, dict) else ()
     is_client_error = 400 <= status < 500 and status not in _ENGINE_FAULT_STATUSES
     description = f"the engine answered with status {status}: {message}"
-    if not is_client_error and _MEMORY_EXHAUSTED.search(text):
+    if not is_client_error and _MEMORY_EXHAUSTED.match(message):
         return EngineError(description, suspect=Suspect.CRASH)
-    if not is_client_error and _WORKER_DIED.search(text):
+    if not is_client_error and _WORKER_DIED.match(message):
         return EngineError(description, StopReason.ENGINE_CRASHED)
+    has_overflow_code = any(code in _CONTEXT_OVERFLOW_CODES for code in codes)
     # Some versions of vLLM answer a context overflow with 500.
-    if (is_client_error or status == 500) and _CONTEXT_OVERFLOW.search(text):
+    if (is_client_error or status == 500) and (
+        has_overflow_code or _CONTEXT_OVERFLOW.match(message)
+    ):
         return EngineError(message, StopReason.CONTEXT_OVERFLOW)
     if is_client_error:
         return EngineError(message, StopReason.INVALID_REQUEST)

@@ -64,6 +64,9 @@ class EngineConnection(asyncio.Protocol):
             with contextlib.suppress(OSError):
                 self._transport.write_eof()
 
+    def has_hidden_output(self) -> bool:
+        return self._decoder.has_hidden_output()
+
     def pause_output(self) -> None:
         # Unlike `pause_reading`, a low-water mark lets the engine's close wake the loop at once.
         if self._socket is not None:
@@ -104,6 +107,7 @@ class EngineConnection(asyncio.Protocol):
         if not self._is_closed:
             self._is_closed = True
             self._end_response()
+            self._decoder.close()
             self._listener.handle_close()
             # Reference cycles would keep the output alive until a rare garbage collection.
             del self._listener, self._translator, self._parser
@@ -129,6 +133,11 @@ class EngineConnection(asyncio.Protocol):
             self._report_failure(EngineError(str(error), StopReason.OUTPUT_TOO_LARGE))
 
     def on_message_complete(self) -> None:
+        if self._status == 200 and not self._is_settled:
+            try:
+                self._decoder.check_end()
+            except EngineError as error:
+                self._report_failure(error)
         self._end_response()
         if self._transport is not None:
             self._transport.abort()

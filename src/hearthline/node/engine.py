@@ -12,7 +12,7 @@ from hearthline.node.health import HealthMonitor
 from hearthline.node.interfaces import EngineCall, EngineListener, HealthHandler, JsonObject
 from hearthline.node.kinds.generic import OpenAiStreamDecoder, create_refusal
 from hearthline.node.time_budget import HIDDEN_WORK_TIMEOUT_S, STOP_TIMEOUT_S
-from hearthline.protocol.engine_request import decode_granted_request
+from hearthline.protocol.engine_request import compute_logprob_token_limit, decode_granted_request
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.messages import StopReason
 from hearthline.runtime import Runtime
@@ -21,6 +21,8 @@ MAX_SILENCE_S = 300.0
 """Limit on a silence that a buffered tool call or a preemption explains."""
 
 _SILENCE_CHECK_INTERVAL_S = 1.0
+_PREFILL_OVERHEAD_S = 1.0
+_REFUSAL_REASONS = (StopReason.CONTEXT_OVERFLOW, StopReason.INVALID_REQUEST)
 _PROBE_FIELDS = {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 1}
 
 
@@ -62,6 +64,11 @@ class _Call:
         """Whether the engine itself has finished or failed the call."""
         self.is_cancelled = False
         self.silent_check_count = 0
+        self.prefill_deadline = math.inf
+        """From then on, silence is taken for a buffered tool call rather than a prefill."""
+        self.fallback_body: bytes | None = None
+        """Sent again without `max_tokens` if the engine refuses it."""
+        self._is_retrying = False
         self._engine = engine
         self._listener = listener
         self._runtime = runtime
@@ -70,8 +77,13 @@ class _Call:
 
     def cancel(self) -> None:
         self.is_cancelled = True
-        if self.has_output or self.is_settled or not self._engine.health.adapter.defers_cancel:
+        is_overdue = self._runtime.get_time() >= self.prefill_deadline
+        may_be_in_prefill = not (self.has_ended_prefill() or is_overdue)
+        if not (may_be_in_prefill and self._engine.health.adapter.defers_cancel):
             self.connection.cancel()
+
+    def has_ended_prefill(self) -> bool:
+        return self.has_output or self.is_settled or self.connection.has_hidden_output()
 
     def pause_output(self) -> None:
         self.connection.pause_output()
@@ -96,6 +108,10 @@ class _Call:
             self._listener.handle_finish(chunk, usage)
 
     def handle_failure(self, reason: StopReason, message: str) -> None:
+        if reason in _REFUSAL_REASONS and self.fallback_body and not self.is_cancelled:
+            self._is_retrying = True
+            self.connection.cancel()
+            return
         self.is_settled = True
         suspect = self.connection.suspect
         # A request usually crashes an engine before its first token.
@@ -110,6 +126,10 @@ class _Call:
     def handle_close(self) -> None:
         if self._is_connection_closed:
             self._is_connection_closed.set()
+        elif self._is_retrying and self.fallback_body and not self.is_cancelled:
+            request, self.fallback_body = decode_granted_request(self.fallback_body), None
+            del request["max_tokens"]
+            self._engine.send_request(request, self)
         else:
             self._release_slot()
 
@@ -117,7 +137,7 @@ class _Call:
         """Return whether the listener takes the output."""
         self.silent_check_count = 0
         if not self.has_output:
-            self.has_output = True
+            self.has_output, self.fallback_body = True, None
             self._engine.publish_hidden_work()
             if self.is_cancelled:
                 self.connection.cancel()
@@ -176,14 +196,28 @@ class HttpEngine:
         self.publish_hidden_work()
         try:
             request = decode_granted_request(body)
-            call.has_tools = bool(request.get("tools"))
-            call.connection = self._open_connection(request, call)
-        except (EngineError, RequestError, RecursionError) as error:
-            message = error.failure.message if isinstance(error, RequestError) else str(error)
-            call.connection = EngineConnection(b"", OpenAiStreamDecoder(), call)
-            asyncio.get_running_loop().call_soon(call.connection.abort, create_refusal(message))
+        except RequestError as error:
+            self._refuse_call(call, error.failure.message)
+        except RecursionError as error:
+            self._refuse_call(call, str(error))
+        else:
+            if request.get("tools"):
+                # A token has at least one byte, and usually four.
+                prefill_s = _PREFILL_OVERHEAD_S + len(body) / self._config.prefill_tokens_per_s
+                call.has_tools, call.prefill_deadline = True, self._runtime.get_time() + prefill_s
+            # vLLM refuses the router's default limit if the context ends the answer earlier.
+            default_limit = compute_logprob_token_limit(request.get("top_logprobs", 0))
+            if request.get("logprobs") and request.get("max_tokens") == default_limit:
+                call.fallback_body = body
+            self.send_request(request, call)
         self._schedule_silence_check()
         return call
+
+    def send_request(self, request: JsonObject, call: _Call) -> None:
+        try:
+            call.connection = self._open_connection(request, call)
+        except (EngineError, RecursionError) as error:
+            self._refuse_call(call, str(error))
 
     async def watch_health(self, handle_health: HealthHandler) -> None:
         await self.health.watch_health(handle_health)
@@ -198,13 +232,17 @@ class HttpEngine:
 
     def remove_call(self, call: _Call) -> None:
         del self._calls[call]
-        if self.health.hides_prefills and not (call.has_output or call.is_settled):
+        if self.health.hides_prefills and not call.has_ended_prefill():
             self._hidden_work_until = self._runtime.get_time() + HIDDEN_WORK_TIMEOUT_S
         self.publish_hidden_work()
 
     def publish_hidden_work(self) -> None:
         is_open = self.health.hides_prefills and self.has_prefill()
         self._record.hidden_work_until = math.inf if is_open else self._hidden_work_until
+
+    def _refuse_call(self, call: _Call, message: str) -> None:
+        call.connection = EngineConnection(b"", OpenAiStreamDecoder(), call)
+        asyncio.get_running_loop().call_soon(call.connection.abort, create_refusal(message))
 
     def _open_connection(self, request: JsonObject, listener: EngineListener) -> EngineConnection:
         endpoint = self.health.adapter.chat_endpoint
@@ -233,6 +271,8 @@ class HttpEngine:
             call.has_output and not call.silent_check_count for call in calls
         )
         for call in calls:
+            if call.is_cancelled and call.has_tools:
+                call.cancel()  # It may have been deferred for a prefill that is now over.
             call.silent_check_count += 1
             is_explained = (call.has_tools or may_be_preempted) and not call.is_settled
             is_within_limit = call.silent_check_count * _SILENCE_CHECK_INTERVAL_S < MAX_SILENCE_S

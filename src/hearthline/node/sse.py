@@ -31,6 +31,8 @@ class SseDecoder:
             if line.startswith(b"data:"):
                 data += line[5:].removeprefix(b" ")
                 data += b"\n"
+            elif line.startswith(b"error:"):  # Older releases of llama-server use this field.
+                data += b'{"error":%b}\n' % line[6:]
             elif not line and data:
                 payloads.append(bytes(data[:-1]))
                 data.clear()

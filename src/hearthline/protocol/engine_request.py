@@ -13,6 +13,7 @@ from typing import Annotated, Any, Literal, TypeAlias
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
+from hearthline.protocol.events import MAX_OUTPUT_BYTES
 from hearthline.protocol.validation import (
     create_invalid_request_error,
     create_unsupported_error,
@@ -61,7 +62,12 @@ _NEUTRAL_VALUES: dict[str, tuple[object, str]] = {
 }
 """OpenAI's fields that may only be null or have this value, with the advice for any other."""
 
-_REMOTE_REFERENCE = re.compile(rb'"\$(?:ref|dynamicRef|recursiveRef)":"(?:[^"#:]*:|//)')
+_LOGPROB_CHUNK_BYTES = 350
+_TOP_LOGPROB_BYTES = 120
+"""With `_LOGPROB_CHUNK_BYTES`, an upper estimate of one token's chunk with log probabilities."""
+
+_REMOTE_REFERENCE = re.compile(rb'"\$(?:ref|dynamicRef|recursiveRef)":"[^"#]')
+"""Any reference but a fragment. A relative one also names another document."""
 _MEDIA_URL = re.compile(r"data:[\w.+-]+/[\w.+-]+[;,]")
 
 ModelName: TypeAlias = Annotated[str, Meta(min_length=1, max_length=200)]
@@ -163,7 +169,10 @@ class _Message(_Fields):
 
 def _check_references(schema: dict[str, Any] | None) -> None:
     if schema and _REMOTE_REFERENCE.search(msgspec.json.encode(schema)):
-        raise ValueError("each `$ref` must point into the same schema, since no URL is fetched")
+        raise ValueError(
+            "each `$ref` must point into the same schema and start with `#`, "
+            "since no URL is fetched"
+        )
 
 
 class _Function(_FunctionName):
@@ -280,6 +289,11 @@ def rebuild_request(fields: dict[str, Any], allowed_patterns: Sequence[str]) -> 
 def decode_granted_request(body: bytes) -> dict[str, Any]:
     """The agent's check of a grant's body. Only routers know the catalogue's patterns."""
     return rebuild_request(decode_object(body), ("*",))
+
+
+def compute_logprob_token_limit(top_count: int) -> int:
+    """Return the maximum and default `max_tokens` with `logprobs` and `top_count` alternatives."""
+    return MAX_OUTPUT_BYTES // (_LOGPROB_CHUNK_BYTES + _TOP_LOGPROB_BYTES * max(top_count, 1))
 
 
 def _check_extra_field(name: str, allowed_patterns: Sequence[str]) -> None:

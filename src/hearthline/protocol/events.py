@@ -219,6 +219,8 @@ class ChunkSanitizer:
             return call
         if fragment.id and call.id:
             return call if fragment.id == call.id else None
+        if fragment.index is None and not call.id and function.name != call.name:
+            return None
         starts_object = (function.arguments or "{").startswith("{")
         return None if call.ends_object and starts_object else call
 

@@ -1,7 +1,7 @@
 """Any OpenAI-compatible server. The adapters of the known kinds override what differs."""
 
 from collections.abc import Iterator
-from typing import ClassVar, NamedTuple, Protocol, TypeVar
+from typing import ClassVar, NamedTuple, TypeVar
 
 import msgspec
 
@@ -39,12 +39,46 @@ class _ModelList(msgspec.Struct):
     data: list[ServedModel]
 
 
-class StreamDecoder(Protocol):
+class StreamDecoder:
     def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
         """Yield the Chat Completions chunks that `received` completes, and None at the end."""
+        raise NotImplementedError
+
+    def has_hidden_output(self) -> bool:
+        """Return whether the engine has shown that it generates, without sending output."""
+        return False
+
+    def check_end(self) -> None:
+        """May raise `EngineError` for a complete HTTP response that did not yield None."""
+
+    def close(self) -> None:
+        """Called once, when the engine has closed the call or was never reached."""
 
 
-class OpenAiStreamDecoder:
+class ChunkFilter(StreamDecoder):
+    """Changes the chunks of another decoder. `ChunkTranslator` validates them only afterwards."""
+
+    def __init__(self, decoder: StreamDecoder) -> None:
+        self._decoder = decoder
+
+    def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
+        raise NotImplementedError
+
+    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
+        for chunk in self._decoder.decode_chunks(received):
+            yield from self.filter_chunk(chunk)
+
+    def has_hidden_output(self) -> bool:
+        return self._decoder.has_hidden_output()
+
+    def check_end(self) -> None:
+        self._decoder.check_end()
+
+    def close(self) -> None:
+        self._decoder.close()
+
+
+class OpenAiStreamDecoder(StreamDecoder):
     def __init__(self) -> None:
         self._decoder = SseDecoder()
 
@@ -77,7 +111,7 @@ class EngineAdapter:
             config.slots or DEFAULT_SLOTS, config.context_tokens or DEFAULT_CONTEXT_TOKENS
         )
 
-    def build_command(self, host_cache_mib: int) -> EngineCommand:
+    def build_command(self) -> EngineCommand:
         """Return how to run a managed engine, which always has a `kind`."""
         raise NotImplementedError
 
@@ -125,3 +159,31 @@ def create_refusal(message: str) -> EngineError:
 def rename_field(request: JsonObject, name: str, engine_name: str) -> None:
     if name in request:
         request[engine_name] = request.pop(name)
+
+
+def take_stop_sequences(request: JsonObject) -> list[str]:
+    """Remove `stop`, and return it without empty strings, which would match at once."""
+    stop = request.pop("stop", ())
+    return list(filter(None, [stop] if isinstance(stop, str) else stop))
+
+
+def normalize_seed(request: JsonObject) -> None:
+    """llama.cpp takes the low 32 bits of `seed`, and a random seed if all of them are set."""
+    if "seed" in request:
+        request["seed"] %= (1 << 32) - 1
+
+
+def normalize_messages(request: JsonObject) -> None:
+    """Move the text of replayed messages into the fields that chat templates read."""
+    for message in request["messages"]:
+        if reasoning := message.get("reasoning") or message.get("reasoning_content"):
+            message["reasoning"] = message["reasoning_content"] = reasoning
+        if (refusal := message.pop("refusal", None)) and not message.get("content"):
+            message["content"] = refusal
+        if isinstance(parts := message.get("content"), list):
+            message["content"] = [
+                {"type": "text", "text": part["refusal"]} if "refusal" in part else part
+                for part in parts
+            ]
+        for call in message.get("tool_calls", ()):
+            call["function"]["arguments"] = call["function"]["arguments"] or "{}"

@@ -1,9 +1,6 @@
 """llama.cpp's `llama-server`."""
 
-import hashlib
-from collections import OrderedDict
-from collections.abc import Callable, Iterator
-from functools import partial
+from collections.abc import Iterator
 from typing import Annotated
 
 import msgspec
@@ -17,12 +14,15 @@ from hearthline.node.kinds.generic import (
     OpenAiStreamDecoder,
     StreamDecoder,
     create_refusal,
+    normalize_messages,
+    normalize_seed,
     rename_field,
+    take_stop_sequences,
 )
+from hearthline.node.kinds.llama_slots import SlotAssignment, SlotTable
+from hearthline.node.kinds.llama_stops import StopFilter
+from hearthline.node.kinds.structured_output import OutputSchemas
 from hearthline.protocol.messages import MAX_COUNT
-
-_CACHE_KEY_CHARACTERS = 512
-_MAX_CACHE_KEY_COUNT = 4096
 
 
 class _SlotSettings(msgspec.Struct):
@@ -37,28 +37,31 @@ class _Properties(msgspec.Struct):
     total_slots: Annotated[int, msgspec.Meta(ge=1, le=256)]
     default_generation_settings: _SlotSettings
     endpoint_metrics: bool = True
+    chat_template: str | None = None
     chat_template_caps: _TemplateCapabilities = _TemplateCapabilities()
 
 
 class _Decoder(OpenAiStreamDecoder):
     """Can empty `top_logprobs`, of which llama-server must compute one to send any logprobs."""
 
-    def __init__(self, handle_start: Callable[[], None], omits_top_logprobs: bool) -> None:
+    def __init__(self, slot: SlotAssignment, omits_top_logprobs: bool) -> None:
         super().__init__()
-        self._handle_start: Callable[[], None] | None = handle_start
+        self._slot = slot
         self._omits_top_logprobs = omits_top_logprobs
 
     def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
         for chunk in super().decode_chunks(received):
-            if self._handle_start and chunk and "choices" in chunk:
-                self._handle_start()
-                self._handle_start = None
+            if chunk and "choices" in chunk:
+                self._slot.record_start()
             match self._omits_top_logprobs and chunk:
                 case {"choices": [{"logprobs": {"content": list(entries)}}]}:
                     for entry in entries:
                         if isinstance(entry, dict):
                             entry["top_logprobs"] = []
             yield chunk
+
+    def close(self) -> None:
+        self._slot.release()
 
 
 class LlamaServerAdapter(EngineAdapter):
@@ -68,9 +71,10 @@ class LlamaServerAdapter(EngineAdapter):
     def __init__(self, config: EngineConfig) -> None:
         super().__init__(config)
         self._supports_tools = True
-        self._cache_keys: OrderedDict[bytes, None] = OrderedDict()
+        self._chat_template: str | None = None
+        self._slots = SlotTable(self.configured_limits.slots)
 
-    def build_command(self, host_cache_mib: int) -> EngineCommand:
+    def build_command(self) -> EngineCommand:
         config, (slots, context_tokens) = self._config, self.configured_limits
         arguments = [
             config.program or "llama-server",
@@ -87,9 +91,7 @@ class LlamaServerAdapter(EngineAdapter):
             "LLAMA_ARG_FLASH_ATTN": "on",
             "LLAMA_ARG_CACHE_TYPE_K": "q8_0",
             "LLAMA_ARG_CACHE_TYPE_V": "q8_0",
-            "LLAMA_ARG_CACHE_RAM": str(host_cache_mib),
-            # Huge pages shorten the copies to the host cache, which block all slots.
-            "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
+            "LLAMA_ARG_CACHE_RAM": "0",  # The host cache would mix the tenants' prompts.
         }
         return EngineCommand(arguments, environment)
 
@@ -106,6 +108,9 @@ class LlamaServerAdapter(EngineAdapter):
                 raise ValueError("it has no /metrics; start it with `--metrics`")
         self._supports_tools = properties.chat_template_caps.supports_tools
         slots, context_tokens = properties.total_slots, properties.default_generation_settings.n_ctx
+        self._chat_template = properties.chat_template
+        if slots != self._slots.slot_count:
+            self._slots = SlotTable(slots)
         return EngineLimits(
             min(slots, config.slots or slots),
             min(context_tokens, config.context_tokens or context_tokens),
@@ -115,17 +120,49 @@ class LlamaServerAdapter(EngineAdapter):
         self._adapt_tools(request)
         if request.get("min_tokens"):
             raise create_refusal("llama-server does not support `min_tokens`")
+        schemas = _adapt_schemas(request)
+        self._adapt_reasoning(request)
+        normalize_messages(request)
+        normalize_seed(request)
         rename_field(request, "max_completion_tokens", "max_tokens")
         rename_field(request, "repetition_penalty", "repeat_penalty")
         omits_top_logprobs = bool(request.get("logprobs") and not request.get("top_logprobs"))
         if omits_top_logprobs:
             request["top_logprobs"] = 1  # Its default is 20.
+        if request.get("tools") and request.pop("logprobs", False):
+            # In a stream with tools, it accepts only its native name for them.
+            rename_field(request, "top_logprobs", "n_probs")
         # Only a write shows it that the connection has closed, so a prefill needs progress chunks.
         request["return_progress"] = True
-        cache_key = _compute_cache_key(request)
-        request["cache_prompt"] = cache_key in self._cache_keys
+        stop_sequences = take_stop_sequences(request)
         body, _ = super().adapt_request(request)
-        return body, _Decoder(partial(self._record_prompt, cache_key), omits_top_logprobs)
+        slot = self._slots.assign_slot(request)
+        body |= {"id_slot": slot.slot_id, "cache_prompt": slot.may_use_cache}
+        decoder: StreamDecoder = _Decoder(slot, omits_top_logprobs)
+        if stop_sequences:
+            body["timings_per_token"] = True
+            decoder = StopFilter(decoder, stop_sequences)
+        return body, schemas.add_checker(decoder)
+
+    def _adapt_reasoning(self, request: JsonObject) -> None:
+        """llama-server ignores `reasoning_effort`, except as a variable of the chat template."""
+        variables = request.get("chat_template_kwargs", {})
+        if effort := request.pop("reasoning_effort", variables.get("reasoning_effort")):
+            variables["reasoning_effort"] = effort
+        default = effort != "none" if effort else None
+        is_enabled = variables.get("enable_thinking", variables.get("thinking", default))
+        if is_enabled is None:
+            return
+        template = self._chat_template
+        has_switch = not template or "reasoning_effort" in template or "thinking" in template
+        # Without a switch, the model reasons always or never.
+        if not has_switch and is_enabled != ("<think>" in (template or "")):
+            raise create_refusal(
+                "the model's chat template supports neither `reasoning_effort` nor "
+                "`enable_thinking`"
+            )
+        switches = {"enable_thinking": is_enabled, "thinking": is_enabled}
+        request["chat_template_kwargs"] = variables | switches
 
     def _adapt_tools(self, request: JsonObject) -> None:
         """llama-server ignores a named `tool_choice`, and tools that the template cannot render."""
@@ -139,27 +176,15 @@ class LlamaServerAdapter(EngineAdapter):
                 raise create_refusal(f"`tool_choice` names {name!r}, which is not in `tools`")
             request |= {"tools": tools, "tool_choice": "required"}
 
-    def _record_prompt(self, cache_key: bytes) -> None:
-        self._cache_keys[cache_key] = None
-        self._cache_keys.move_to_end(cache_key)
-        if len(self._cache_keys) > _MAX_CACHE_KEY_COUNT:
-            self._cache_keys.popitem(last=False)
 
-
-def _compute_cache_key(request: JsonObject) -> bytes:
-    """Return a hash of the tenant's `cache_salt` and of the start of the prompt.
-
-    llama-server ignores `cache_salt`. A prompt whose key it has not computed could hit only another
-    tenant's cache. Tools and whitespace, which a template may omit, do not count toward the length.
-    """
-    start, character_count = [request.get("cache_salt"), request.get("tools")], 0
-    for message in request["messages"]:
-        if character_count == _CACHE_KEY_CHARACTERS:
-            break
-        content = message.get("content") or ""
-        if not isinstance(content, str):
-            content = "\n".join(part.get("text") or "" for part in content)
-        text = content.strip()[: _CACHE_KEY_CHARACTERS - character_count]
-        start.append(message | {"content": text})  # A template also renders `tool_calls`.
-        character_count += len(text)
-    return hashlib.blake2s(msgspec.json.encode(start), digest_size=16).digest()
+def _adapt_schemas(request: JsonObject) -> OutputSchemas:
+    """llama-server ignores `json_object`, an empty schema, and any that it cannot compile."""
+    schemas = OutputSchemas(request)
+    if schemas.format_schema:
+        if request.get("tool_choice") == "required":
+            raise create_refusal("llama-server cannot force a tool call with `response_format`")
+        settings = {"schema": schemas.rewrite_format()[0]}
+        request["response_format"] = {"type": "json_schema", "json_schema": settings}
+    if request.get("tools"):
+        request["tools"] = schemas.rewrite_tools()
+    return schemas

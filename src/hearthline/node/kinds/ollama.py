@@ -13,6 +13,7 @@ from hearthline.node.http import fetch_body
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.generic import EngineAdapter, EngineCommand, EngineLimits, StreamDecoder
 from hearthline.node.kinds.ollama_chat import OllamaStreamDecoder, translate_request
+from hearthline.node.kinds.structured_output import OutputSchemas
 
 _MIN_VERSION = (0, 13)
 """Much older releases ignore `truncate` and `shift`."""
@@ -52,6 +53,14 @@ class _Description(msgspec.Struct):
     details: _Details
     capabilities: frozenset[str]
     model_info: dict[str, Any]
+    template: str | None = None
+    modelfile: str = ""
+
+    def drops_messages(self) -> bool:
+        """Ollama imports a file whose chat template it does not recognize with `{{ .Prompt }}`."""
+        if self.template is None or "\nRENDERER " in self.modelfile:
+            return False
+        return ".Messages" not in self.template and ".System" not in self.template
 
 
 class _LoadedModel(msgspec.Struct):
@@ -73,7 +82,7 @@ class OllamaAdapter(EngineAdapter):
         self._capabilities: frozenset[str] = frozenset()
         self._context_tokens = self.configured_limits.context_tokens
 
-    def build_command(self, host_cache_mib: int) -> EngineCommand:
+    def build_command(self) -> EngineCommand:
         config = self._config
         parameters = (config.program or "ollama", config.model, str(config.model_path))
         environment = {
@@ -105,6 +114,11 @@ class OllamaAdapter(EngineAdapter):
         if (0, 0) < tuple(map(int, re.findall(r"\d+", version)[:2])) < _MIN_VERSION:
             raise ValueError(f"its version is {version}, expected 0.{_MIN_VERSION[1]} or later")
         model = await self._fetch_json("/api/show", _Description, {"model": config.model})
+        if model.drops_messages():
+            raise ValueError(
+                f"Ollama has no chat template for {config.model!r}; use llama-server, "
+                "or your own Ollama with a model that has a TEMPLATE"
+            )
         slots, context_tokens = self.configured_limits
         if model.details.family in _SINGLE_SLOT_FAMILIES or not (config.slots or config.is_managed):
             slots = 1
@@ -115,7 +129,13 @@ class OllamaAdapter(EngineAdapter):
         return EngineLimits(slots, context_tokens)
 
     def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
+        schemas = OutputSchemas(request)
+        schemas.require_checkable_tools()
         body = translate_request(request, self._capabilities)
+        if schemas.format_schema:
+            schema, grammar_bytes = schemas.rewrite_format()
+            # Ollama truncates the grammar at four times the schema's size, and then crashes on it.
+            body["format"] = schema | {"$comment": " " * (grammar_bytes // 4)}
         extra_fields = self._config.extra_request_fields
         options = body["options"] | extra_fields.get("options", {})
         fixed_fields = {
@@ -125,5 +145,9 @@ class OllamaAdapter(EngineAdapter):
             "truncate": False,
             "shift": False,
         }
-        decoder = OllamaStreamDecoder(request.get("parallel_tool_calls", True))
-        return body | extra_fields | fixed_fields, decoder
+        # While Ollama buffers a tool call, only logprobs show that the prefill is over.
+        omits_logprobs = "tools" in body and not body.get("logprobs")
+        if omits_logprobs:
+            body |= {"logprobs": True, "top_logprobs": 0}
+        decoder = OllamaStreamDecoder(request.get("parallel_tool_calls", True), omits_logprobs)
+        return body | extra_fields | fixed_fields, schemas.add_checker(decoder)

@@ -4,9 +4,14 @@ from collections.abc import Iterator
 
 import msgspec
 
-from hearthline.node.chunks import EngineError, decode_chunk
+from hearthline.node.chunks import EngineError, Suspect, decode_chunk
 from hearthline.node.interfaces import JsonObject
-from hearthline.node.kinds.generic import create_refusal
+from hearthline.node.kinds.generic import (
+    StreamDecoder,
+    create_refusal,
+    normalize_seed,
+    take_stop_sequences,
+)
 from hearthline.node.output import OutputTooLargeError
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
 
@@ -17,7 +22,7 @@ _OPTION_NAMES = {
 } | {
     name: name
     for name in (
-        *("temperature", "top_p", "top_k", "min_p", "typical_p", "seed", "stop"),
+        *("temperature", "top_p", "top_k", "min_p", "typical_p", "seed"),
         *("frequency_penalty", "presence_penalty", "repeat_penalty"),
     )
 }
@@ -55,9 +60,10 @@ def translate_request(request: JsonObject, capabilities: frozenset[str]) -> Json
     for name in _UNSUPPORTED_FIELDS:
         if request.get(name):
             raise create_refusal(f"Ollama does not support `{name}`")
+    normalize_seed(request)
     options = {option: request[name] for name, option in _OPTION_NAMES.items() if name in request}
-    if isinstance(options.get("stop"), str):
-        options["stop"] = [options["stop"]]
+    if stop_sequences := take_stop_sequences(request):
+        options["stop"] = stop_sequences
     tool_names: dict[str | None, str] = {}
     messages = [_translate_message(message, tool_names) for message in request["messages"]]
     if "vision" not in capabilities and any("images" in message for message in messages):
@@ -72,11 +78,6 @@ def translate_request(request: JsonObject, capabilities: frozenset[str]) -> Json
             pass
         case _:
             raise create_refusal("Ollama supports only the `tool_choice` values auto and none")
-    match request.get("response_format"):
-        case {"type": "json_schema", "json_schema": {"schema": schema}} if schema:
-            body["format"] = schema
-        case {"type": "json_object" | "json_schema"}:
-            body["format"] = "json"
     thinking = request.get("chat_template_kwargs", {}) | request
     if effort := thinking.get("reasoning_effort"):
         body["think"] = _THINKING_LEVELS.get(effort, effort)
@@ -127,10 +128,12 @@ def _decode_arguments(arguments: str | JsonObject) -> JsonObject:
         raise create_refusal(f"a tool call's `arguments` is no JSON object: {error}") from error
 
 
-class OllamaStreamDecoder:
+class OllamaStreamDecoder(StreamDecoder):
     """Decodes one JSON object from each line."""
 
-    def __init__(self, allows_parallel_calls: bool) -> None:
+    def __init__(self, allows_parallel_calls: bool, omits_logprobs: bool = False) -> None:
+        self._omits_logprobs = omits_logprobs
+        self._has_hidden_output = False
         self._allows_parallel_calls = allows_parallel_calls
         self._partial_line = bytearray()
         self._call_count = 0
@@ -149,6 +152,14 @@ class OllamaStreamDecoder:
             if fields.get("done"):
                 yield None
 
+    def has_hidden_output(self) -> bool:
+        return self._has_hidden_output
+
+    def check_end(self) -> None:
+        """Only Ollama's limit on repeated tokens ends a response without `done` or `error`."""
+        message = "Ollama aborted the answer, as it does when one token repeats more than 30 times"
+        raise EngineError(message, suspect=Suspect.CRASH_OR_REQUEST)
+
     def _translate_reply(self, fields: JsonObject) -> JsonObject:
         try:
             reply = msgspec.convert(fields, _Reply)
@@ -160,7 +171,9 @@ class OllamaStreamDecoder:
             if self._allows_parallel_calls or not self._call_count:
                 delta.setdefault("tool_calls", []).append(self._translate_call(call))
         choice: JsonObject = {"index": 0, "delta": delta, "finish_reason": None}
-        if reply.logprobs:
+        if reply.logprobs and self._omits_logprobs:
+            self._has_hidden_output = True
+        elif reply.logprobs:
             entries: list[JsonObject] = [{"top_logprobs": []} | entry for entry in reply.logprobs]
             choice["logprobs"] = {"content": entries}
         if not reply.done:

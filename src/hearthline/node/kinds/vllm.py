@@ -1,17 +1,53 @@
 """vLLM's OpenAI-compatible server."""
 
 import math
+from collections.abc import Iterator
 
 from hearthline.node.gauge import fetch_samples
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.generic import (
     QUERY_TIMEOUT_S,
+    ChunkFilter,
     EngineAdapter,
     EngineCommand,
     EngineLimits,
     StreamDecoder,
+    create_refusal,
+    normalize_messages,
     rename_field,
 )
+
+
+class _TruncatedCallFilter(ChunkFilter):
+    """In a stream, vLLM ends every tool call with `tool_calls`, even one that a limit truncated."""
+
+    def __init__(self, decoder: StreamDecoder, max_tokens: float, context_tokens: float) -> None:
+        super().__init__(decoder)
+        self._max_tokens = max_tokens
+        self._context_tokens = context_tokens
+        self._has_call = False
+        self._last_chunk: JsonObject | None = None
+        """Has the finish reason, and waits for the usage."""
+
+    def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
+        if last_chunk := self._last_chunk:
+            self._last_chunk = None
+            yield self._correct_finish_reason(last_chunk, (chunk or {}).get("usage"))
+        match chunk:
+            case {"choices": [{"delta": {"tool_calls": [_, *_]}}]}:
+                self._has_call = True
+        match chunk:
+            case {"choices": [{"finish_reason": "tool_calls" | "stop"}]} if self._has_call:
+                self._last_chunk = chunk
+            case _:
+                yield chunk
+
+    def _correct_finish_reason(self, chunk: JsonObject, usage: object) -> JsonObject:
+        match usage or chunk.get("usage"):
+            case {"prompt_tokens": int(prompt_tokens), "completion_tokens": int(token_count)}:
+                if token_count >= min(self._max_tokens, self._context_tokens - prompt_tokens):
+                    chunk["choices"][0]["finish_reason"] = "length"
+        return chunk
 
 
 class VllmAdapter(EngineAdapter):
@@ -19,7 +55,7 @@ class VllmAdapter(EngineAdapter):
     hides_prefills = True  # It updates the gauge only after a step.
     _engine_context_tokens: float = math.inf
 
-    def build_command(self, host_cache_mib: int) -> EngineCommand:
+    def build_command(self) -> EngineCommand:
         config, (slots, context_tokens) = self._config, self.configured_limits
         arguments = [
             *(config.program or "vllm", "serve", str(config.model_path)),
@@ -51,11 +87,18 @@ class VllmAdapter(EngineAdapter):
         return EngineLimits(slots, context_tokens)
 
     def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
+        if request.get("typical_p", 1) != 1:
+            raise create_refusal("vLLM does not support `typical_p`")
+        normalize_messages(request)
         rename_field(request, "repeat_penalty", "repetition_penalty")
         rename_field(request, "max_completion_tokens", "max_tokens")
         if request.get("max_tokens", 0) >= self._engine_context_tokens:
             del request["max_tokens"]  # vLLM refuses it, although it limits nothing.
-        return super().adapt_request(request)
+        body, decoder = super().adapt_request(request)
+        if body.get("tools"):
+            max_tokens = body.get("max_tokens", math.inf)
+            decoder = _TruncatedCallFilter(decoder, max_tokens, self._engine_context_tokens)
+        return body, decoder
 
     async def _fetch_cache_tokens(self) -> int:
         """Return the capacity of the KV cache, or 0 if the engine does not publish it."""

@@ -20,8 +20,6 @@ from hearthline.runtime import Runtime
 
 WAITING_FOR_POWER = "the engine waits for a power lease that covers its start"
 
-_MAX_HOST_CACHE_MIB = 16_384
-_HOST_CACHE_SHARE = 0.4
 """Of the machine's memory, for the prompt caches of all engines together."""
 _MIN_RESTART_DELAY_S = 1.0
 _MAX_RESTART_DELAY_S = 60.0
@@ -37,8 +35,7 @@ class ManagedEngine(EngineProcess):
     def __init__(self, node: NodeConfig, config: EngineConfig, runtime: Runtime) -> None:
         super().__init__(node, config, runtime)
         self._user = user = find_engine_user(node)
-        memory_mib = _HOST_CACHE_SHARE * (psutil.virtual_memory().total >> 20) / len(node.engines)
-        command = self._adapter.build_command(min(_MAX_HOST_CACHE_MIB, int(memory_mib)))
+        command = self._adapter.build_command()
         self._arguments = [*command.arguments, *config.arguments]
         environment = {key: os.environ[key] for key in _INHERITED_VARIABLES if key in os.environ}
         if len(node.engines) > 1:

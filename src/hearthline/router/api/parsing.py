@@ -8,13 +8,13 @@ from msgspec import Meta
 
 from hearthline.journal.models import Capability, Model
 from hearthline.journal.records import Mode
-from hearthline.protocol.engine_request import ModelName, rebuild_request
+from hearthline.protocol.engine_request import (
+    ModelName,
+    compute_logprob_token_limit,
+    rebuild_request,
+)
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
 from hearthline.protocol.validation import create_invalid_request_error, create_unsupported_error
-
-_LOGPROB_CHUNK_BYTES = 350
-_TOP_LOGPROB_BYTES = 120
-"""With `_LOGPROB_CHUNK_BYTES`, an upper estimate of one token's chunk with log probabilities."""
 
 _PART_CAPABILITIES: dict[str, Capability] = {
     "image_url": "image",
@@ -92,7 +92,7 @@ def _list_required_capabilities(request: dict[str, Any]) -> Iterator[tuple[Capab
 def _limit_logprob_output(request: dict[str, Any]) -> None:
     """Make sure that the token limit ends the generation before `MAX_OUTPUT_BYTES` fails it."""
     top_count = request.get("top_logprobs", 0)
-    limit = MAX_OUTPUT_BYTES // (_LOGPROB_CHUNK_BYTES + _TOP_LOGPROB_BYTES * max(top_count, 1))
+    limit = compute_logprob_token_limit(top_count)
     param = "max_completion_tokens" if "max_completion_tokens" in request else "max_tokens"
     if request.setdefault(param, limit) > limit:
         message = (

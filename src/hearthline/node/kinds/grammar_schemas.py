@@ -1,0 +1,394 @@
+"""Rewrites a JSON Schema into the subset that llama.cpp compiles into a correct grammar.
+
+With a grammar that does not compile, llama-server generates freely and Ollama's runner crashes.
+The result enforces the structure and every `pattern`. A `SchemaChecker` must check the rest of the
+original schema, such as the bounds of a `number`, on the answer.
+"""
+
+import math
+import re
+from typing import Any
+
+import msgspec
+
+from hearthline.node.interfaces import JsonObject
+from hearthline.node.kinds.grammar_patterns import MAX_REPETITION_COUNT, PatternTranslator
+from hearthline.node.kinds.json_schema import (
+    Keywords,
+    Schema,
+    SchemaError,
+    is_unsatisfiable,
+    parse_keywords,
+    resolve_reference,
+)
+
+_MAX_DEPTH = 48
+_MAX_DEFINITION_COUNT = 500
+_MAX_ALTERNATIVE_COUNT = 2000
+_MAX_RULE_NAME_BYTES = 1000
+_MAX_INTEGER = 10**16 - 1
+"""The engine's integers have at most 16 digits."""
+_RULE_BYTES = 100
+_PROPERTY_NAME_USE_COUNT = 12
+"""How often the grammar repeats the name of a property's rule, at most."""
+
+_CONSTRAINTS = frozenset(Keywords.__struct_encode_fields__)
+_ANNOTATIONS = ("title", "description", "default", "examples")
+_UNSUPPORTED_KEYWORDS = (
+    *("not", "if", "contains", "patternProperties", "propertyNames", "dependencies"),
+    *("dependentRequired", "dependentSchemas", "unevaluatedItems", "unevaluatedProperties"),
+    *("$dynamicRef", "$recursiveRef"),
+)
+_UNMERGEABLE_KEYWORDS = ("pattern", "anyOf", "oneOf", "prefixItems", "additionalItems")
+_TYPE_KEYWORDS = {
+    "object": {"properties", "additionalProperties", "required"},
+    "array": {"items", "prefixItems", "minItems", "maxItems"},
+    "string": {"pattern", "format", "minLength", "maxLength"},
+    "number": {"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum", "multipleOf"},
+}
+_ALL_TYPES = ["object", "array", "string", "number", "boolean", "null"]
+_HOSTNAME = r"([a-z0-9]+(-[a-z0-9]+)*\.)+[a-z]{2,20}"
+_OCTET = r"(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)"
+_FORMAT_PATTERNS = {
+    "email": rf"^[\w%+-]+(\.[\w%+-]+)*@{_HOSTNAME}$",
+    "hostname": rf"^(localhost|{_HOSTNAME})$",
+    "ipv4": rf"^({_OCTET}\.){{3}}{_OCTET}$",
+    "ipv6": "^(G(:G){7}|(G(:G){0,3})?::(G(:G){0,2})?)$".replace("G", "[0-9a-f]{1,4}"),
+    "duration": r"^P(\d+W|(\d+Y(\d+M(\d+D)?)?|\d+M(\d+D)?|\d+D)(X)?|X)$".replace(
+        "X", r"T(\d+H(\d+M(\d+S)?)?|\d+M(\d+S)?|\d+S)"
+    ),
+}
+"""The engine itself knows `date`, `time`, `date-time` and `uuid`. Other formats are annotations."""
+_PLAIN_NAME = re.compile(r"[A-Za-z0-9_ .-]{1,64}")
+
+
+class SchemaTooLargeError(SchemaError):
+    """Unlike other errors, it also ends a rewrite that is not enforced."""
+
+
+class SchemaRewriter:
+    """Rewrites the schemas of one request, whose definitions share a namespace in the engine."""
+
+    def __init__(self, max_grammar_bytes: int) -> None:
+        self.grammar_bytes = 0
+        """An upper estimate of the grammars' size, which also bounds the work of the rewrite."""
+        self.has_pattern = False
+        """Whether the last schema has a `pattern`."""
+        self._max_grammar_bytes = max_grammar_bytes
+        self._name_count = 0
+        self._root: JsonObject = {}
+        self._is_enforced = self._is_tool = False
+        self._names: dict[str, str] = {}
+        self._pending_references: list[str] = []
+
+    def rewrite_schema(self, root: JsonObject, *, is_enforced: bool, is_tool: bool) -> JsonObject:
+        """Raise `SchemaError`. Unless `is_enforced`, unsupported parts become descriptions."""
+        self._root, self._is_enforced, self._is_tool = root, is_enforced, is_tool
+        self._names, self._pending_references, self.has_pattern = {}, [], False
+        rewritten: JsonObject
+        if is_tool:  # Templates read the `properties` at the top level.
+            rewritten = {"type": "object"}
+            rewritten |= self._rewrite_node(rewritten | root, 300, 0, is_inlined=True)
+        else:  # The indirection keeps names of properties apart from those of built-in rules.
+            rewritten = {"anyOf": [self._rewrite_reference("#")]}
+        definitions = {}
+        for reference in self._pending_references:
+            target = resolve_reference(root, reference)
+            definitions[self._names[reference]] = self._rewrite_node(target, 50, 0)
+        counts: dict[str, float] = {}
+        for name in definitions:
+            _count_alternatives({"$ref": name}, definitions, counts)
+        return rewritten | {"$defs": definitions} if definitions else rewritten
+
+    def _add_size(self, byte_count: int) -> None:
+        self.grammar_bytes += byte_count
+        if self.grammar_bytes > self._max_grammar_bytes:
+            raise SchemaTooLargeError(f"its grammar may exceed {self._max_grammar_bytes} bytes")
+
+    def _rewrite_node(
+        self, schema: Schema, name_bytes: int, depth: int, *, is_inlined: bool = False
+    ) -> JsonObject:
+        """`name_bytes` is the length of the name of the schema's rule, which holds its path."""
+        self._add_size(_RULE_BYTES + 4 * name_bytes)
+        fields = schema if isinstance(schema, dict) else {}
+        rewritten = {key: fields[key] for key in _ANNOTATIONS if self._is_tool and key in fields}
+        hints: JsonObject = {}
+        try:
+            if depth > _MAX_DEPTH or name_bytes > _MAX_RULE_NAME_BYTES:
+                raise SchemaError("it is nested too deeply, or its property names are too long")
+            constraints = self._get_constraints(schema, hints)
+            reference = None if is_inlined else self._find_plain_reference(constraints)
+            if reference is not None:
+                rewritten |= self._rewrite_reference(reference)
+            else:
+                constraints = self._flatten_constraints(constraints, hints, depth)
+                if is_inlined and "properties" in constraints:
+                    self._remove_alternatives(constraints, hints)
+                rewritten |= self._rewrite_constraints(constraints, hints, name_bytes, depth + 1)
+        except SchemaError as error:
+            if self._is_enforced or isinstance(error, SchemaTooLargeError):
+                raise
+            hints = {key: value for key, value in fields.items() if key not in _ANNOTATIONS}
+            if fields.get("type") in (*_ALL_TYPES, "integer"):
+                rewritten["type"] = hints.pop("type")
+            else:
+                rewritten |= self._build_any_schema()
+        if hints and self._is_tool:
+            hint_text = msgspec.json.encode(hints).decode()
+            self._add_size(len(hint_text))
+            rewritten["description"] = f"{fields.get('description', '')} {hint_text}".strip()
+        return rewritten if rewritten else {"description": "Any JSON value"}
+
+    def _remove_alternatives(self, constraints: JsonObject, hints: JsonObject) -> None:
+        """Leave `anyOf` and `oneOf` to the check of the answer, unless they need the grammar."""
+        for key in ("anyOf", "oneOf"):
+            text = msgspec.json.encode(constraints.get(key)).decode()
+            keys = ("pattern", "$ref", *_UNSUPPORTED_KEYWORDS) if self._is_enforced else ()
+            if key in constraints and not any(f'"{name}":' in text for name in keys):
+                hints[key] = constraints.pop(key)
+
+    def _build_any_schema(self) -> JsonObject:
+        """`{}` gives only objects. In a tool, the type `string` can make any value a string."""
+        return {} if self._is_tool else {"type": _ALL_TYPES}
+
+    def _get_constraints(self, schema: Schema, hints: JsonObject) -> JsonObject:
+        if is_unsatisfiable(schema):
+            raise SchemaError("a subschema allows no value")
+        if isinstance(schema, bool):
+            return {}
+        for key in _UNSUPPORTED_KEYWORDS:
+            if key in schema and (key, schema[key]) != ("propertyNames", {"type": "string"}):
+                if self._is_enforced:
+                    raise SchemaError(f"the keyword `{key}` is not supported")
+                hints[key] = schema[key]
+        constraints = {key: schema[key] for key in _CONSTRAINTS if key in schema}
+        sizes = (len(value) for value in constraints.values() if isinstance(value, list | dict))
+        self._add_size(_RULE_BYTES + 4 * sum(sizes) + len(str(constraints.get("$ref"))))
+        parse_keywords(constraints)
+        return {
+            key: value for key, value in constraints.items() if value is not None or key == "const"
+        }
+
+    def _find_plain_reference(self, constraints: JsonObject) -> str | None:
+        """Return the `$ref` to which the other `constraints` add nothing."""
+        others = dict(constraints)
+        match constraints:
+            case {"$ref": str(reference)}:
+                del others["$ref"]
+            case {"allOf": [{"$ref": str(reference)} as member]} if len(member) == 1:
+                del others["allOf"]
+            case _:
+                return None
+        target = resolve_reference(self._root, reference)
+        is_implied = isinstance(target, dict) and others.items() <= target.items()
+        return reference if is_implied else None
+
+    def _rewrite_reference(self, reference: str) -> JsonObject:
+        if reference not in self._names:
+            if len(self._names) == _MAX_DEFINITION_COUNT:
+                raise SchemaTooLargeError(f"it has more than {_MAX_DEFINITION_COUNT} definitions")
+            self._name_count += 1
+            label = re.sub("[^A-Za-z0-9]", "", reference.rpartition("/")[2][:30])
+            self._names[reference] = f"{label or 'Root'}_{self._name_count}"
+            self._pending_references.append(reference)
+        return {"$ref": f"#/$defs/{self._names[reference]}"}
+
+    def _flatten_constraints(
+        self, constraints: JsonObject, hints: JsonObject, depth: int
+    ) -> JsonObject:
+        """Merge `$ref` and `allOf` into their siblings, which the engine would ignore."""
+        if depth > _MAX_DEPTH:
+            raise SchemaError("its `$ref` and `allOf` are circular or nested too deeply")
+        members = list(constraints.pop("allOf", ()))
+        if "$ref" in constraints:
+            members.append(resolve_reference(self._root, constraints.pop("$ref")))
+        for member in members:
+            other = self._get_constraints(member, hints)
+            for key, value in self._flatten_constraints(other, hints, depth + 1).items():
+                own_value = constraints.setdefault(key, value)
+                if own_value is not value:
+                    constraints[key] = _merge_values(key, own_value, value)
+                    self._add_size(len(own_value) if isinstance(own_value, list | dict) else 0)
+        return constraints
+
+    def _rewrite_constraints(
+        self, constraints: JsonObject, hints: JsonObject, name_bytes: int, depth: int
+    ) -> JsonObject:
+        if alternatives := constraints.pop("oneOf", None) or constraints.pop("anyOf", None):
+            alternatives = [one for one in alternatives if not is_unsatisfiable(one)] or [False]
+            schemas = (_combine_schemas(constraints, one) for one in alternatives)
+            return {"anyOf": [self._rewrite_node(one, name_bytes + 6, depth) for one in schemas]}
+        keywords = parse_keywords(constraints)
+        if choices := {key: constraints[key] for key in ("const", "enum") if key in constraints}:
+            if keywords.pattern is not None:
+                raise SchemaError("`pattern` cannot be combined with `enum` or `const`")
+            self._add_size(4 * len(msgspec.json.encode(choices)))
+            return ({"type": keywords.type} if keywords.type else {}) | choices
+        types: list[Any] = keywords.list_types() or [
+            name for name, keys in _TYPE_KEYWORDS.items() if not keys.isdisjoint(constraints)
+        ]
+        if not types:
+            self._add_size(12 * name_bytes)
+            return self._build_any_schema()
+        rewritten: JsonObject = {"type": types if len(types) > 1 else types[0]}
+        if "object" in types:
+            rewritten |= self._rewrite_object(constraints, keywords, name_bytes + 2, depth)
+        if "array" in types:
+            rewritten |= self._rewrite_array(keywords, hints, name_bytes + 2, depth)
+        if "string" in types:
+            rewritten |= self._rewrite_string(keywords, hints, name_bytes + 2)
+        if "integer" in types:
+            rewritten |= self._rewrite_integer(keywords)
+        elif "number" in types:
+            rewritten |= _select_keys(constraints, *sorted(_TYPE_KEYWORDS["number"]))
+        checked_keys = ("multipleOf", "uniqueItems", "minProperties", "maxProperties")
+        return rewritten | _select_keys(constraints, *checked_keys)
+
+    def _rewrite_object(
+        self, constraints: JsonObject, keywords: Keywords, name_bytes: int, depth: int
+    ) -> JsonObject:
+        additional = keywords.additional_properties
+        schemas = {
+            name: schema
+            for name, schema in keywords.properties.items()
+            if not is_unsatisfiable(schema) or name in keywords.required
+        }
+        schemas |= {name: additional for name in keywords.required if name not in schemas}
+        # The engine's work grows with the square of the number of optional properties.
+        self._add_size(8 * (len(schemas) - len(set(keywords.required))) ** 2)
+        properties = {}
+        for name, schema in schemas.items():
+            byte_count = name_bytes + len(msgspec.json.encode(name))
+            if byte_count > _MAX_RULE_NAME_BYTES:
+                raise SchemaError("its property names are too long")
+            self._add_size(_RULE_BYTES + _PROPERTY_NAME_USE_COUNT * byte_count)
+            properties[name] = self._rewrite_node(schema, byte_count, depth)
+        rewritten = _select_keys(constraints, "required")
+        if properties or "properties" in constraints:
+            rewritten = {"properties": properties} | rewritten
+        if "additionalProperties" in constraints:
+            # The engine spells out the names that other keys must differ from, without escapes.
+            if is_unsatisfiable(additional) or not all(map(_PLAIN_NAME.fullmatch, properties)):
+                return rewritten | {"additionalProperties": False}
+            self._add_size(_PROPERTY_NAME_USE_COUNT * name_bytes + 30 * len("".join(properties)))
+            rewritten["additionalProperties"] = additional is True or self._rewrite_node(
+                additional, name_bytes + 20, depth
+            )
+        return rewritten
+
+    def _rewrite_array(
+        self, keywords: Keywords, hints: JsonObject, name_bytes: int, depth: int
+    ) -> JsonObject:
+        first_schemas, other_schema = keywords.split_items()
+        counts = self._rewrite_counts("Items", keywords.min_items, keywords.max_items, hints)
+        if first_schemas or is_unsatisfiable(other_schema):
+            schemas = first_schemas + [other_schema] * (keywords.min_items - len(first_schemas))
+            items = [
+                self._rewrite_node(schema, name_bytes + 12, depth)
+                for schema in schemas[: keywords.max_items]
+            ]
+            return {"prefixItems": items}
+        return {"items": self._rewrite_node(other_schema, name_bytes + 5, depth)} | counts
+
+    def _rewrite_string(self, keywords: Keywords, hints: JsonObject, name_bytes: int) -> JsonObject:
+        rewritten = self._rewrite_counts("Length", keywords.min_length, keywords.max_length, hints)
+        pattern = keywords.pattern
+        self.has_pattern |= pattern is not None
+        if keywords.format:
+            rewritten["format"] = keywords.format[:100]
+            if pattern is None and self._is_enforced:
+                pattern = _FORMAT_PATTERNS.get(keywords.format)
+        if pattern is not None:
+            self._add_size(_RULE_BYTES * len(pattern))
+            translator = PatternTranslator(pattern)
+            rewritten["pattern"] = text = translator.translate()
+            rule_bytes = 2 * (name_bytes + 10) * text.count("{")
+            self._add_size(2 * len(text) + rule_bytes + translator.repetition_count)
+        return rewritten
+
+    def _rewrite_counts(
+        self, noun: str, minimum: int, maximum: int | None, hints: JsonObject
+    ) -> JsonObject:
+        if minimum > min(MAX_REPETITION_COUNT, minimum if maximum is None else maximum):
+            raise SchemaError(f"`min{noun}` is above `max{noun}` or {MAX_REPETITION_COUNT}")
+        counts = {f"min{noun}": minimum} if minimum else {}
+        if maximum is not None:
+            (counts if maximum <= MAX_REPETITION_COUNT else hints)[f"max{noun}"] = maximum
+        self._add_size(sum(counts.values()))
+        return counts
+
+    def _rewrite_integer(self, keywords: Keywords) -> JsonObject:
+        minimum, maximum = -_MAX_INTEGER, _MAX_INTEGER
+        if keywords.minimum is not None:
+            minimum = max(minimum, math.ceil(keywords.minimum))
+        if keywords.exclusive_minimum is not None:
+            minimum = max(minimum, math.floor(keywords.exclusive_minimum) + 1)
+        if keywords.maximum is not None:
+            maximum = min(maximum, math.floor(keywords.maximum))
+        if keywords.exclusive_maximum is not None:
+            maximum = min(maximum, math.ceil(keywords.exclusive_maximum) - 1)
+        if minimum > maximum:
+            raise SchemaError("no integer of at most 16 digits is within its bounds")
+        if maximum == _MAX_INTEGER and minimum in (-_MAX_INTEGER, 0, 1):
+            return {} if minimum < 0 else {"minimum": minimum}
+        # With any other single bound, the engine's grammar is inexact.
+        self._add_size(150 * len(f"{minimum}{maximum}"))
+        return {"minimum": minimum, "maximum": maximum}
+
+
+def _select_keys(fields: JsonObject, *keys: str) -> JsonObject:
+    return {key: fields[key] for key in keys if key in fields}
+
+
+def _combine_schemas(constraints: JsonObject, schema: Schema) -> Schema:
+    if isinstance(schema, dict) and not any(key in schema for key in constraints):
+        return constraints | schema
+    return constraints | {"allOf": [schema]}
+
+
+def _merge_values(key: str, first: Any, second: Any) -> Any:
+    """Return one value of `key` for both. The check of the answer covers a dropped bound."""
+    if key == "properties":
+        shared_names = [name for name in second if name in first]
+        return (
+            first | second | {name: {"allOf": [first[name], second[name]]} for name in shared_names}
+        )
+    if first == second:
+        return first
+    if key == "required":
+        return list(dict.fromkeys(first + second))
+    if key == "type":
+        first, second = (Keywords(type=value).list_types() for value in (first, second))
+        types = [name for name in first if name in second]
+        if {"integer", "number"} <= {*first, *second} - {*types}:
+            types.append("integer")
+        if types:
+            return types
+    elif key in ("items", "additionalProperties"):
+        if first is False or second is False:
+            return False
+        if not isinstance(first, list) and not isinstance(second, list):
+            return {"allOf": [first, second]}
+    elif key not in _UNMERGEABLE_KEYWORDS:
+        return first
+    raise SchemaError(f"it combines different values of `{key}`")
+
+
+def _count_alternatives(
+    schema: JsonObject, definitions: JsonObject, counts: dict[str, float]
+) -> float:
+    """Return how many alternatives the engine tries at once. Left recursion makes that infinite."""
+    if "$ref" not in schema:
+        return (
+            sum(_count_alternatives(one, definitions, counts) for one in schema.get("anyOf", ()))
+            or 1
+        )
+    name = schema["$ref"].rpartition("/")[2]
+    if name not in counts:
+        counts[name] = math.inf
+        counts[name] = _count_alternatives(definitions[name], definitions, counts)
+    if counts[name] > _MAX_ALTERNATIVE_COUNT:
+        raise SchemaError(
+            f"a `$ref` is left-recursive, or has more than {_MAX_ALTERNATIVE_COUNT} alternatives"
+        )
+    return counts[name]

@@ -1,0 +1,209 @@
+"""The keywords of a tenant's JSON Schema, and the check of a value against them.
+
+The check runs no regular expression, so it takes every `pattern` as satisfied.
+"""
+
+import operator
+from collections.abc import Hashable
+from fractions import Fraction
+from typing import Annotated, Any, Literal, TypeAlias
+from urllib.parse import unquote
+
+import msgspec
+from msgspec import UNSET, Meta
+
+from hearthline.node.interfaces import JsonObject
+
+Schema: TypeAlias = JsonObject | bool
+TypeName: TypeAlias = Literal["string", "number", "integer", "boolean", "null", "object", "array"]
+
+_Count: TypeAlias = Annotated[int, Meta(ge=0)]
+_Schemas: TypeAlias = Annotated[list[Schema], Meta(min_length=1)]
+_MAX_STEP_COUNT = 100_000
+"""Bounds the time for which one answer's check blocks the event loop."""
+_TYPE_NAMES: dict[type, tuple[TypeName, ...]] = {
+    str: ("string",),
+    int: ("integer", "number"),
+    float: ("number",),
+    bool: ("boolean",),
+    type(None): ("null",),
+    dict: ("object",),
+    list: ("array",),
+}
+
+
+class SchemaError(Exception):
+    """The schema is invalid, or cannot be enforced."""
+
+
+class Keywords(msgspec.Struct, rename="camel", gc=False):
+    """The constraints of one schema, without those of its subschemas."""
+
+    ref: str | None = msgspec.field(default=None, name="$ref")
+    all_of: _Schemas | None = None
+    any_of: _Schemas | None = None
+    one_of: _Schemas | None = None
+    type: TypeName | Annotated[list[TypeName], Meta(min_length=1, max_length=7)] | None = None
+    enum: Annotated[list[Any], Meta(min_length=1)] | None = None
+    const: Any = UNSET
+    pattern: str | None = None
+    format: str | None = None
+    min_length: _Count = 0
+    max_length: _Count | None = None
+    minimum: int | float | None = None
+    maximum: int | float | None = None
+    exclusive_minimum: int | float | None = None
+    exclusive_maximum: int | float | None = None
+    multiple_of: Annotated[int, Meta(gt=0)] | Annotated[float, Meta(gt=0)] | None = None
+    items: Schema | list[Schema] = True
+    prefix_items: list[Schema] = []
+    additional_items: Schema = True
+    min_items: _Count = 0
+    max_items: _Count | None = None
+    unique_items: bool = False
+    properties: dict[str, Schema] = {}
+    additional_properties: Schema = True
+    required: list[str] = []
+    min_properties: _Count = 0
+    max_properties: _Count | None = None
+
+    def list_types(self) -> list[TypeName]:
+        return [self.type] if isinstance(self.type, str) else list(dict.fromkeys(self.type or ()))
+
+    def split_items(self) -> tuple[list[Schema], Schema]:
+        """Return the schemas of an array's first items, and the schema of the others."""
+        if isinstance(self.items, list):
+            return self.items, self.additional_items
+        return self.prefix_items, self.items
+
+
+def parse_keywords(schema: JsonObject) -> Keywords:
+    try:
+        return msgspec.convert(schema, Keywords)
+    except msgspec.ValidationError as error:
+        raise SchemaError(str(error)) from error
+
+
+def is_unsatisfiable(schema: Schema) -> bool:
+    return schema is False or (schema is not True and schema.get("not") in ({}, True))
+
+
+def resolve_reference(root: JsonObject, reference: str) -> Schema:
+    target: Any = root
+    start, *segments = unquote(reference).split("/")
+    try:
+        for segment in segments:
+            key = segment.replace("~1", "/").replace("~0", "~")
+            target = target[int(key) if isinstance(target, list) else key]
+    except (LookupError, TypeError, ValueError):
+        target = None
+    if start not in ("", "#") or not isinstance(target, dict | bool):
+        raise SchemaError(f"the `$ref` {reference[:100]!r} is no JSON pointer to a subschema")
+    return target
+
+
+class SchemaChecker:
+    def __init__(self, root: JsonObject) -> None:
+        self._root = root
+        self._has_pattern = b'"pattern":"' in msgspec.json.encode(root)
+        self._step_count = 0
+        self._keywords: dict[int, Keywords] = {}
+        self._enum_keys: dict[int, set[Hashable]] = {}
+        """Both are indexed by the `id` of an object that stays alive."""
+
+    def find_violation(self, value: Any) -> str | None:
+        """Return the keyword that `value` violates. Raise `SchemaError` or `RecursionError`."""
+        return self._check_value(self._root, value)
+
+    def _count_steps(self, count: int) -> None:
+        self._step_count += count
+        if self._step_count > _MAX_STEP_COUNT:
+            raise SchemaError(f"the check of the answer takes more than {_MAX_STEP_COUNT} steps")
+
+    def _check_value(self, schema: Schema, value: Any) -> str | None:
+        self._count_steps(1)
+        if isinstance(schema, bool) or is_unsatisfiable(schema):
+            return None if schema is True else "false"
+        if (keywords := self._keywords.get(id(schema))) is None:
+            keywords = self._keywords[id(schema)] = parse_keywords(schema)
+        if violation := self._check_choices(keywords, value):
+            return violation
+        subchecks = [(member, value) for member in keywords.all_of or ()]
+        if keywords.ref is not None:
+            self._count_steps(len(keywords.ref) // 64)
+            subchecks.append((resolve_reference(self._root, keywords.ref), value))
+        if isinstance(value, str):
+            violation = _check_count("Length", len(value), keywords.min_length, keywords.max_length)
+        elif isinstance(value, list):
+            violation = _check_count("Items", len(value), keywords.min_items, keywords.max_items)
+            if keywords.unique_items and len(set(map(self._build_key, value))) < len(value):
+                violation = "uniqueItems"
+            first_schemas, other_schema = keywords.split_items()
+            subchecks += zip(first_schemas, value, strict=False)
+            subchecks += [(other_schema, item) for item in value[len(first_schemas) :]]
+        elif isinstance(value, dict):
+            limits = keywords.min_properties, keywords.max_properties
+            violation = _check_count("Properties", len(value), *limits)
+            self._count_steps(len(keywords.required) // 16)
+            if not value.keys() >= set(keywords.required):
+                violation = "required"
+            default = keywords.additional_properties
+            subchecks += [(keywords.properties.get(key, default), value[key]) for key in value]
+        elif type(value) in (int, float):
+            violation = _check_number(keywords, value)
+        self._count_steps(len(subchecks) // 16)
+        for subschema, part in subchecks:
+            violation = violation or self._check_value(subschema, part)
+        return violation
+
+    def _check_choices(self, keywords: Keywords, value: Any) -> str | None:
+        is_whole = isinstance(value, float) and value.is_integer()
+        type_names = _TYPE_NAMES[int if is_whole else type(value)]
+        if keywords.type and not set(keywords.list_types()).intersection(type_names):
+            return "type"
+        if keywords.const is not UNSET and (
+            self._build_key(keywords.const) != self._build_key(value)
+        ):
+            return "const"
+        if keywords.enum:
+            if id(keywords) not in self._enum_keys:
+                self._enum_keys[id(keywords)] = set(map(self._build_key, keywords.enum))
+            if self._build_key(value) not in self._enum_keys[id(keywords)]:
+                return "enum"
+        if keywords.any_of and all(self._check_value(one, value) for one in keywords.any_of):
+            return "anyOf"
+        if keywords.one_of:
+            match_count = sum(not self._check_value(one, value) for one in keywords.one_of)
+            # Patterns may be all that separates the alternatives.
+            if not match_count or (match_count > 1 and not self._has_pattern):
+                return "oneOf"
+        return None
+
+    def _build_key(self, value: Any) -> Hashable:
+        """Return equal keys for values that are equal in JSON, where `true` differs from 1."""
+        self._count_steps(1)
+        if isinstance(value, dict):
+            return frozenset((key, self._build_key(member)) for key, member in value.items())
+        if isinstance(value, list):
+            return ("array", *map(self._build_key, value))
+        return isinstance(value, bool), value
+
+
+def _check_count(noun: str, count: int, minimum: int, maximum: int | None) -> str | None:
+    if count < minimum:
+        return f"min{noun}"
+    return f"max{noun}" if maximum is not None and count > maximum else None
+
+
+def _check_number(keywords: Keywords, value: float) -> str | None:
+    for name, bound, compare in (
+        ("minimum", keywords.minimum, operator.ge),
+        ("maximum", keywords.maximum, operator.le),
+        ("exclusiveMinimum", keywords.exclusive_minimum, operator.gt),
+        ("exclusiveMaximum", keywords.exclusive_maximum, operator.lt),
+    ):
+        if bound is not None and not compare(value, bound):
+            return name
+    if keywords.multiple_of and Fraction(repr(value)) % Fraction(repr(keywords.multiple_of)):
+        return "multipleOf"
+    return None

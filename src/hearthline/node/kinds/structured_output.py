@@ -1,0 +1,157 @@
+"""`response_format` and the schemas of `tools`, on the engines that are built on llama.cpp.
+
+A grammar enforces what it can, and `AnswerChecker` fails an answer that violates the rest.
+"""
+
+import contextlib
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+
+from hearthline.node.interfaces import JsonObject
+from hearthline.node.kinds.generic import ChunkFilter, StreamDecoder, create_refusal
+from hearthline.node.kinds.grammar_schemas import SchemaRewriter
+from hearthline.node.kinds.json_schema import SchemaChecker, SchemaError
+
+_MAX_FORMAT_GRAMMAR_BYTES = 1_000_000
+_MAX_TOOL_GRAMMAR_BYTES = 8_000_000
+_BUILT_IN_RULE_BYTES = 4096
+_FORMAT_NAME = "`response_format`"
+
+
+class OutputSchemas:
+    """The schemas of one request. Its methods raise `EngineError` for one that is unsupported."""
+
+    def __init__(self, request: JsonObject) -> None:
+        self._tools: list[JsonObject] = request.get("tools", [])
+        self._strict_schemas: dict[str, JsonObject] = {
+            function["name"]: function.get("parameters", {})
+            for function in (tool["function"] for tool in self._tools)
+            if function.get("strict") and request.get("tool_choice") != "none"
+        }
+        self._has_stop = bool(request.get("stop"))
+        self.format_schema: JsonObject | None = None
+        self._is_format_enforced = True
+        match request.get("response_format"):
+            case {"type": "json_schema", "json_schema": {"schema": schema} as settings} if schema:
+                self.format_schema = schema
+                self._is_format_enforced = settings.get("strict", True)
+            case {"type": "json_object" | "json_schema"}:
+                self.format_schema = {"type": "object"}
+
+    def rewrite_format(self) -> tuple[JsonObject, int]:
+        """Return `format_schema` for the engine, and an upper estimate of its grammar's bytes."""
+        rewriter = SchemaRewriter(_MAX_FORMAT_GRAMMAR_BYTES)
+        with _refuse_schema_errors(_FORMAT_NAME):
+            schema = rewriter.rewrite_schema(
+                self.format_schema or {}, is_enforced=self._is_format_enforced, is_tool=False
+            )
+        return schema, rewriter.grammar_bytes + _BUILT_IN_RULE_BYTES
+
+    def rewrite_tools(self) -> list[JsonObject]:
+        """Return `tools` for an engine that compiles them into a grammar."""
+        rewriter = SchemaRewriter(_MAX_TOOL_GRAMMAR_BYTES)
+        tools = []
+        for tool in self._tools:
+            function = dict(tool["function"])
+            if schema := function.get("parameters"):
+                is_strict = function["name"] in self._strict_schemas
+                with _refuse_schema_errors(_name_tool(function["name"])):
+                    function["parameters"] = rewriter.rewrite_schema(
+                        schema, is_enforced=is_strict, is_tool=True
+                    )
+            tools.append(tool | {"function": function})
+        return tools
+
+    def require_checkable_tools(self) -> None:
+        """For an engine that has no grammar for tools."""
+        rewriter = SchemaRewriter(_MAX_TOOL_GRAMMAR_BYTES)
+        for name, schema in self._strict_schemas.items():
+            with _refuse_schema_errors(_name_tool(name)):
+                rewriter.rewrite_schema(schema, is_enforced=True, is_tool=True)
+                if rewriter.has_pattern:
+                    raise SchemaError("the engine ignores `pattern` in a tool")
+
+    def add_checker(self, decoder: StreamDecoder) -> StreamDecoder:
+        format_schema = self.format_schema if self._is_format_enforced else None
+        if format_schema is None and not self._strict_schemas:
+            return decoder
+        return AnswerChecker(decoder, format_schema, self._strict_schemas, self._has_stop)
+
+
+class AnswerChecker(ChunkFilter):
+    """Withholds the finish reason of a complete answer that violates its schema."""
+
+    def __init__(
+        self,
+        decoder: StreamDecoder,
+        format_schema: JsonObject | None,
+        tool_schemas: dict[str, JsonObject],
+        has_stop: bool,
+    ) -> None:
+        super().__init__(decoder)
+        self._format_schema = format_schema
+        self._tool_schemas = tool_schemas
+        self._has_stop = has_stop
+        self._texts: list[str] = []
+        self._names: defaultdict[int, str] = defaultdict(str)
+        self._arguments: defaultdict[int, list[str]] = defaultdict(list)
+
+    def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
+        match chunk:
+            case {"choices": [dict(choice)]}:
+                self._record_delta(choice.get("delta"))
+                if choice.get("finish_reason") in ("stop", "tool_calls"):
+                    self._check_answer()
+        yield chunk
+
+    def _record_delta(self, delta: Any) -> None:
+        match delta:
+            case {"content": str(text)}:
+                self._texts.append(text)
+        match delta:
+            case {"tool_calls": list(fragments)}:
+                for fragment in fragments:
+                    match fragment:
+                        case {"index": int(index), "function": dict(function)}:
+                            self._names[index] += str(function.get("name") or "")
+                            self._arguments[index].append(str(function.get("arguments") or ""))
+
+    def _check_answer(self) -> None:
+        checkers: dict[str, SchemaChecker] = {}
+        for index, name in self._names.items():
+            if name in self._tool_schemas:
+                checker = checkers.get(name) or SchemaChecker(self._tool_schemas[name])
+                checkers[name] = checker
+                self._check_text("".join(self._arguments[index]) or "{}", checker, _name_tool(name))
+        if self._format_schema and not self._names:
+            self._check_text("".join(self._texts), SchemaChecker(self._format_schema), _FORMAT_NAME)
+
+    def _check_text(self, text: str, checker: SchemaChecker, schema_name: str) -> None:
+        try:
+            value = msgspec.json.decode(text)
+        except (ValueError, RecursionError) as error:
+            if self._has_stop and schema_name == _FORMAT_NAME:
+                return  # The client's stop sequence may have ended it.
+            raise create_refusal(f"the model's output for {schema_name} is not JSON") from error
+        with _refuse_schema_errors(schema_name):
+            keyword = checker.find_violation(value)
+        if keyword:
+            raise create_refusal(
+                f"the model's output violates `{keyword}` in the schema of {schema_name}, which "
+                "the engine cannot enforce; state it in the prompt, or set `strict` to false"
+            )
+
+
+def _name_tool(name: str) -> str:
+    return f"the tool {name[:64]!r}"
+
+
+@contextlib.contextmanager
+def _refuse_schema_errors(schema_name: str) -> Iterator[None]:
+    try:
+        yield
+    except (SchemaError, RecursionError) as error:
+        raise create_refusal(f"the schema of {schema_name} cannot be enforced: {error}") from error

@@ -1,0 +1,178 @@
+"""Each field of a request takes effect on each kind of engine, and the reply says what happened."""
+
+import json
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from hearthline.node.chunks import EngineError
+from hearthline.node.kinds import create_adapter
+from tests.support.api import build_chunk_fields
+from tests.support.engine_calls import (
+    STREAM_HEAD,
+    adapt_request,
+    build_request,
+    encode_chunked_response,
+    encode_response,
+    encode_stream,
+    read_recording,
+    run_request,
+    serve_script,
+)
+from tests.support.node import build_engine_config
+
+TOOLS = [{"type": "function", "function": {"name": "f"}}]
+
+
+def join_content(chunks):
+    return "".join(
+        chunk if isinstance(chunk, str) else chunk["choices"][0]["delta"].get("content") or ""
+        for chunk in chunks
+    )
+
+
+def get_finish_reason(recorder):
+    return recorder.finish[0]["choices"][0]["finish_reason"]
+
+
+@pytest.mark.parametrize(
+    ("stop", "expected_text", "finish_reason", "token_count"),
+    [
+        ("that orbits@@", "The Moon is a celestial body that orbits", "length", 8),
+        (["", "ial bo", "body"], "The Moon is a celest", "stop", 6),
+        ("The", "", "stop", 1),
+    ],
+)
+async def test_llama_server_delivers_all_text_before_a_stop_sequence(
+    stop, expected_text, finish_reason, token_count
+):
+    def build_response(request):
+        name = "llama_partial_stop.sse" if "stop" in request else "llama_text.sse"
+        return STREAM_HEAD + read_recording(name)
+
+    recorder = await run_request("llama-server", build_response, stop=stop)
+    usage = recorder.finish[1]
+    assert (join_content(recorder.output), get_finish_reason(recorder)) == (
+        expected_text,
+        finish_reason,
+    )
+    assert (usage["prompt_tokens"], usage["completion_tokens"]) == (13, token_count)
+
+
+@settings(max_examples=300, derandomize=True, deadline=None, database=None)
+@given(
+    st.lists(st.text("ab", max_size=3), max_size=8),
+    st.lists(st.text("ab", min_size=1, max_size=5), min_size=1, max_size=2),
+    st.booleans(),
+)
+def test_stop_sequences_match_however_the_text_is_split(tokens, sequences, has_separate_finish):
+    tokens = [*tokens, ""] if has_separate_finish or not tokens else tokens
+    chunks = [build_chunk_fields({"content": token}) for token in tokens]
+    chunks[-1]["choices"][0]["finish_reason"] = "length"
+    expected_text, expected_reason = "", "length"
+    for token in tokens:
+        expected_text += token
+        if offsets := [expected_text.index(each) for each in sequences if each in expected_text]:
+            expected_text, expected_reason = expected_text[: min(offsets)], "stop"
+            break
+    _, decoder = adapt_request("llama-server", stop=sequences)
+    *decoded, end = decoder.decode_chunks(encode_stream(*chunks).removeprefix(STREAM_HEAD))
+    reasons = [chunk["choices"][0]["finish_reason"] for chunk in decoded]
+    assert (join_content(decoded), end) == (expected_text, None)
+    assert reasons == [None] * (len(decoded) - 1) + [expected_reason]
+
+
+async def test_llama_server_streams_logprobs_with_tools():
+    def build_response(request):
+        if request.get("logprobs") or request["n_probs"] != 1:
+            return encode_response(400, b"logprobs is not supported with tools + stream")
+        return STREAM_HEAD + read_recording("llama_tools_logprobs.sse")
+
+    recorder = await run_request("llama-server", build_response, tools=TOOLS, logprobs=True)
+    entries = [chunk["choices"][0]["logprobs"]["content"][0] for chunk in recorder.output]
+    assert [entry["top_logprobs"] for entry in entries] == [[], []]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"reasoning_effort": "high"}, {"reasoning_effort": "high", "enable_thinking": True}),
+        ({"reasoning_effort": "none"}, {"enable_thinking": False, "thinking": False}),
+        ({"chat_template_kwargs": {"thinking": False}}, {"enable_thinking": False}),
+    ],
+)
+def test_reasoning_settings_reach_llama_servers_template(fields, expected):
+    body, _ = adapt_request("llama-server", **fields)
+    assert expected.items() <= body.get("chat_template_kwargs", {}).items()
+
+
+@pytest.mark.parametrize(
+    ("template", "served_effort", "refused_effort"),
+    [("{{ messages }}", "none", "high"), ("{{ messages }}<think>", "high", "none")],
+)
+async def test_reasoning_effort_that_the_template_cannot_apply_is_refused(
+    template, served_effort, refused_effort
+):
+    reply = {"total_slots": 1, "default_generation_settings": {"n_ctx": 9}}
+    reply |= {"chat_template": template, "data": [{"id": "test-model"}]}
+
+    async def respond(body, writer):
+        writer.write(encode_response(200, json.dumps(reply).encode()))
+
+    async with serve_script(respond) as url:
+        adapter = create_adapter(build_engine_config(kind="llama-server", url=url))
+        await adapter.fetch_limits()
+    adapter.adapt_request(build_request(reasoning_effort=served_effort))
+    with pytest.raises(EngineError, match="reasoning_effort"):
+        adapter.adapt_request(build_request(reasoning_effort=refused_effort))
+
+
+@pytest.mark.parametrize("kind", ["llama-server", "vllm"])
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"reasoning": "Hm"}, {"reasoning_content": "Hm"}),
+        ({"reasoning_content": "Hm"}, {"reasoning": "Hm"}),
+        ({"refusal": "No"}, {"content": "No"}),
+        (
+            {"content": [{"type": "refusal", "refusal": "No"}]},
+            {"content": [{"type": "text", "text": "No"}]},
+        ),
+        (
+            {"tool_calls": [{"function": {"name": "f", "arguments": ""}}]},
+            {"tool_calls": [{"function": {"name": "f", "arguments": "{}"}}]},
+        ),
+    ],
+    ids=["reasoning", "reasoning_content", "refusal", "refusal part", "empty arguments"],
+)
+def test_replayed_message_reaches_the_template(kind, fields, expected):
+    message = {"role": "assistant"} | json.loads(json.dumps(fields))
+    (adapted,) = adapt_request(kind, messages=[message])[0]["messages"]
+    assert {key: adapted.get(key) for key in expected} == expected
+
+
+@pytest.mark.parametrize("kind", ["llama-server", "ollama"])
+@pytest.mark.parametrize("seed", [-1, (1 << 32) - 1, (1 << 63) - 1])
+def test_no_seed_selects_a_random_one(kind, seed):
+    body, _ = adapt_request(kind, seed=seed)
+    assert 0 <= body.get("options", body)["seed"] < (1 << 32) - 1
+
+
+@pytest.mark.parametrize(("token_count", "expected"), [(16, "length"), (15, "tool_calls")])
+async def test_tool_call_that_vllm_truncates_ends_with_length(token_count, expected):
+    call = {"index": 0, "id": "a", "function": {"name": "f", "arguments": '{"text": "Meet'}}
+    usage = {"prompt_tokens": 30, "completion_tokens": token_count}
+    response = encode_stream(
+        build_chunk_fields({"tool_calls": [call]}),
+        build_chunk_fields({}, "tool_calls"),
+        {"choices": [], "usage": usage},
+    )
+    recorder = await run_request("vllm", lambda _: response, tools=TOOLS, max_completion_tokens=16)
+    assert (get_finish_reason(recorder), recorder.finish[1]) == (expected, usage)
+
+
+async def test_ollama_sends_no_logprobs_that_were_not_requested():
+    response = encode_chunked_response(read_recording("ollama_buffered_call.jsonl"))
+    (chunk,) = (await run_request("ollama", lambda _: response, tools=TOOLS)).output
+    assert "logprobs" not in chunk["choices"][0]
