@@ -1,12 +1,18 @@
-# K226: Tool calls without an index merge after empty arguments
+# K226: Tool calls without `index` and `id` merged
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** An engine (mock) sent `get_time` with `arguments: ""` and then `get_weather`, both without `index` and `id`. The reply had one call,
-`get_timeget_weather`, instead of two.
+**Symptom:** Two calls became one with both names, if the first had empty arguments.
 
-**Cause:** `_find_continued_call` in `protocol/events.py` starts a new call only if the previous arguments end with a brace.
+**Cause:** Only complete arguments ended a call.
 
-**Test:** `tests/known_issues/test_client_finds.py::test_call_with_empty_arguments_and_no_index_stays_separate`
+**Fix:** Without an `index` or an ID, another name starts another call.
+
+**Test:** `tests/protocol/test_events.py`, `test_calls_without_index_and_id_stay_separate_after_empty_arguments`
+
+**Cost:** An engine that sends neither cannot split a name. Two such calls of one function still merge if the first has empty arguments, since that equals a
+repeated name.
+
+**Failed attempts:** None.

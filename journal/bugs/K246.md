@@ -1,12 +1,17 @@
-# K246: One tool call becomes two if a fragment repeats its name
+# K246: A repeated name split one tool call in two
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** A scripted engine sent fragments with index 0 that repeat the function's name, with the ID only on the first. A last fragment with empty
-`arguments` became a second call without an ID.
+**Symptom:** A last fragment with the same `index` and name, no ID and empty arguments started another call.
 
-**Cause:** `ChunkSanitizer._find_continued_call` takes empty arguments for the start of a new object, although the index is the same.
+**Cause:** Empty arguments after complete ones counted as the start of a call.
 
-**Test:** `tests/known_issues/test_core_finds.py::test_fragments_with_one_index_and_name_are_one_tool_call`
+**Fix:** If the call has an ID and the fragment has none, it continues the call.
+
+**Test:** `tests/protocol/test_events.py`, `test_fragments_with_one_index_and_name_are_one_tool_call`
+
+**Cost:** None.
+
+**Failed attempts:** None.

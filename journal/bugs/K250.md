@@ -1,11 +1,17 @@
-# K250: llama-server: a JSON `response_format` disables the tools
+# K250: A JSON `response_format` disabled the tools
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** With `tools`, `tool_choice: "required"` and a schema, the reply is 200 with JSON content and no call. Expected: a call, or 400.
+**Symptom:** The reply was JSON content, even with `tool_choice: "required"`.
 
-**Cause:** llama-server applies only the format's grammar. `_adapt_tools` in `node/kinds/llama_server.py` passes on both fields.
+**Cause:** The format's grammar allows no call.
 
-**Test:** `tests/known_issues/test_client_finds.py::test_llama_server_gets_no_response_format_beside_a_required_tool`
+**Fix:** A forced call on llama-server is sent without the format. If the model may choose, llama-server and Ollama refuse the request.
+
+**Test:** `tests/node/test_structured_output.py`, `test_llama_server_gets_no_response_format_beside_a_required_tool`
+
+**Cost:** Agents that combine tools with a structured final answer get 400 on these engines, instead of an answer that used no tool.
+
+**Failed attempts:** None.

@@ -1,12 +1,17 @@
-# K251: llama-server: a strict schema's range of a `number` is ignored
+# K251: llama-server ignored the bounds of a `number`
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** A `number` from 900 to 901 came back as 1000000000000000, with 200. An `integer` is enforced.
+**Symptom:** A strict schema with a range gave 200 and a number outside it.
 
-**Cause:** The engine's grammar omits these keywords without an error, unlike in K139, and `node/kinds/llama_server.py` neither refuses them nor
-checks the answer.
+**Cause:** llama.cpp has a grammar only for the bounds of an integer.
 
-**Test:** `tests/known_issues/test_client_finds.py::test_llama_server_gets_no_strict_range_of_a_number`
+**Fix:** The check of the answer in [K139](K139.md).
+
+**Test:** `tests/node/test_structured_output.py`, `test_answer_that_violates_its_schema_is_no_completion`
+
+**Cost:** The bounds do not guide the model, so a prompt that omits them often ends in 400.
+
+**Failed attempts:** None.

@@ -1,12 +1,17 @@
-# K252: llama-server: a token that begins a stop sequence loses its log probability
+# K252: A token that began a stop sequence lost its log probability
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** With `stop: [" is over"]`, a blocking call had 22 entries in `logprobs` for 24 tokens. The engine's own blocking reply has 24.
+**Symptom:** A reply from llama-server had fewer entries than tokens.
 
-**Cause:** `node/kinds/llama_server.py` always streams, and the engine's stream omits the entry of a token that it holds back. K146 loses text in the
-same way.
+**Cause:** Its stream sends no entry for a token that it withholds.
 
-**Test:** `tests/known_issues/test_client_finds.py::test_llama_server_gets_no_stop_sequence_in_a_stream_with_logprobs`
+**Fix:** The agent matches stop sequences itself: see [K146](K146.md).
+
+**Test:** `tests/node/test_engine_fields.py`, `test_token_that_begins_a_stop_sequence_keeps_its_logprob`
+
+**Cost:** None.
+
+**Failed attempts:** None.

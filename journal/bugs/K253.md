@@ -1,11 +1,17 @@
-# K253: llama-server: a replayed refusal is dropped
+# K253: llama-server dropped a replayed refusal
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** An assistant message's `refusal` never reaches the prompt (49 tokens instead of 56), and a `refusal` part gets 400.
+**Symptom:** The field `refusal` was ignored, and a part of that type got 400.
 
-**Cause:** Only `node/kinds/ollama_chat.py` turns a refusal into content. `node/kinds/llama_server.py` does not.
+**Cause:** The server knows neither.
 
-**Test:** `tests/known_issues/test_client_finds.py::test_llama_server_gets_a_replayed_refusal_as_content`
+**Fix:** Both become text: see [K145](K145.md).
+
+**Test:** `tests/node/test_engine_fields.py`, `test_replayed_message_reaches_the_template`
+
+**Cost:** None.
+
+**Failed attempts:** None.

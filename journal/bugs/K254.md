@@ -1,12 +1,17 @@
-# K254: A home's log quotes customers' messages
+# K254: A home's log quoted customers' messages
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** A replayed tool call with truncated `arguments` got 400, and its text appeared in the watchdog's log. A schema whose grammar fails is
-logged too.
+**Symptom:** The watchdog's log held a tool call's arguments, from a managed llama-server's error.
 
-**Cause:** `_read_output` in `node/watchdog/managed_engine.py` logs every line of the engine, whose errors quote the request.
+**Cause:** The watchdog logged all of the engine's output.
 
-**Test:** `tests/known_issues/test_client_finds.py::test_log_of_a_managed_engine_holds_no_text_of_a_request`
+**Fix:** It logs the output only until the engine is ready, before which no request reaches it. The cause of a later exit has only the status.
+
+**Test:** `tests/node/test_engine_log.py`
+
+**Cost:** The log no longer shows why a serving engine crashed.
+
+**Failed attempts:** None.

@@ -1,11 +1,17 @@
-# K255: Ollama drops the fields that the catalogue allows
+# K255: Ollama dropped the fields that the catalogue allows
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** With `--allow-field num_predict`, `num_predict: 3` gave 200 and 28 tokens. Expected: 3 tokens, or 400.
+**Symptom:** `num_predict: 3` gave 200 and 28 tokens.
 
-**Cause:** `translate_request` in `node/kinds/ollama_chat.py` copies only known fields, and refuses no other.
+**Cause:** The translation copied only the standard fields.
 
-**Test:** `tests/known_issues/test_client_finds.py::test_allowed_field_reaches_ollama_or_is_refused`
+**Fix:** `num_predict` becomes Ollama's option, and any other engine-specific field is refused. Most of its other options would reload the model.
+
+**Test:** `tests/node/test_engine_fields.py`, `test_allowed_field_reaches_ollama`; `tests/node/test_engine_kinds.py`
+
+**Cost:** None.
+
+**Failed attempts:** None.

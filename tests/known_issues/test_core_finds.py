@@ -2,13 +2,11 @@
 
 import asyncio
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 from hearthline.journal import keys
 from hearthline.journal.batches import decode_usage_batch
-from hearthline.protocol.events import Chunk, ChunkSanitizer
 from hearthline.protocol.messages import StopReason
 from hearthline.router.admission import tickets
 from hearthline.router.admission.tenants import Tenants
@@ -154,18 +152,6 @@ def test_cancelled_generation_stops_if_its_owner_misses_the_commit():
     cluster.journals[METRO].observers.append(isolate_owner_at_outcome)
     cluster.scheduler.run(cancel_request())
     assert not home.engines[0].outputs
-
-
-@expect_failure("K246: a repeated name with empty arguments starts another tool call")
-def test_fragments_with_one_index_and_name_are_one_tool_call():
-    sanitizer, indexes = ChunkSanitizer(), set()
-    for call_id, arguments in (("a", '{"city":"Oslo"}'), (None, "")):
-        function = {"name": "get_weather", "arguments": arguments}
-        delta = {"tool_calls": [{"index": 0, "id": call_id, "function": function}]}
-        chunk = Chunk(msgspec.json.encode({"choices": [{"delta": delta}]}))
-        fields = msgspec.json.decode(sanitizer.sanitize_chunk(chunk, is_last=False).json)
-        indexes.update(each["index"] for each in fields["choices"][0]["delta"]["tool_calls"])
-    assert indexes == {0}
 
 
 @expect_failure("K247: a cancel bills the prompt only after the first token")

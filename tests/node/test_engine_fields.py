@@ -176,3 +176,15 @@ async def test_ollama_sends_no_logprobs_that_were_not_requested():
     response = encode_chunked_response(read_recording("ollama_buffered_call.jsonl"))
     (chunk,) = (await run_request("ollama", lambda _: response, tools=TOOLS)).output
     assert "logprobs" not in chunk["choices"][0]
+
+
+def test_allowed_field_reaches_ollama():
+    assert adapt_request("ollama", num_predict=3)[0]["options"].get("num_predict") == 3
+
+
+def test_token_that_begins_a_stop_sequence_keeps_its_logprob():
+    body, decoder = adapt_request("llama-server", logprobs=True, stop=["The end"])
+    chunks = decoder.decode_chunks(read_recording("llama_tools_logprobs.sse"))
+    choices = [choice for chunk in chunks if chunk for choice in chunk["choices"]]
+    tokens = [each["logprobs"]["content"][0]["token"] for each in choices if "logprobs" in each]
+    assert ("stop" in body, tokens) == (False, ["The", " Moon"])

@@ -41,7 +41,12 @@ def test_ollama_gets_the_whole_conversation_and_may_not_truncate_it():
     assert system == {"role": "system", "content": "Be brief."}
     assert assistant["tool_calls"][0]["function"] == {"name": "f", "arguments": {"a": 1}}
     assert (result["content"], result["tool_name"]) == ("2", "f")
-    assert body["options"] == {"num_predict": 5, "stop": ["x"], "num_ctx": 16_384}
+    assert body["options"] == {
+        "num_predict": 5,
+        "stop": ["x"],
+        "num_ctx": 16_384,
+        "repeat_penalty": 1,
+    }
     assert (body["truncate"], body["shift"]) == (False, False)
 
 
@@ -50,6 +55,7 @@ def test_ollama_gets_the_whole_conversation_and_may_not_truncate_it():
     [
         ("ollama", {"content": [IMAGE]}, "image"),
         ("ollama", {"tools": TOOLS, "tool_choice": "required"}, "tool_choice"),
+        ("ollama", {"num_gpu": 0}, "num_gpu"),
         ("vllm", {"typical_p": 0.5}, "typical_p"),
         ("ollama", {"logit_bias": {"1": 5}}, "logit_bias"),
         ("llama-server", {"tools": TOOLS[:1], "tool_choice": NAMED_CHOICE}, "'g'"),

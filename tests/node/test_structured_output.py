@@ -123,16 +123,21 @@ def test_tools_keep_their_descriptions_and_share_no_definition():
     [
         ("llama-server", {"tools": [build_tool({"not": {"required": ["a"]}}, strict=True)]}),
         ("ollama", {"tools": [build_tool({"properties": {"a": {"pattern": "a"}}}, strict=True)]}),
-        (
-            "llama-server",
-            {"tools": [build_tool({})], "tool_choice": "required"}
-            | {"response_format": {"type": "json_object"}},
-        ),
+        ("llama-server", {"tools": [build_tool({})], "response_format": {"type": "json_object"}}),
+        ("ollama", {"tools": [build_tool({})], "response_format": {"type": "json_object"}}),
     ],
 )
 def test_tool_that_the_engine_would_not_enforce_is_refused(kind, fields):
     with pytest.raises(EngineError):
         adapt_request(kind, **fields)
+
+
+def test_llama_server_gets_no_response_format_beside_a_required_tool():
+    fields = {"tools": [build_tool({})], "response_format": {"type": "json_object"}}
+    assert (
+        "response_format" not in adapt_request("llama-server", tool_choice="required", **fields)[0]
+    )
+    assert "response_format" in adapt_request("llama-server", tool_choice="none", **fields)[0]
 
 
 ATOMS = st.sampled_from([*'ab1"é.-', r"\d", r"\W", r"\s", r"\\", r"\.", "[^a]", r'[\d"b-]', r"\n"])

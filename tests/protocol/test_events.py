@@ -60,6 +60,17 @@ def test_calls_without_index_and_id_stay_separate_after_empty_arguments():
     assert [call["index"] for call in chunk["choices"][0]["delta"]["tool_calls"]] == [0, 1]
 
 
+def test_fragments_with_one_index_and_name_are_one_tool_call():
+    sanitizer, indexes = ChunkSanitizer(), set()
+    for call_id, arguments in (("a", '{"city":"Oslo"}'), (None, "")):
+        function = {"name": "get_weather", "arguments": arguments}
+        delta = {"tool_calls": [{"index": 0, "id": call_id, "function": function}]}
+        chunk = Chunk(json.dumps({"choices": [{"delta": delta}]}).encode())
+        fields = json.loads(sanitizer.sanitize_chunk(chunk, is_last=False).json)
+        indexes.update(each["index"] for each in fields["choices"][0]["delta"]["tool_calls"])
+    assert indexes == {0}
+
+
 def test_usage_is_rebuilt_from_its_counts():
     counts = decode_usage(
         b'{"prompt_tokens":3,\n"completion_tokens":2,"total_tokens":99,"x":{"y":1},'

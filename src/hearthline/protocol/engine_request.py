@@ -291,6 +291,11 @@ def decode_granted_request(body: bytes) -> dict[str, Any]:
     return rebuild_request(decode_object(body), ("*",))
 
 
+def list_extra_fields(request: dict[str, Any]) -> list[str]:
+    """Return the engine-specific fields of a rebuilt `request`."""
+    return [name for name in request if name not in _KNOWN_FIELDS]
+
+
 def compute_logprob_token_limit(top_count: int) -> int:
     """Return the maximum and default `max_tokens` with `logprobs` and `top_count` alternatives."""
     return MAX_OUTPUT_BYTES // (_LOGPROB_CHUNK_BYTES + _TOP_LOGPROB_BYTES * max(top_count, 1))

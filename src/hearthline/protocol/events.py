@@ -219,6 +219,8 @@ class ChunkSanitizer:
             return call
         if fragment.id and call.id:
             return call if fragment.id == call.id else None
+        if call.id and function.name == call.name and not function.arguments:
+            return call  # An engine that sends IDs starts each call with one.
         if fragment.index is None and not call.id and function.name != call.name:
             return None
         starts_object = (function.arguments or "{").startswith("{")

@@ -181,8 +181,6 @@ def _adapt_schemas(request: JsonObject) -> OutputSchemas:
     """llama-server ignores `json_object`, an empty schema, and any that it cannot compile."""
     schemas = OutputSchemas(request)
     if schemas.format_schema:
-        if request.get("tool_choice") == "required":
-            raise create_refusal("llama-server cannot force a tool call with `response_format`")
         settings = {"schema": schemas.rewrite_format()[0]}
         request["response_format"] = {"type": "json_schema", "json_schema": settings}
     if request.get("tools"):

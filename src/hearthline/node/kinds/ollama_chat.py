@@ -13,6 +13,7 @@ from hearthline.node.kinds.generic import (
     take_stop_sequences,
 )
 from hearthline.node.output import OutputTooLargeError
+from hearthline.protocol.engine_request import list_extra_fields
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
 
 _OPTION_NAMES = {
@@ -23,7 +24,7 @@ _OPTION_NAMES = {
     name: name
     for name in (
         *("temperature", "top_p", "top_k", "min_p", "typical_p", "seed"),
-        *("frequency_penalty", "presence_penalty", "repeat_penalty"),
+        *("frequency_penalty", "presence_penalty", "repeat_penalty", "num_predict"),
     )
 }
 _UNSUPPORTED_FIELDS = ("logit_bias", "min_tokens", "ignore_eos")
@@ -57,11 +58,13 @@ class _Reply(msgspec.Struct):
 
 def translate_request(request: JsonObject, capabilities: frozenset[str]) -> JsonObject:
     """Raise `EngineError` for anything that Ollama would ignore without an error."""
-    for name in _UNSUPPORTED_FIELDS:
-        if request.get(name):
+    extra_names = [name for name in list_extra_fields(request) if request[name] is not None]
+    for name in (*filter(request.get, _UNSUPPORTED_FIELDS), *extra_names):
+        if name not in _OPTION_NAMES:
             raise create_refusal(f"Ollama does not support `{name}`")
     normalize_seed(request)
     options = {option: request[name] for name, option in _OPTION_NAMES.items() if name in request}
+    options.setdefault("repeat_penalty", 1.0)  # Unlike other engines, Ollama defaults to 1.1.
     if stop_sequences := take_stop_sequences(request):
         options["stop"] = stop_sequences
     tool_names: dict[str | None, str] = {}

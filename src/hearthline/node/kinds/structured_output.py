@@ -40,6 +40,15 @@ class OutputSchemas:
                 self._is_format_enforced = settings.get("strict", True)
             case {"type": "json_object" | "json_schema"}:
                 self.format_schema = {"type": "object"}
+        # The grammar of a format allows no tool call.
+        if self.format_schema and self._tools and request.get("tool_choice") != "none":
+            if request.get("tool_choice", "auto") == "auto":
+                raise create_refusal(
+                    "the engine cannot call `tools` with a JSON `response_format`; "
+                    "set `tool_choice` to none, or leave out one of them"
+                )
+            self.format_schema = None
+            del request["response_format"]
 
     def rewrite_format(self) -> tuple[JsonObject, int]:
         """Return `format_schema` for the engine, and an upper estimate of its grammar's bytes."""

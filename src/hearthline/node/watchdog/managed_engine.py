@@ -8,6 +8,7 @@ import pwd
 import re
 import signal
 import subprocess
+from collections.abc import Callable
 from typing import Any
 
 import psutil
@@ -20,7 +21,6 @@ from hearthline.runtime import Runtime
 
 WAITING_FOR_POWER = "the engine waits for a power lease that covers its start"
 
-"""Of the machine's memory, for the prompt caches of all engines together."""
 _MIN_RESTART_DELAY_S = 1.0
 _MAX_RESTART_DELAY_S = 60.0
 _EXIT_TIMEOUT_S = 1.0
@@ -52,7 +52,7 @@ class ManagedEngine(EngineProcess):
             return
         self._started_at = now
         try:
-            self._child = _Child(self._arguments, self._environment, self._user)
+            self._child = _Child(self._arguments, self._environment, self._user, self._has_served)
         except (OSError, subprocess.SubprocessError) as error:
             self._schedule_restart(f"cannot start the engine as {self._user.pw_name}: {error}")
         else:
@@ -72,11 +72,13 @@ class ManagedEngine(EngineProcess):
             raise ConfigError(self._absence_reason)
         return self._child.process
 
+    def _has_served(self) -> bool:
+        return self.record.ready_at > self._started_at
+
     def _schedule_restart(self, reason: str) -> None:
         """Restart at once after a crash, and with a growing delay after each failed start."""
-        has_served = self.record.ready_at > self._started_at
         delay_s = min(max(2 * self._restart_delay_s, _MIN_RESTART_DELAY_S), _MAX_RESTART_DELAY_S)
-        self._restart_delay_s = 0.0 if has_served else delay_s
+        self._restart_delay_s = 0.0 if self._has_served() else delay_s
         self._restart_at = self._runtime.get_time() + self._restart_delay_s
         self._absence_reason = reason
         details = {"reason": reason, "restart_delay_s": self._restart_delay_s}
@@ -87,8 +89,14 @@ class _Child:
     """One run of an engine, in a process group that cannot outlive the watchdog."""
 
     def __init__(
-        self, arguments: list[str], environment: dict[str, str], user: pwd.struct_passwd
+        self,
+        arguments: list[str],
+        environment: dict[str, str],
+        user: pwd.struct_passwd,
+        has_served: Callable[[], bool],
     ) -> None:
+        """The output is discarded once `has_served` is true, because engines quote requests."""
+        self._has_served = has_served
         self._death_signal = death_signal = DeathSignal(signal.SIGKILL)
         self._partial_line = b""
         self._last_line = self._first_error_line = ""
@@ -126,6 +134,8 @@ class _Child:
         self._read_output()
         if status < 0:
             return f"was killed by signal {-status} ({signal.strsignal(-status)})"
+        if self._has_served():
+            return f"exited with status {status}"
         return f"exited with status {status}: {self._first_error_line or self._last_line}"
 
     def close(self) -> None:
@@ -146,7 +156,7 @@ class _Child:
         *lines, partial_line = (self._partial_line + (data or b"\n")).split(b"\n")
         self._partial_line = partial_line[:_MAX_LINE_BYTES]
         texts = [line[:_MAX_LINE_BYTES].decode(errors="replace") for line in lines if line.strip()]
-        if texts:
+        if texts and not self._has_served():
             self._last_line = texts[-1]
             error_line = next(filter(_ERROR_LINE.search, texts), "")
             self._first_error_line = self._first_error_line or error_line

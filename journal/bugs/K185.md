@@ -1,0 +1,18 @@
+# K185: An ordinary schema crashed Ollama's runner
+
+**Status:** fixed
+
+**Found by:** an independent model-run test
+
+**Symptom:** `\d` in a pattern, or `maxLength: 5000`, killed the runner and restarted other tenants' streams.
+
+**Cause:** The runner crashes on a grammar that does not compile. By its source, Ollama also truncates a grammar at 32 KiB or four times the schema's size.
+
+**Fix:** The rewrite of [K139](K139.md), which also refuses left recursion, inverted counts and very large schemas. The agent pads the schema with a comment, so
+that Ollama's buffer holds the grammar.
+
+**Test:** `tests/node/test_structured_output.py`; `tests/node/test_real_engines.py`
+
+**Cost:** As for K139. An ambiguous recursive schema can still make sampling slow.
+
+**Failed attempts:** None.

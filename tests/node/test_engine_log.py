@@ -1,0 +1,22 @@
+"""What the watchdog logs of a managed engine's output."""
+
+import contextlib
+import logging
+import os
+import pwd
+
+import pytest
+
+from hearthline.node.watchdog.managed_engine import _Child
+
+
+@pytest.mark.parametrize("has_served", [False, True])
+async def test_output_is_logged_only_until_the_engine_can_have_a_request(caplog, has_served):
+    line = "error: Failed to parse tool call arguments as JSON: last read: 12 Elm Street"
+    with caplog.at_level(logging.INFO):
+        child = _Child(["/bin/echo", line], {}, pwd.getpwuid(os.geteuid()), lambda: has_served)
+        with contextlib.closing(child):
+            child.process.wait(10)
+            cause = child.describe_exit()
+    for text in (cause, repr(list(map(vars, caplog.records)))):
+        assert ("Elm Street" in text) != has_served
