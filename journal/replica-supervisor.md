@@ -66,7 +66,7 @@ fsync takes 300 ms, against a timeout of 200 ms, and saw no election in 15 s. Pr
 ## Known gaps
 
 - A start beside a silent replica or router waits the full 5 s. Release 0.6.0 restored a majority in 1.6 s, when it could.
-- `force-recovery` can replay only what the replica knew to be committed. That lost the last 3 and 4 writes in two runs under load; 0.6.0 edited the log to keep them.
+- This design took a start of etcd for proof of a whole disk, and two exits for proof of damage. [K88](bugs/K88.md), [K89](bugs/K89.md), [K90](bugs/K90.md) and [K2](bugs/K2.md) have what replaced that.
 - A learner's first start asks every member for its version. The slowest random rounds, 25 s with five replicas, match the delay that a paused member causes there.
 - A learner of a restored cluster takes 5.6 s even for a small database. That matches etcd's request timeout, so probably the snapshot hides its first proposal.
 - Outside the fault model, a fork can leave no branch with a majority. The operator then chooses one.
