@@ -2,16 +2,24 @@
 
 import asyncio
 import contextlib
+import functools
 import sys
 
 import openai
 import pytest
 
+from hearthline.journal import keys
+from hearthline.journal.records import encode_value
+from hearthline.journal.registry import Registry
 from hearthline.journal.sqlite_store import SqliteStore
 from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.router.api.responses.conversations import MAX_SOURCE_COUNT
-from tests.support.journal_simulation import delete_and_restore
+from hearthline.router.requests.interfaces import Submission
+from hearthline.testbed.simulator import api
+from tests.support import simulator
+from tests.support.journal_simulation import delete_and_restore, fetch_result, run_script
 from tests.support.sdk import MODEL
+from tests.support.simulator import METRO, submit_request
 
 PAUSED_WRITER_SCRIPT = """
 import asyncio, os, pathlib, signal, sys
@@ -77,3 +85,21 @@ def test_deleted_turn_does_not_reach_the_engine_again(create_cluster):
         client.responses.delete(first.id)
         with contextlib.suppress(openai.BadRequestError):
             assert add_turn("next", last.id).usage.input_tokens < first.usage.input_tokens
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K18: format 1 ignores store: false")
+def test_unstored_text_is_erased_in_format_1(monkeypatch):
+    monkeypatch.setattr(api, "Submission", functools.partial(Submission, is_stored=False))
+    cluster = simulator.create_cluster()
+    registry = keys.FORMAT_1_REGISTRY, encode_value(Registry())
+    cluster.journals[METRO].database.apply_transaction(Transaction(puts=[registry]))
+    router_id, results = next(iter(cluster.routers)), []
+
+    async def fetch_twice():
+        request_id = (await submit_request(cluster, router_id)).request_id
+        for delay_s in (55, 20):
+            await asyncio.sleep(delay_s)
+            results.append(await fetch_result(cluster, router_id, request_id))
+
+    run_script(cluster, fetch_twice)
+    assert results == ["completed", "request_deleted"]
