@@ -28,10 +28,12 @@ from hearthline.journal.registry_entries import (
 )
 from hearthline.journal.registry_log import (
     FORMAT_2_MARKER,
+    VERIFIED_CLUSTER_KEY,
     LogItem,
     RegistryHead,
     encode_format_1_write,
     encode_log_write,
+    encode_verification,
     get_log_key,
     switch_to_format_2,
 )
@@ -67,6 +69,8 @@ class RegistryClient:
         self.is_loaded = False
         self.cluster_id = 0
         """Of the store at the last complete read. A restore changes it."""
+        self.has_verification = False
+        """Whether that read showed that a router has verified the registry under `cluster_id`."""
         self.has_new_cluster = asyncio.Event()
         """Set by the first read, and by each change of `cluster_id`."""
         self.cluster_seen_at = -math.inf
@@ -154,7 +158,9 @@ class RegistryClient:
             await switch_to_format_2(self._store, registry, revision, self._create_nonce())
         raise StoreUnavailableError(f"{_MAX_CONFLICT_COUNT} other registry changes came first")
 
-    def _set_cluster_id(self, cluster_id: int) -> None:
+    def _set_cluster(self, cluster_id: int, verification: Entry | None) -> None:
+        _, expected_value = encode_verification(cluster_id)
+        self.has_verification = verification is not None and verification.value == expected_value
         if cluster_id != self.cluster_id or not self.is_loaded:
             self.cluster_id = cluster_id
             self.has_new_cluster.set()
@@ -215,7 +221,7 @@ class RegistryClient:
 
     async def _follow_log(self, max_delay_s: float) -> bool:
         """Apply the next part of the log, or scan. Return whether the copy was then current."""
-        reads: list[bytes | KeyRange] = [keys.REGISTRY_HEAD]
+        reads: list[bytes | KeyRange] = [keys.REGISTRY_HEAD, VERIFIED_CLUSTER_KEY]
         if self._head:
             await self._scan_shards(self._head)
             start, count = self._head.sequence + 1, _LOG_ITEMS_PER_READ
@@ -224,13 +230,14 @@ class RegistryClient:
         if result.cluster_id != self._answering_cluster_id:
             self._answering_cluster_id = result.cluster_id
             self.cluster_seen_at = self._runtime.get_time()
+        verification = result.find_entry(VERIFIED_CLUSTER_KEY)
         if not (head_entry := result.find_entry(keys.REGISTRY_HEAD)):
-            return await self._follow_format_1()
+            return await self._follow_format_1(verification)
         if not (head := decode_entry(head_entry, RegistryHead)):
             await self._replace_head(head_entry.revision)
             return False
         previous_head = self._head
-        for log_entry in result.entries[1:]:
+        for log_entry in result.entries[2 if verification else 1 :]:
             item = decode_entry(log_entry, LogItem)
             if not item or item.previous_head != self._head:
                 break
@@ -242,7 +249,7 @@ class RegistryClient:
                 await asyncio.sleep(0)
         if self._head == head:
             self._revision = head_entry.revision
-            self._set_cluster_id(result.cluster_id)
+            self._set_cluster(result.cluster_id, verification)
             return True
         if self._head == previous_head:
             self._head, self._scanned_shard_count, self._format_1_registry = head, 0, Registry()
@@ -271,7 +278,7 @@ class RegistryClient:
                     cache.unwritten[entry.entry_id] = entry
             self._scanned_shard_count = end
 
-    async def _follow_format_1(self) -> bool:
+    async def _follow_format_1(self, verification: Entry | None) -> bool:
         """Read a store that has no head. Return False after it was given one."""
         key, was_format_1 = keys.FORMAT_1_REGISTRY, self._state.format_version == 1
         known_revision = self._revision if was_format_1 and not self._head else ABSENT
@@ -294,7 +301,7 @@ class RegistryClient:
             return False
         self._merge_format_1(registry, is_older=is_restored and revision < self._revision)
         self._format_1_registry, self._revision = registry, revision
-        self._set_cluster_id(result.cluster_id)
+        self._set_cluster(result.cluster_id, verification)
         return True
 
     def _decode_format_1(self, entry: Entry | None) -> Registry:

@@ -26,6 +26,8 @@ LOG_LENGTH = 1024
 MAX_FORMAT_1_BYTES = 1 << 20
 """Compressed, which is about 22,000 keys. Beyond it, no tenant, key or token is added."""
 FORMAT_2_MARKER = encode_value({}, version=2)
+VERIFIED_CLUSTER_KEY = b"verified-cluster"
+"""The cluster ID, in decimal, under which routers last verified the registry."""
 
 _FORMAT_1_KINDS = (*GRANT_KINDS, "key_rotations", "revoked_homes", "drained_homes")
 """An older router drops `key_rotations`, which matters only to the replication of format 2."""
@@ -49,6 +51,10 @@ class LogItem(Stored, frozen=True):
 
 def get_log_key(sequence: int) -> bytes:
     return b"%b%016d" % (keys.REGISTRY_LOG, sequence)
+
+
+def encode_verification(cluster_id: int) -> tuple[bytes, bytes]:
+    return VERIFIED_CLUSTER_KEY, b"%d" % cluster_id
 
 
 def encode_log_write(item: LogItem, head_revision: int) -> Transaction:

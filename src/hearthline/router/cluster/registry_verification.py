@@ -10,15 +10,13 @@ import itertools
 from collections.abc import Callable, Sequence
 
 from hearthline.journal.registry_client import RegistryClient
+from hearthline.journal.registry_log import encode_verification
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership, read_members
 from hearthline.journal.store import Store, StoreUnavailableError, Transaction
 from hearthline.router.cluster.peers import PeerUnavailableError
 from hearthline.router.cluster.registry_replication import RegistryReplication
 from hearthline.router.config import RouterConfig
 from hearthline.router.fleet.fleet import Fleet
-
-VERIFIED_CLUSTER_KEY = b"verified-cluster"
-"""The cluster ID, in decimal, under which routers last verified the registry."""
 
 _REJOIN_DELAY_S = SESSION_TIMEOUT_S
 """For running routers to reach the journal, write back their copies and start sessions."""
@@ -68,25 +66,21 @@ class RegistryVerification:
 
     async def _verify_registry(self, cluster_id: int) -> bool:
         """Return whether the journal has the record of the verification."""
-        key, value = VERIFIED_CLUSTER_KEY, b"%d" % cluster_id
         if self.is_verified:
             if self._registry.cache.unwritten:
                 return False
-            await self._store.transact(Transaction(puts=[(key, value)], is_quota_exempt=True))
+            write = Transaction(puts=[encode_verification(cluster_id)], is_quota_exempt=True)
+            await self._store.transact(write)
             return True
-        result, members = await asyncio.gather(
-            self._store.transact(Transaction(reads=[key])), read_members(self._store)
-        )
-        entry = result.find_entry(key)
-        is_recorded = entry is not None and entry.value == value
+        is_recorded = self._registry.has_verification
         if is_recorded:  # The whole metro may have been down while the others changed.
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
                     await self._pull_from_other_metros()
         else:
+            members = await read_members(self._store)
             await asyncio.gather(self._pull_from_own_metro(members), self._pull_from_other_metros())
-        if is_recorded or not self._membership.journal_state.has_format_2:
-            await self._registry.refresh()  # Other routers' copies arrive only through the journal.
+            await self._registry.refresh()  # Routers that did not answer may have written back.
         self._verified_cluster_id = cluster_id
         if cluster_id == self._registry.cluster_id:
             for listener in self.listeners:

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 
 from hearthline.config import ConfigError
 from hearthline.journal.generation import encode_generation
+from hearthline.journal.registry_log import encode_verification
 from hearthline.journal.store import Transaction
 from hearthline.node.config import NodeConfig
 from hearthline.testbed.history import FaultRecord, History, RequestRecord, TargetRole
@@ -167,7 +168,8 @@ class SimulatedCluster:
         hosts = [Host(replica_id, metro.name) for replica_id in metro.replica_ids]
         journal = SimulatedJournal(self.scheduler, hosts, self.plan.scenario.journal.quota_bytes)
         generation = encode_generation(journal.database.cluster_id)  # The journal is not new.
-        journal.database.apply_transaction(Transaction(puts=[generation]))
+        verification = encode_verification(journal.database.cluster_id)
+        journal.database.apply_transaction(Transaction(puts=[generation, verification]))
         self.journals[metro.name] = journal
         self._replicas |= journal.replicas
         self.hosts |= {host.name: host for host in hosts}
