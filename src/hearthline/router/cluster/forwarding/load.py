@@ -19,7 +19,7 @@ _ANSWER_TIME_CONSTANT_S = 3.0
 """Several poll intervals. All forwarding routers act on the same report, and must not oscillate."""
 _BASE_ANSWER_S = 0.05
 """Added to each mean, so that small differences move little traffic."""
-_PRIOR_ANSWER_COUNT = 10
+_PRIOR_ANSWER_COUNT = 4
 """Each mean includes this many answers of `_BASE_ANSWER_S`, so that one sample moves it little."""
 _MAX_EXCESS_REFUSAL_COUNT = 10
 
