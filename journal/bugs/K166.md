@@ -19,3 +19,6 @@ If the only router that knows a revocation reaches neither the journal nor its p
 
 **Failed attempts:** The first version read the record, the sessions and the registry one after another, and counted its 2 s from the end of the first
 read. On a journal 100 ms away it started too late for an existing test.
+Those reads also shifted the simulator's random sequence, and failed two tests that sat at their limits. The record is now read with the registry's
+head. The start-up comparison between metros still shifts it, which showed that a slow router's expected share of forwarded requests was 33%, exactly
+its test's limit. With 4 prior answers instead of 10 in `forwarding/load.py` it is 29%. That was measured only in the simulator, on ten seeds.
