@@ -22,6 +22,8 @@ _REJOIN_DELAY_S = SESSION_TIMEOUT_S
 """For running routers to reach the journal, write back their copies and start sessions."""
 _CATCH_UP_TIMEOUT_S = 1.0
 """Shorter than a router's start, so that an unreachable metro does not delay that."""
+_CATCH_UP_METRO_COUNT = 2
+"""So that the cost of a router's start does not grow with the fleet."""
 _RETRY_DELAY_S = 0.25
 _ADDRESSES_PER_METRO = 3
 
@@ -76,7 +78,7 @@ class RegistryVerification:
         if is_recorded:  # The whole metro may have been down while the others changed.
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
-                    await self._pull_from_other_metros()
+                    await self._pull_from_other_metros(_CATCH_UP_METRO_COUNT)
         else:
             members = await read_members(self._store)
             await asyncio.gather(self._pull_from_own_metro(members), self._pull_from_other_metros())
@@ -94,13 +96,18 @@ class RegistryVerification:
         addresses.discard(self._link_address)
         await asyncio.gather(*(self._pull_entries(self._metro, [a]) for a in sorted(addresses)))
 
-    async def _pull_from_other_metros(self) -> None:
+    async def _pull_from_other_metros(self, max_metro_count: int | None = None) -> None:
         """Try each metro. A router that has neither a key nor a home needs an answer."""
         for start_index in itertools.count(0, _ADDRESSES_PER_METRO):
             indexes = range(start_index, start_index + _ADDRESSES_PER_METRO)
+            # Those that follow this metro's name come first, which spreads the load.
+            metros = sorted(
+                self._replication.metro_addresses.items(),
+                key=lambda item: (item[0] < self._metro, item[0]),
+            )
             pulls = [
                 self._pull_entries(metro, [addresses[i % len(addresses)] for i in indexes])
-                for metro, addresses in self._replication.metro_addresses.items()
+                for metro, addresses in metros[:max_metro_count]
             ]
             has_copy = not pulls or any(await asyncio.gather(*pulls))
             if has_copy or self._registry.current.api_keys or self._fleet.nodes:
