@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal import keys
+from hearthline.journal.batching import RESUME_HOLD_S
 from hearthline.journal.expiry import ExpiryBound, expire_batches, expire_texts
 from hearthline.journal.format_1_usage import expire_deferred_usage
 from tests.support.records import (
@@ -162,15 +163,28 @@ async def test_unstored_text_is_erased_a_minute_after_its_delivery(journal, stor
     assert (await read_usage(store))[0] == [ending[1]]
 
 
-async def test_delivery_that_loses_a_race_with_a_delete_is_refused(store):
+async def test_receipt_that_loses_a_race_with_a_delete_is_billed(store):
     journal = create_journal(store)
     outcome = await finish_undelivered(journal, build_work("r0"))
     await journal.erase_outcome(outcome)
-    assert not await journal.record_delivery(outcome, 300.0)
+    await journal.record_delivery(outcome, 300.0)
+    await run_maintenance(store, 1)
+    assert [record.completion_tokens for record in (await read_usage(store))[0]] == [100]
+    assert (await create_journal(store).read_outcome("r0", "acme")).events == []
 
 
 async def test_delete_releases_the_held_usage_record(store):
     journal = create_journal(store)
     await journal.erase_outcome(await finish_undelivered(journal, build_work(build_id(0))))
-    await run_maintenance(store, 1)
+    await run_maintenance(store, RESUME_HOLD_S)
     assert len((await read_usage(store))[0]) == 1
+
+
+async def test_owner_recognizes_its_outcome_after_a_delete(journal):
+    """Otherwise a repeated commit of a cancel fails, and nobody tells the node to stop."""
+    current = await journal.create_request(work := build_work(build_id(0)), RECORD, b"")
+    finalized = await journal.finalize_request(current, *build_ending(work))
+    await journal.erase_outcome(finalized.outcome)
+    assert (
+        await journal.finalize_request(current, *build_ending(work))
+    ).outcome == finalized.outcome

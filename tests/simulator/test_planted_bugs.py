@@ -5,7 +5,8 @@ import contextlib
 
 import pytest
 
-from hearthline.journal import keys, requests
+from hearthline.journal import keys, outcomes, requests
+from hearthline.journal.records import Receipt
 from hearthline.journal.store import ABSENT, PRESENT, Transaction
 from hearthline.node.attempts import AttemptTable
 from hearthline.node.ledger import SlotLedger
@@ -54,15 +55,13 @@ def bill_without_a_client(monkeypatch):
     settle_request = driver.settle_request
 
     def settle_with_reader(*arguments, **fields):
-        return settle_request(*arguments, **fields | {"has_reader": True})
+        return settle_request(*arguments, **fields | {"receipt": Receipt(is_complete=True)})
 
     monkeypatch.setattr(driver, "settle_request", settle_with_reader)
 
 
 def skip_deferred_billing(monkeypatch):
-    monkeypatch.setattr(
-        requests.RequestJournal, "record_delivery", lambda *_: asyncio.sleep(0, True)
-    )
+    monkeypatch.setattr(outcomes, "apply_receipt", lambda stored, *_, **__: (stored, []))
 
 
 def continue_stream_on_next_attempt(monkeypatch):

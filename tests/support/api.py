@@ -7,7 +7,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import Outcome, RequestInfo
+from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Chunk, Event
 from hearthline.router import failures
@@ -88,6 +88,7 @@ class ScriptedService:
     is_abandoned: asyncio.Event = field(default_factory=asyncio.Event)
     submissions: list[Submission] = field(default_factory=list)
     sinks: list[Sink] = field(default_factory=list)
+    receipts: list[Receipt] = field(default_factory=list)
 
     def __post_init__(self) -> None:
         self.is_finished.set()
@@ -117,6 +118,9 @@ class ScriptedService:
         if key not in [(each.idempotency_key, each.body_hash) for each in self.submissions]:
             return None
         return ScriptedHandle(self, await self.describe(submission.tenant, REQUEST_ID))
+
+    def report_delivery(self, info: RequestInfo, receipt: Receipt) -> None:
+        self.receipts.append(receipt)
 
     async def describe(
         self, tenant: str, request_id: str, cursor: Cursor | None = None, key_hash: str = ""

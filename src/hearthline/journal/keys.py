@@ -15,6 +15,9 @@ RECORD = b"record/"
 WORK = b"work/"
 """By request ID: the `Work` of an unfinished request."""
 
+EARLY_RECEIPT = b"received/"
+"""By request ID: the furthest `Receipt` of an unfinished request, for its next owner."""
+
 OUTCOME = b"outcome/"
 """By request ID: an `Outcome` that is not in a pack."""
 

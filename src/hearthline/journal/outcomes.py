@@ -1,11 +1,7 @@
-"""Stored outcomes: their encoding with their usage, and the two later changes to them.
-
-Usage that depends on a delivery stays in the outcome, as `Outcome.adjustment`. The first delivery
-removes it by compare-and-swap, and in the same transaction adds it to the request's `PendingUsage`.
-If that is already in a batch, the adjustment becomes a second usage record.
-"""
+"""Stored outcomes: their encoding with their usage, and their later deliveries and erasure."""
 
 import asyncio
+import functools
 import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Sequence
@@ -17,13 +13,16 @@ from hearthline.journal import keys, packs
 from hearthline.journal.clock import MAX_STEP_S
 from hearthline.journal.config import DEFAULT_RETENTION_S
 from hearthline.journal.corruption import decode_entry
+from hearthline.journal.deliveries import Puts, apply_receipt, encode_pending_usage
 from hearthline.journal.format_1_usage import DeferredUsage, bill_deferred_usage
+from hearthline.journal.operations import Operation, start_operation
 from hearthline.journal.records import (
     NEVER_FETCHED_STATUS,
     Hold,
     Mode,
     Outcome,
     PendingUsage,
+    Receipt,
     RequestInfo,
     TextState,
     UsageRecord,
@@ -46,9 +45,9 @@ MAX_REMEMBERED_ERASURES = 100_000
 
 _MAX_CONFLICT_COUNT = 50
 _CONCURRENT_ERASURE_COUNT = 16
+_COMPLETE_RECEIPT = Receipt(is_complete=True)
 
-_Puts: TypeAlias = list[tuple[bytes, bytes]]
-_Modify: TypeAlias = Callable[[Outcome, PendingUsage | None], tuple[Outcome, _Puts]]
+_Modify: TypeAlias = Callable[[Outcome, PendingUsage | None], tuple[Outcome, Puts]]
 
 
 def encode_outcome(
@@ -59,14 +58,14 @@ def encode_outcome(
     state: JournalState,
     *,
     is_delivered: bool,
-) -> tuple[Outcome, _Puts]:
+) -> tuple[Outcome, Puts]:
     """Return the outcome as it is stored, and the puts. The first is that of the `OUTCOME` key."""
     total, name = deferred_usage or usage, outcome.info.request_id.encode()
     assert total, "one of usage and deferred_usage is required"
     hold, text_state, text_puts = Hold.NONE, TextState.STORED, []
     if not state.has_format_2:
         usage = replace(total, key_id="", cached_tokens=0, gpu_ms=0)
-        if deferred_usage:
+        if deferred_usage and not outcome.failure:
             outcome = replace(outcome, is_usage_deferred=True)
             written_s = state.time_s + MAX_STEP_S + SESSION_TIMEOUT_S
             deferred = DeferredUsage(usage, idempotency_hash, written_journal_s=written_s)
@@ -96,6 +95,12 @@ def encode_outcome(
     )
     pending_put = keys.PENDING_USAGE + name, encode_value(pending, state.format_version or 1)
     return outcome, [(keys.OUTCOME + name, value), pending_put, *text_puts]
+
+
+def is_later_version(stored: Outcome | None, outcome: Outcome) -> bool:
+    """Return whether `stored` is `outcome`, perhaps after a delivery or an erasure."""
+    versions = replace(outcome, adjustment=None), _build_tombstone(outcome)
+    return stored is not None and replace(stored, adjustment=None) in versions
 
 
 def build_unknown_info(request_id: str, tenant: str) -> RequestInfo:
@@ -132,28 +137,44 @@ class OutcomeStore:
             return _build_tombstone(outcome) if request_id in self._erasures else outcome
         return build_corrupt_outcome(build_unknown_info(request_id, tenant))
 
-    async def record_delivery(self, outcome: Outcome, wall_time: float) -> bool:
-        """Bill the adjustment of `outcome`, exactly once. Return False if the outcome is gone.
-
-        The record gets `wall_time`, because the outcome's time may be in a closed billing period.
-        """
+    async def record_delivery(
+        self, outcome: Outcome, wall_time: float, receipt: Receipt = _COMPLETE_RECEIPT
+    ) -> bool:
+        """Bill what `receipt` adds, exactly once. Return False if the outcome is gone."""
         if outcome.is_usage_deferred:
+            if not (receipt.is_complete or outcome.info.mode is Mode.BACKGROUND):
+                return True
             return await bill_deferred_usage(self._store, outcome.info.request_id, wall_time)
+        if not (outcome.adjustment or outcome.is_deleted):
+            return True
+        return await self._rewrite_outcome(outcome.info, self._bind_receipt(receipt, wall_time))
 
-        def apply_adjustment(
-            stored: Outcome, pending: PendingUsage | None
-        ) -> tuple[Outcome, _Puts]:
-            if not stored.adjustment:
-                return stored, []
-            delivery = PendingUsage(
-                replace(stored.adjustment, finished_at=wall_time),
-                written_journal_s=self.state.time_s,
-                text_state=TextState.STORED if stored.info.is_stored else TextState.DELIVERED,
-                is_delivery=True,
-            )
-            return replace(stored, adjustment=None), _encode_delivery(delivery, pending)
+    def try_delivery(
+        self, request_id: str, tenant: str, receipt: Receipt, wall_time: float
+    ) -> asyncio.Future[bool]:
+        """Act as `record_delivery` for an unpacked outcome, without a task. False asks for that."""
+        read = _select_own_keys(request_id, tenant, is_bulk=not receipt.is_small)
+        modify = self._bind_receipt(receipt, wall_time)
+        return start_operation(self._store, self._try_delivery(read, request_id, modify))
 
-        return not outcome.adjustment or await self._rewrite_outcome(outcome.info, apply_adjustment)
+    def _bind_receipt(self, receipt: Receipt, wall_time: float) -> _Modify:
+        return functools.partial(
+            apply_receipt, receipt=receipt, wall_time=wall_time, time_s=self.state.time_s
+        )
+
+    def _try_delivery(self, read: Transaction, request_id: str, modify: _Modify) -> Operation[bool]:
+        result = yield read
+        stored = packs.find_outcome(result.entries, request_id)
+        before = decode_entry(stored, Outcome) if stored else None
+        if not (stored and before) or before.is_usage_deferred:
+            return False
+        after, puts = modify(before, _find_pending_usage(result, request_id))
+        if after != before:
+            write = _plan_rewrite(result, after, puts)
+            if not (yield write).is_applied:
+                return False
+            self._count_rewrite(before, after, len(stored.value), write)
+        return True
 
     async def erase_outcome(self, outcome: Outcome) -> None:
         """Replace `outcome` with a tombstone, unless it has expired."""
@@ -178,12 +199,12 @@ class OutcomeStore:
         self._repeated_cluster_id = cluster_id
 
     async def _erase_text(self, info: RequestInfo) -> None:
-        def erase_text(stored: Outcome, pending: PendingUsage | None) -> tuple[Outcome, _Puts]:
+        def erase_text(stored: Outcome, pending: PendingUsage | None) -> tuple[Outcome, Puts]:
+            # The receipt of a delivery that preceded the delete may still be on its way.
             puts = []
-            if pending and pending.hold is not Hold.NONE:  # No delivery can follow.
-                key = keys.PENDING_USAGE + stored.info.request_id.encode()
-                puts.append((key, encode_value(replace(pending, hold=Hold.NONE), version=2)))
-            return _build_tombstone(stored), puts
+            if pending and pending.hold is Hold.RETENTION:
+                puts.append(encode_pending_usage(replace(pending, hold=Hold.RESUME)))
+            return replace(_build_tombstone(stored), adjustment=stored.adjustment), puts
 
         cluster_id = self.state.cluster_id
         await self._rewrite_outcome(info, erase_text)
@@ -191,10 +212,8 @@ class OutcomeStore:
 
     async def _rewrite_outcome(self, info: RequestInfo, modify: _Modify) -> bool:
         """Commit the result of the idempotent `modify`. Return False if it is absent or erased."""
-        name = info.request_id.encode()
-        pending_key = keys.PENDING_USAGE + name
-        own_keys = [keys.TEXT + name, keys.OUTCOME + name, pending_key]
-        read = Transaction(reads=own_keys, is_bulk=True, tenant=info.tenant)
+        pending_key = keys.PENDING_USAGE + info.request_id.encode()
+        read = _select_own_keys(info.request_id, info.tenant, is_bulk=True)
         if (is_stored := await self._rewrite_holder(read, info, modify)) is not None:
             return is_stored
         read = _select_outcome(info.request_id, info.tenant, [pending_key])
@@ -209,9 +228,8 @@ class OutcomeStore:
             result = await self._store.transact(read)
             if not (stored := packs.find_outcome(result.entries, info.request_id)):
                 return None
-            entry = result.find_entry(keys.PENDING_USAGE + info.request_id.encode())
             before = decode_entry(stored, Outcome) or build_corrupt_outcome(info)
-            after, puts = modify(before, decode_entry(entry, PendingUsage) if entry else None)
+            after, puts = modify(before, _find_pending_usage(result, info.request_id))
             if after == before:
                 return not before.is_deleted
             write = _plan_rewrite(result, after, puts)
@@ -224,6 +242,8 @@ class OutcomeStore:
         self, before: Outcome, after: Outcome, stored_bytes: int, write: Transaction
     ) -> None:
         """The text of a `store: false` request stops counting with its delivery."""
+        if before.is_deleted:
+            return
         info, outcomes = before.info, self.space.outcomes
         if after.is_deleted:
             self.space.rewrites.add_bytes(info.tenant, sum(len(value) for _, value in write.puts))
@@ -234,15 +254,15 @@ class OutcomeStore:
             outcomes.add_bytes(info.tenant, -decay * freed_bytes)
 
 
-def _encode_delivery(delivery: PendingUsage, original: PendingUsage | None) -> _Puts:
-    """An unbatched `original` gives its counts to `delivery`, and remains only for the expiry."""
-    key, puts = keys.PENDING_USAGE + delivery.usage.request_id.encode(), []
-    if original:
-        emptied = replace(original, usage=delivery.usage.clear_counts(original.usage.status))
-        puts.append((key, encode_value(emptied, version=2)))
-        total = replace(delivery.usage.add_counts(original.usage), is_adjustment=False)
-        delivery = replace(delivery, usage=total)
-    return [*puts, (key + b"/delivery", encode_value(delivery, version=2))]
+def _find_pending_usage(result: Result, request_id: str) -> PendingUsage | None:
+    entry = result.find_entry(keys.PENDING_USAGE + request_id.encode())
+    return decode_entry(entry, PendingUsage) if entry else None
+
+
+def _select_own_keys(request_id: str, tenant: str, *, is_bulk: bool) -> Transaction:
+    prefixes = keys.TEXT, keys.OUTCOME, keys.PENDING_USAGE
+    reads = [prefix + request_id.encode() for prefix in prefixes]
+    return Transaction(reads=reads, is_bulk=is_bulk, tenant=tenant)
 
 
 def _select_outcome(request_id: str, tenant: str, other_keys: Sequence[bytes] = ()) -> Transaction:
@@ -258,7 +278,7 @@ def _select_outcome(request_id: str, tenant: str, other_keys: Sequence[bytes] = 
     )
 
 
-def _plan_rewrite(read: Result, outcome: Outcome, usage_puts: _Puts) -> Transaction:
+def _plan_rewrite(read: Result, outcome: Outcome, usage_puts: Puts) -> Transaction:
     holder, request_id, value = read.entries[0], outcome.info.request_id, encode_value(outcome)
     if holder.key.startswith(keys.PACK):
         if (pack := packs.decode_pack(holder)) is None:

@@ -120,6 +120,8 @@ class Record(Stored, frozen=True):
     """While the request is moving, the node that may still run the previous attempt."""
     abandoned_attempts: tuple[AbandonedAttempt, ...] = ()
     """For operators: the last `MAX_ABANDONED_ATTEMPTS`, oldest first."""
+    assigned_journal_s: float | None = None
+    """When `node_id` was chosen, unless that was at the request's creation."""
 
 
 class FirstTokenTiming(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -156,13 +158,17 @@ class Outcome(Stored, frozen=True):
     is_usage_deferred: bool = False
     """Format 1's counterpart of `adjustment`. See `format_1_usage.py`."""
     adjustment: "UsageRecord | None" = None
-    """What the first delivery of the outcome adds to its bill. See `outcomes.py`."""
+    """The most that deliveries of the outcome add to its bill. See `deliveries.py`."""
     history: bytes = b""
     """Opaque to the lifecycle: what the API needs to continue the conversation, up to 1 MiB."""
     prompt_tokens: int = 0
     """Only for a failure, which has no `usage`: the estimated size of the prompt."""
     timing: FirstTokenTiming | None = None
     """None if there was no token, or if another router had accepted the request."""
+
+    @property
+    def awaits_receipt(self) -> bool:
+        return self.is_usage_deferred or self.adjustment is not None
 
 
 class UsageRecord(Stored, frozen=True):
@@ -200,6 +206,26 @@ class UsageRecord(Stored, frozen=True):
         return replace(self.add_counts(self, sign=-1), status=status, is_estimated=False)
 
 
+class Receipt(Stored, frozen=True):
+    """What the router that holds a client's connection has written to it. Nothing else is billed.
+
+    There is none for a call that the system broke. For a background request, any receipt shows
+    that the client has its acknowledgement.
+    """
+
+    attempt: int | None = None
+    token_count: int = 0
+    """Of `attempt`, up to the end of a stream."""
+    is_complete: bool = False
+    """The whole outcome was written."""
+    is_small: bool = False
+    """The outcome is known to be small enough to be read beside other tenants' commits."""
+
+    @property
+    def position(self) -> tuple[int, int]:
+        return self.attempt or 0, self.token_count
+
+
 class Hold(enum.IntEnum):
     """How long a `PendingUsage` waits for a delivery of its outcome before it is batched."""
 
@@ -207,7 +233,7 @@ class Hold(enum.IntEnum):
     RESUME = 1
     """The client got a part of the completion, and may resume its stream."""
     RETENTION = 2
-    """No client is known. The outcome expires when this hold ends."""
+    """No receipt has arrived. The outcome expires when this hold ends."""
 
 
 class TextState(enum.IntEnum):

@@ -27,12 +27,15 @@ from hearthline.journal.outcomes import (
     build_corrupt_outcome,
     build_unknown_info,
     encode_outcome,
+    is_later_version,
 )
 from hearthline.journal.records import (
     CorruptValueError,
     IdempotencyClaim,
     Outcome,
+    Receipt,
     Record,
+    RequestInfo,
     UsageRecord,
     Work,
     encode_value,
@@ -79,6 +82,8 @@ class VersionedRecord(msgspec.Struct, frozen=True):
     revision: int
     work_bytes: int = 0
     """The size of the `Work`, if this router counted it in `JournalSpace`."""
+    receipt: Receipt | None = None
+    """After a claim: what an earlier owner gave to `store_receipt`."""
 
 
 class Finalized(msgspec.Struct, frozen=True):
@@ -119,6 +124,17 @@ class RequestJournal(OutcomeStore):
         operation = _update_record(current, record, self.state.cluster_id, is_forced=is_forced)
         return start_operation(self._store, operation)
 
+    def store_receipt(self, info: RequestInfo, receipt: Receipt) -> asyncio.Future[Result]:
+        """Keep `receipt` for later owners, unless the request is finished."""
+        name = info.request_id.encode()
+        write = Transaction(
+            [(keys.RECORD + name, PRESENT)],
+            [(keys.EARLY_RECEIPT + name, encode_value(receipt))],
+            is_quota_exempt=True,
+            tenant=info.tenant,
+        )
+        return asyncio.ensure_future(self._store.transact(write))
+
     def finalize_request(
         self,
         current: VersionedRecord,
@@ -136,7 +152,7 @@ class RequestJournal(OutcomeStore):
         `is_delivered`, the text of a `store: false` request also waits for `record_delivery`.
         """
         name, idempotency_hash = _encode_id(current.request_id), outcome.info.idempotency_hash
-        deletes = [keys.RECORD + name, keys.WORK + name]
+        deletes = [keys.RECORD + name, keys.WORK + name, keys.EARLY_RECEIPT + name]
         if should_release_key and idempotency_hash:
             deletes.append(keys.IDEMPOTENCY + idempotency_hash)
             idempotency_hash = b""  # This outcome's expiry must not delete the key's next claim.
@@ -165,7 +181,8 @@ class RequestJournal(OutcomeStore):
         if not self.state.format_version:
             raise StoreUnavailableError("the journal's format version has not been read yet")
         key = keys.WORK + _encode_id(orphan.request_id)
-        result = await self._store.transact(Transaction(reads=[key, keys.GENERATION]))
+        receipt_key = keys.EARLY_RECEIPT + _encode_id(orphan.request_id)
+        result = await self._store.transact(Transaction(reads=[key, receipt_key, keys.GENERATION]))
         entry = result.find_entry(key)
         work = decode_entry(entry, Work) if entry else None
         is_restored = entry and predates_restore(entry, result)
@@ -173,7 +190,10 @@ class RequestJournal(OutcomeStore):
         if orphan.record is not _CORRUPT_RECORD:
             current = await self.update_record(orphan, current.record, is_forced=is_forced)
             if work and not is_restored:
-                return current, work
+                stored = result.find_entry(receipt_key)
+                return replace(
+                    current, receipt=decode_entry(stored, Receipt) if stored else None
+                ), work
         request_id = orphan.request_id.encode(errors="replace").decode()
         info = work.info if work else build_unknown_info(request_id, "")
         outcome, status = build_corrupt_outcome(info, wall_time), "internal_error"
@@ -305,7 +325,7 @@ class RequestJournal(OutcomeStore):
             reads = packs.get_outcome_keys(info.request_id)
             result = yield Transaction(reads=reads, is_bulk=True, tenant=info.tenant)
             stored = packs.find_outcome(result.entries, info.request_id)
-            if not stored or stored.value != write.puts[0][1]:
+            if not stored or not is_later_version(decode_entry(stored, Outcome), outcome):
                 raise OwnershipLostError
             revision = stored.revision
         decay = self.space.prompts.compute_decay(info.created_journal_s or 0.0)

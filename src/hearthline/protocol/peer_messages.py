@@ -26,6 +26,8 @@ class Relay(Fields, frozen=True, tag=33):
     attempt: int
     sequence: int
     events: list[Event]
+    token_count: int = 0
+    """The attempt's tokens up to the last of `events`, or 0 from release 0.7.0 and earlier."""
 
 
 class Reply(Fields, frozen=True, tag=34):

@@ -7,7 +7,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import IdempotencyClaim, Outcome, RequestInfo
+from hearthline.journal.records import IdempotencyClaim, Outcome, Receipt, RequestInfo
 from hearthline.journal.requests import OwnershipLostError
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
@@ -206,19 +206,16 @@ class RouterService:
     async def open_repeat(self, submission: Submission, claim: IdempotencyClaim) -> RequestHandle:
         if claim.body_hash != submission.body_hash:
             raise self._create_refusal(failures.KEY_REUSED, submission.tenant)
-        # A forwarder may never get this answer, so only its read of the request is billed.
-        is_delivery = not submission.needs_confirmation
         query = Query(
-            Operation.DESCRIBE,
-            submission.tenant,
-            claim.request_id,
-            is_delivery=is_delivery,
-            key_hash=submission.key_hash,
+            Operation.DESCRIBE, submission.tenant, claim.request_id, key_hash=submission.key_hash
         )
         answer = await self._resolver.resolve_query(query)
         if answer.outcome and was_refused(answer.outcome):
             raise self._create_refusal(failures.KEY_RELEASED, submission.tenant)
         return _Handle(self, answer.info, answer.outcome or answer.info, None)
+
+    def report_delivery(self, info: RequestInfo, receipt: Receipt) -> None:
+        self._resolver.receipts.send_receipt(info, receipt)
 
     async def describe(
         self, tenant: str, request_id: str, cursor: Cursor | None = None, key_hash: str = ""
@@ -309,6 +306,7 @@ class _Handle:
             except OwnershipLostError:
                 self._request = None
             except asyncio.CancelledError:
+                self._request.record_receipt(Receipt())
                 self.abandon()
                 raise
         query = Query(Operation.FETCH, self.info.tenant, self.info.request_id)

@@ -52,6 +52,8 @@ class Application:
                 response = create_error_response(INTERNAL_ERROR, may_retry=may_retry)
             if response:
                 await request.writer.send_response(response)
+                if response.delivery:
+                    self._gate.service.report_delivery(*response.delivery)
         except BaseException as error:
             request.connection.abort()
             if not isinstance(error, ConnectionError):

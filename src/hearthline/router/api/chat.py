@@ -104,6 +104,7 @@ class ChatEndpoints(Endpoints):
     path = "/v1/chat/completions"
     deleted_object = "chat.completion.deleted"
     default_wait_s = 30.0
+    state_has_output = False
 
     async def _parse_request(
         self, request: Request, tenant: str, build: BuildSubmission

@@ -1,6 +1,7 @@
 """The HTTP handlers that Chat Completions and Responses share."""
 
 import abc
+import asyncio
 import functools
 import hashlib
 import logging
@@ -9,7 +10,7 @@ from typing import Any, NamedTuple, NotRequired, TypeAlias, TypedDict
 
 import msgspec
 
-from hearthline.journal.records import Mode, Outcome, Prompt, RequestInfo
+from hearthline.journal.records import Mode, Outcome, Prompt, Receipt, RequestInfo
 from hearthline.journal.routing import Route, hash_conversation
 from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.errors import Failure, RequestError
@@ -25,6 +26,7 @@ from hearthline.router.api.response import Response, create_error_response
 from hearthline.router.api.socket_wait import measure_socket_wait_s
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.placement.prompts import build_prompt
+from hearthline.router.requests.deliveries import build_receipt
 from hearthline.router.requests.interfaces import (
     Cursor,
     RequestHandle,
@@ -88,6 +90,8 @@ class Endpoints(abc.ABC):
     path: str
     deleted_object: str
     default_wait_s = 0.0
+    state_has_output = True
+    """Whether `_encode_state` includes a completion's text."""
 
     def __init__(self, service: RequestService, catalogue: Catalogue, runtime: Runtime) -> None:
         self._catalogue = catalogue
@@ -155,7 +159,9 @@ class Endpoints(abc.ABC):
             await self._serve_stream(request, handle.info, Cursor(is_fresh=True), -1, handle)
             return None
         if handle.info.mode is Mode.BACKGROUND:
-            return await self._create_state_response(handle.state)
+            response = await self._create_state_response(handle.state)
+            response.delivery = response.delivery or (handle.info, Receipt())
+            return response
         return await self._wait_for_outcome(handle)
 
     async def _open_repeat(
@@ -215,7 +221,10 @@ class Endpoints(abc.ABC):
         tenant = authenticate(self._service, request)
         outcome = await self._service.cancel(tenant, request.path_parameter, hash_api_key(request))
         hold_state(request, outcome)
-        return await self._create_state_response(outcome)
+        response = await self._create_state_response(outcome)
+        if outcome.failure:
+            response.delivery = None  # It must not overtake the receipt of the cancelled stream.
+        return response
 
     async def _handle_delete(self, request: Request) -> Response:
         tenant = authenticate(self._service, request)
@@ -307,10 +316,23 @@ class Endpoints(abc.ABC):
             if handle:
                 handle.abandon()
             raise
+        if info.mode is Mode.BACKGROUND:
+            self._service.report_delivery(info, Receipt())
+        is_broken, receipt = False, None
         try:
-            await stream.finish(await self._relay_events(state, cursor, stream, renderer, handle))
+            frames, outcome = await self._relay_events(state, cursor, stream, renderer, handle)
+            is_broken = outcome is None
+            await stream.finish(frames)
+            receipt = build_receipt(outcome, cursor) if outcome else None
+        except (asyncio.CancelledError, ConnectionError):
+            if not is_broken:
+                written_count = cursor.token_count * stream.written_sequence
+                receipt = Receipt(cursor.attempt, written_count // max(1, cursor.next_sequence))
+            raise
         finally:
             stream.close()
+            if receipt:
+                self._service.report_delivery(info, receipt)
 
     async def _relay_events(
         self,
@@ -319,9 +341,9 @@ class Endpoints(abc.ABC):
         stream: EventStream,
         renderer: Renderer,
         handle: RequestHandle | None,
-    ) -> bytes:
-        """Write the attempt's events to `stream`, and return the frames that end it."""
-        info, is_final = get_info(state), False
+    ) -> tuple[bytes, Outcome | None]:
+        """Write the attempt's events to `stream`. Return the last frames, and their outcome."""
+        info, final_outcome = get_info(state), None
         try:
             if handle:
                 outcome = await handle.stream_events(cursor, stream)
@@ -330,25 +352,30 @@ class Endpoints(abc.ABC):
             else:
                 outcome = state
             if outcome.failure is None:
-                return await _render_remainder(outcome, cursor, stream, renderer)
+                return await _render_remainder(outcome, cursor, stream, renderer), outcome
             failure = attribute_failure(outcome.failure, info.request_id, outcome.attempt)
-            is_final = True
+            final_outcome = outcome
         except RequestError as error:
             failure = attribute_failure(error.failure, info.request_id, cursor.attempt)
         except Exception:
             _logger.exception("stream failed", extra={"request_id": info.request_id})
             failure = attribute_failure(INTERNAL_ERROR, info.request_id, cursor.attempt)
         await stream.flush()
-        return renderer.render_failure(failure, is_final=is_final)
+        return renderer.render_failure(failure, is_final=bool(final_outcome)), final_outcome
 
     async def _create_outcome_response(self, outcome: Outcome) -> Response:
         """Return a completion as a 200, and a failure as its stored HTTP error."""
         if outcome.failure is None:
-            return _create_json_response(outcome.info, await self._encode_completion(outcome))
-        return create_error_response(outcome.failure)
+            response = _create_json_response(outcome.info, await self._encode_completion(outcome))
+        else:
+            response = create_error_response(outcome.failure)
+        return _attach_delivery(response, outcome)
 
     async def _create_state_response(self, state: RequestInfo | Outcome) -> Response:
-        return _create_json_response(get_info(state), await self._encode_state(state))
+        response = _create_json_response(get_info(state), await self._encode_state(state))
+        if isinstance(state, Outcome) and self.state_has_output:
+            return _attach_delivery(response, state)
+        return response
 
 
 def authenticate(service: RequestService, request: Request) -> str:
@@ -406,6 +433,12 @@ async def _render_remainder(
     sequence = cursor.next_sequence
     frames = renderer.render_events(attempt, sequence, events[sequence:])
     return frames + renderer.render_completion(outcome)
+
+
+def _attach_delivery(response: Response, outcome: Outcome) -> Response:
+    if receipt := build_receipt(outcome):
+        response.delivery = outcome.info, receipt
+    return response
 
 
 def _get_acknowledgement(info: RequestInfo) -> dict[str, str]:

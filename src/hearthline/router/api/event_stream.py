@@ -57,6 +57,7 @@ class EventStream:
         "_runtime",
         "_transport",
         "_writer",
+        "written_sequence",
     )
 
     def __init__(
@@ -70,6 +71,8 @@ class EventStream:
         self._runtime = runtime
         self._backlog: deque[tuple[int, int, Sequence[Event]]] = deque()
         self._backlog_task: asyncio.Task[None] | None = None
+        self.written_sequence = 0
+        """The number of the first event that has not been written to the transport."""
         self._write(renderer.render_start())
         self._schedule_keep_alive()
 
@@ -107,6 +110,8 @@ class EventStream:
     def _write_batch(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
         try:
             self._write(self._renderer.render_events(attempt, sequence, events))
+            if not self._transport.is_closing():
+                self.written_sequence = sequence + len(events)
         except Exception:
             # The caller is a link's callback, which serves other streams too. An aborted
             # connection has no final chunk, so the client cannot mistake it for a completion.

@@ -8,6 +8,7 @@ from http.client import responses as status_phrases
 
 import msgspec
 
+from hearthline.journal.records import Receipt, RequestInfo
 from hearthline.protocol.errors import Failure
 from hearthline.router.api.errors import build_error_headers, render_error
 from hearthline.router.api.gate import Call, Gate
@@ -26,6 +27,8 @@ class Response(msgspec.Struct, gc=False):
     """JSON, or empty with `status` 204."""
     status: int = 200
     headers: dict[str, str] = {}
+    delivery: tuple[RequestInfo, Receipt] | None = None
+    """To be reported once the whole response is written."""
 
 
 def create_error_response(failure: Failure, *, may_retry: bool = True) -> Response:

@@ -49,6 +49,11 @@ class PeerVersionError(PeerUnavailableError):
     """The peer runs release 0.6.0, whose protocol has no `Invoke`."""
 
 
+class _ReceivedQuery(Query):
+    is_delivery: bool = True
+    """Release 0.6.0 omits it."""
+
+
 @dataclass(frozen=True, slots=True)
 class _PendingCall:
     cursor: Cursor | None
@@ -123,6 +128,7 @@ class _CallerLink:
             if call and call.sink and (cursor := call.cursor):
                 cursor.attempt = message.attempt
                 cursor.next_sequence = message.sequence + len(message.events)
+                cursor.token_count = message.token_count
                 call.sink.write_events(message.attempt, message.sequence, message.events)
         elif isinstance(message, Reply):
             call = self._calls.pop(message.handle, None)
@@ -148,9 +154,11 @@ class _CallerLink:
 class _RelaySink:
     link: Link
     handle: int
+    cursor: Cursor | None
 
     def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
-        self.link.send(Relay(self.handle, attempt, sequence, list(events)))
+        token_count = self.cursor.token_count if self.cursor else 0
+        self.link.send(Relay(self.handle, attempt, sequence, list(events), token_count))
 
 
 class _CalleeLink:
@@ -217,8 +225,8 @@ class _CalleeLink:
         answer: bytes | None = None
         failure: Failure | None = None
         try:
-            query = msgspec.msgpack.decode(call.query, type=Query)
-            sink = _RelaySink(self.link, call.handle)
+            query = msgspec.msgpack.decode(call.query, type=_ReceivedQuery)
+            sink = _RelaySink(self.link, call.handle, query.cursor)
             answer = msgspec.msgpack.encode(
                 await self._answer_query(query, sink, self.link.peer.metro)
             )

@@ -4,7 +4,7 @@ import enum
 
 import msgspec
 
-from hearthline.journal.records import Outcome, RequestInfo
+from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.router.requests.interfaces import Cursor
 
 
@@ -25,14 +25,16 @@ class Query(msgspec.Struct):
     cursor: Cursor | None = None
     wait_s: float | None = None
     """For `FETCH`: the time left before the answer is `request_pending`."""
-    is_delivery: bool = True
-    """False if no client receives the answer, which then bills nothing."""
+    is_delivery: bool = False
+    """For release 0.7.0 and earlier, which have no `receipt`: the answer is billed in full."""
     is_from_submitter: bool = False
     """From the router that forwarded the request. The callee answers from memory or not at all."""
     unreachable_addresses: tuple[str, ...] = ()
     """The routers of the callee's metro to which the caller has lost its links."""
     key_hash: str = ""
     """Of a client's new call. The metro that holds the request checks the API key again."""
+    receipt: Receipt | None = None
+    """For `DESCRIBE` and `ABANDON`. The answer then has no outcome."""
 
 
 class Answer(msgspec.Struct, frozen=True):

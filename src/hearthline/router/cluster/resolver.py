@@ -6,12 +6,14 @@ that is connected to a live router reads on through the owner's death.
 
 import asyncio
 import contextlib
+import functools
 import math
 from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import Outcome
+from hearthline.journal.outcomes import build_unknown_info
+from hearthline.journal.records import Mode, Outcome, Receipt
 from hearthline.journal.requests import OwnershipLostError, VersionedRecord
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.journal.store import StoreUnavailableError
@@ -20,6 +22,7 @@ from hearthline.protocol.request_ids import parse_request_id
 from hearthline.router import failures
 from hearthline.router.cluster.peers import Peers, PeerUnavailableError
 from hearthline.router.cluster.queries import Answer, Operation, Query
+from hearthline.router.cluster.receipts import ReceiptSender
 from hearthline.router.cluster.recovery import Recovery
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
@@ -65,6 +68,8 @@ class Resolver:
         self._peers = peers
         self._recovery = recovery
         self.retention_s = retention_s
+        resolve_receipt = functools.partial(self.resolve_query, is_new_call=False)
+        self.receipts = ReceiptSender(metro, dependencies, requests, resolve_receipt)
 
     async def resolve_query(
         self, query: Query, sink: Sink | None = None, *, is_new_call: bool = True
@@ -79,12 +84,14 @@ class Resolver:
                 return await self._query_other_metro(origin.metro, query, sink)
             if is_new_call and not self._membership.is_registry_current:
                 raise RequestError(failures.JOURNAL_UNAVAILABLE)
+            if await self._try_delivery(query):
+                return Answer(build_unknown_info(query.request_id, query.tenant), None)
             answer = await self._query_own_metro(query, sink)
             if answer.info.tenant != query.tenant:
                 raise RequestError(failures.NOT_FOUND)
             if answer.outcome:
                 await self._settle_outcome(query, answer.outcome)
-            return answer
+            return Answer(answer.info, None) if query.receipt else answer
         except (RequestError, StoreUnavailableError) as error:
             failure = failures.JOURNAL_UNAVAILABLE
             if isinstance(error, RequestError):
@@ -122,8 +129,19 @@ class Resolver:
                 return answer
         raise OwnershipLostError
 
+    async def _try_delivery(self, query: Query) -> bool:
+        """A complete receipt implies an outcome, so the request need not be located."""
+        if not (query.receipt and query.receipt.is_complete):
+            return False
+        now = self._runtime.get_wall_time()
+        return await self._journal.try_delivery(query.request_id, query.tenant, query.receipt, now)
+
     async def _settle_outcome(self, query: Query, outcome: Outcome) -> None:
-        """Erase the outcome, or bill what the client is about to receive."""
+        """Bill a receipt, erase the outcome, or check that the client may receive it."""
+        now = self._runtime.get_wall_time()
+        if query.receipt:
+            await self._journal.record_delivery(outcome, now, query.receipt)
+            return
         if outcome.is_deleted:
             raise RequestError(failures.DELETED)
         if query.operation is Operation.DELETE:
@@ -135,8 +153,8 @@ class Resolver:
             )
             if failure:
                 raise RequestError(failure)
-        now = self._runtime.get_wall_time()
-        if query.is_delivery and not await self._journal.record_delivery(outcome, now):
+        is_read = query.operation in _READ_OPERATIONS or query.cursor
+        if query.is_delivery and is_read and not await self._journal.record_delivery(outcome, now):
             tombstone = await self._journal.read_outcome(query.request_id, query.tenant)
             raise RequestError(failures.DELETED if tombstone else failures.EXPIRED)
 
@@ -243,14 +261,19 @@ class Resolver:
 async def _query_owned_request(request: OwnedRequest, query: Query, sink: Sink | None) -> Answer:
     if request.info.tenant != query.tenant:
         raise RequestError(failures.NOT_FOUND)
+    is_recorded = not query.receipt or request.record_receipt(query.receipt)
     if query.operation is Operation.ABANDON:
         request.abandon()
         return Answer(request.info, None)
-    request.register_client(is_known=query.operation is not Operation.DESCRIBE)
+    if not is_recorded:
+        raise OwnershipLostError  # The next try finds the outcome.
+    request.register_client()
     if query.operation is Operation.DESCRIBE:
         if query.cursor:
             request.check_cursor(query.cursor)
         return Answer(request.info, None)
+    if request.info.mode is Mode.BACKGROUND:
+        request.record_receipt(Receipt())  # Only a client that has the ID makes such a call.
     if query.operation in _CANCEL_OPERATIONS:
         request.handle_event(events.Failed(failures.CANCELLED))
     stream = Stream(query.cursor, sink) if query.cursor and sink else None

@@ -15,7 +15,6 @@ from hearthline.protocol.events import (
     sanitize_usage,
 )
 from hearthline.protocol.messages import (
-    BYTES_PER_TOKEN,
     Cancel,
     Events,
     Finish,
@@ -32,6 +31,7 @@ from hearthline.router.requests.state import LINK_CLOSED
 _CANCEL_TIMEOUT_S = 3.4
 """An honest node reports a stop within 3 s. Time in which its link does not answer is extra."""
 _CANCEL_POLL_INTERVAL_S = 0.2
+_MAX_REPLAY_S = 1.0
 _TOO_LARGE_MESSAGE = f"the attempt's output exceeds {MAX_OUTPUT_BYTES} bytes"
 
 
@@ -53,7 +53,7 @@ class Attempt:
         "_relayed_event_count",
         "_relayed_token_count",
         "_sanitizer",
-        "_token_count",
+        "age_at_adoption_s",
         "ended_at",
         "events",
         "gpu_index",
@@ -63,6 +63,7 @@ class Attempt:
         "stall_detector",
         "started_at",
         "streams",
+        "token_count",
     )
 
     def __init__(
@@ -83,13 +84,16 @@ class Attempt:
         self.streams: Collection[Stream] = ()
         """They get each event, as the attempt `number`. Empty until the relay may start."""
         self.number = 0
+        self.age_at_adoption_s = 0.0
         self.started_at, self.predicted_at, self.ended_at = now, predicted_at, math.inf
         self.stall_detector = StallDetector(node, now, predicted_at)
         self._handle = handle
         self._listener: AttemptListener | None = listener
         self._get_time = get_time
         self._sanitizer = ChunkSanitizer()
-        self._output_bytes = self._token_count = 0
+        self.token_count = 0
+        """In `events`. It errs low if the node reports no counts."""
+        self._output_bytes = 0
         self._received_bytes = 0
         """As the node counts the output. The re-encoding can lengthen a chunk."""
         self._relayed_event_count = self._relayed_token_count = 0
@@ -98,10 +102,6 @@ class Attempt:
     @property
     def was_relayed(self) -> bool:
         return self._relayed_event_count > 0
-
-    @property
-    def token_count(self) -> int:
-        return self._token_count or len(self.events)
 
     @property
     def has_large_output(self) -> bool:
@@ -120,19 +120,17 @@ class Attempt:
     def relay_events(self) -> None:
         for stream in self.streams:
             self._relayed_event_count = len(self.events)
-            self._relayed_token_count = self._token_count
+            self._relayed_token_count = stream.cursor.token_count = self.token_count
             write_new_events(stream.cursor, stream.sink, self.number, self.events)
 
     def measure_progress(self) -> Progress:
         """Call this after `end`."""
-        token_count, relayed_count = self._token_count, self._relayed_token_count
-        if not token_count:  # A protocol 1 node reports no counts before the end.
-            token_count = _estimate_tokens(self.events)
-        if self.was_relayed and not relayed_count:
-            relayed_estimate = _estimate_tokens(self.events[: self._relayed_event_count])
-            relayed_count = max(1, token_count * relayed_estimate // _estimate_tokens(self.events))
         gpu_s = max(0.0, self.ended_at - self.started_at - self.node.health.rtt_s)
-        return Progress(token_count, relayed_count, self._output_bytes, math.ceil(1000 * gpu_s))
+        if gpu_s > _MAX_REPLAY_S:  # Otherwise it may have ended long before its adoption.
+            gpu_s += self.age_at_adoption_s
+        return Progress(
+            self.token_count, self._relayed_token_count, self._output_bytes, math.ceil(1000 * gpu_s)
+        )
 
     def handle_reply(self, reply: NodeReply) -> None:
         if type(reply) is Events:
@@ -155,8 +153,10 @@ class Attempt:
             if (accepted := self._accept_event(event, is_last=False)) is None:
                 return
             self.events.append(accepted)
-        if self._token_count < token_count <= self._output_bytes:
-            self._token_count = token_count
+        if not token_count:  # A protocol 1 node reports no counts before the end.
+            self.token_count += _estimate_tokens(events)
+        elif self.token_count < token_count <= self._output_bytes:
+            self.token_count = token_count
         self.relay_events()
         if events and not sequence and self._listener:
             now = self._get_time()
@@ -189,9 +189,8 @@ class Attempt:
 
 
 def _estimate_tokens(events: list[Event]) -> int:
-    """Every event holds at least one token."""
-    text_bytes = sum(len(event.encode()) for event in events if isinstance(event, str))
-    return max(len(events), text_bytes // BYTES_PER_TOKEN)
+    """Every event holds at least one token, and so does every word."""
+    return sum(max(1, len(event.split())) if isinstance(event, str) else 1 for event in events)
 
 
 class Cancellation:

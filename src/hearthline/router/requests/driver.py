@@ -13,7 +13,8 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import Mode, Outcome, UsageRecord, Work
+from hearthline.journal.clock import MAX_STEP_S
+from hearthline.journal.records import Mode, Outcome, Receipt, UsageRecord, Work
 from hearthline.journal.requests import Finalized, OwnershipLostError, VersionedRecord
 from hearthline.journal.store import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR, Result
 from hearthline.protocol.errors import Failure, RequestError
@@ -26,6 +27,7 @@ from hearthline.router.placement.search import Cancellable
 from hearthline.router.requests import events
 from hearthline.router.requests.attempt import Attempt, Cancellation
 from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.requests.early_receipt import EarlyReceipt
 from hearthline.router.requests.first_grant import (
     explain_missing_offer,
     get_refusal_time,
@@ -49,6 +51,7 @@ _CREATION_TIMEOUT_S = 1.5
 """From a request's arrival. The next tick refuses it, since its write may need two timeouts."""
 _AVOIDANCE_INTERVAL_S = 10.0
 """A search that avoids nodes starts again after this time, since the others may stay full."""
+_MAX_DEFERRED_CONFIRM_BYTES = 64 << 10
 _STREAMING_TICK_INTERVAL_S = 1.0
 """Each timeout of a running attempt that has relayed an event is at least ten times as long."""
 
@@ -84,16 +87,16 @@ class OwnedRequest:
         ticket: Ticket,
         body_hash: bytes = b"",
         conditions: Sequence[tuple[bytes, int]] = (),
+        receipt: Receipt | None = None,
     ) -> None:
         self.info = work.info
         self.state = state
         self.readers = Readers()
+        self.early_receipt = EarlyReceipt(dependencies, work.info, receipt)
         self.answer: asyncio.Future[Failure | None] = asyncio.get_running_loop().create_future()
         """The submitter's refusal, or None for the acknowledgement."""
         self.is_submitter_expected = False
         """The submitter has the acknowledgement of a foreground request, and is not reading yet."""
-        self.is_forwarded = False
-        """Then the acknowledgement may be lost on its way to the router that has the client."""
         self.tick_at = 0.0
         """Until then, `handle_tick` has nothing urgent to do."""
         self._dependencies = dependencies
@@ -120,7 +123,6 @@ class OwnedRequest:
         self._first_event: tuple[float, float, float] | None = None
         """The times of its attempt's grant and of its arrival, and the link's round-trip time."""
         self._acknowledged_at: float | None = None
-        self._has_known_client = False
         table[work.info.request_id] = self
 
     def handle_event(self, event: events.RequestEvent) -> None:
@@ -153,7 +155,7 @@ class OwnedRequest:
             except Exception:
                 self.handle_exception()
 
-    def register_client(self, *, is_known: bool) -> None:
+    def register_client(self) -> None:
         """Note a query by ID or key. Raises `OwnershipLostError` if it has to be asked again.
 
         A repeat must not attach while the request can still be refused and lose its key.
@@ -161,12 +163,14 @@ class OwnedRequest:
         state = self.state
         if state.phase < Phase.CONFIRMING or state.failure is failures.NEVER_ACKNOWLEDGED:
             raise OwnershipLostError
-        self._has_known_client |= is_known
         self.handle_event(events.ClientSeen())
 
-    def record_client(self) -> None:
-        self._has_known_client = True
-        self.handle_event(events.ClientSeen())
+    def record_receipt(self, receipt: Receipt) -> bool:
+        """Return False if the outcome is already decided, and so needs `receipt` in the journal."""
+        if self.state.phase >= Phase.FINALIZING:
+            return False
+        self.early_receipt.add_receipt(receipt)
+        return True
 
     def abandon(self) -> None:
         """Note that the submitter left without learning the ID."""
@@ -188,7 +192,7 @@ class OwnedRequest:
             self.check_cursor(stream.cursor)
         waiter = self.readers.add_reader(stream)
         if self.state.phase is Phase.CONFIRMING:
-            self.record_client()
+            self.handle_event(events.ClientSeen())
         if self._attempt and self._attempt.events:
             self._attempt.relay_events()
         try:
@@ -217,6 +221,8 @@ class OwnedRequest:
             waited_s = now - self._ticket.demand.started_at
             if waited_s > _CREATION_TIMEOUT_S:
                 self.handle_event(events.WriteStalled(waited_s))
+        if not self.early_receipt.is_stored:
+            self.early_receipt.store_receipt()
         is_refusal_due = self.state.phase is Phase.WAITING and now > self.state.timeout_at
         blame = self._dependencies.blame
         if is_refusal_due and blame.has_other_node(self._build_demand(), must_be_usable=True):
@@ -306,7 +312,8 @@ class OwnedRequest:
         if failure:
             self.handle_event(events.Failed(failure))
         elif offer:
-            self.handle_event(events.Offered(offer.gpu.node.node_id, send_by))
+            journal_time_s = dependencies.journal.state.time_s
+            self.handle_event(events.Offered(offer.gpu.node.node_id, send_by, journal_time_s))
 
     def _send_grant(self, effect: events.SendGrant, now: float) -> None:
         offer, self._offer, info = self._offer, None, self.info
@@ -347,6 +354,12 @@ class OwnedRequest:
             self._attempt = Attempt(
                 node, handle, self, dependencies.runtime.get_time, now, math.inf
             )
+            assigned_s = state.record.assigned_journal_s
+            if assigned_s is None and state.record.attempt == 1 and not self.info.is_flex:
+                assigned_s = self.info.created_journal_s
+            if assigned_s is not None:
+                age_s = dependencies.journal.state.time_s - assigned_s - MAX_STEP_S
+                self._attempt.age_at_adoption_s = max(0.0, age_s)
             node.link.send(
                 Adopt(handle, self.info.request_id, state.record.attempt, state.revision)
             )
@@ -441,16 +454,14 @@ class OwnedRequest:
         self._release_capacity(now)
         if self._attempt:
             self._progress = self._attempt.measure_progress()
-        has_submitter = self.is_submitter_expected and not self.is_forwarded
-        has_reader = bool(self.readers.waiters) or has_submitter
         settlement = settle_request(
             self._work,
             state.record,
             effect.result,
             self._progress,
             dependencies.runtime.get_wall_time(),
-            has_reader=has_reader,
-            has_known_client=self._has_known_client,
+            receipt=self.early_receipt.receipt,
+            has_reader=bool(self.readers.waiters),
             timing=measure_first_token(demand, self._first_event, self._acknowledged_at),
         )
         self._usage = settlement.deferred_usage or settlement.usage
@@ -460,7 +471,7 @@ class OwnedRequest:
             settlement.outcome,
             settlement.usage,
             deferred_usage=settlement.deferred_usage,
-            is_delivered=has_reader,
+            is_delivered=False,
             should_release_key=was_refused(settlement.outcome),
         )
         self._start_write(send, self._handle_outcome)
@@ -488,7 +499,6 @@ class OwnedRequest:
         self.answer.set_result(effect.refusal)
         if not effect.refusal:
             self._acknowledged_at = now
-            self._has_known_client = not self.is_forwarded
             self.is_submitter_expected = self.info.mode is not Mode.BACKGROUND
             self._dependencies.metrics.accepted.counts[""] += 1
             self._dependencies.hedge_budget.record_acceptance()
@@ -531,7 +541,10 @@ class OwnedRequest:
             return
         dependencies.metrics.outcomes.counts[result] += 1
         if node := dependencies.fleet.nodes.get(outcome.node_id or ""):
-            node.link.defer(Confirm(self.info.request_id, outcome.attempt))
+            # A node declines work while it keeps too much unconfirmed output.
+            is_small = self._progress.output_bytes <= _MAX_DEFERRED_CONFIRM_BYTES
+            send = node.link.defer if is_small else node.link.send
+            send(Confirm(self.info.request_id, outcome.attempt))
 
     def _close_request(self, effect: events.Close, now: float) -> None:
         del self._table[self.info.request_id]

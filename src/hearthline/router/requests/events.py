@@ -27,6 +27,7 @@ class Offered(_Value, frozen=True):
     node_id: str
     send_by: float
     """After this time a first grant would miss the deadline."""
+    journal_time_s: float | None = None
 
 
 class GrantSent(_Value, frozen=True):

@@ -9,7 +9,7 @@ from typing import Protocol
 
 import msgspec
 
-from hearthline.journal.records import Mode, Outcome, Prompt, RequestInfo
+from hearthline.journal.records import Mode, Outcome, Prompt, Receipt, RequestInfo
 from hearthline.journal.routing import Route
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
@@ -57,6 +57,8 @@ class Cursor(msgspec.Struct):
     next_sequence: int = 0
     is_fresh: bool = False
     """The client is known to hold no event of any attempt, as after a POST."""
+    token_count: int = 0
+    """The attempt's tokens before `next_sequence`, if a running attempt has advanced it."""
 
 
 def get_info(state: RequestInfo | Outcome) -> RequestInfo:
@@ -138,6 +140,9 @@ class RequestService(Protocol):
 
         It creates nothing, and reads neither `model`, `prompt` nor `mode`.
         """
+
+    def report_delivery(self, info: RequestInfo, receipt: Receipt) -> None:
+        """Bill what has been written to a client. No other method counts as a delivery."""
 
     async def describe(
         self, tenant: str, request_id: str, cursor: Cursor | None = None, key_hash: str = ""

@@ -1,16 +1,17 @@
 """The outcome of a request, and what its tenant pays.
 
 A tenant pays for the prompt and the tokens that it received or ordered for later, and for nothing
-that we broke. The `usage` of a reply always has the counts of the usage record.
+that we broke. Only a `Receipt` shows either, so the rest of the usage waits in the outcome.
 """
 
 import msgspec
 
+from hearthline.journal.deliveries import reduce_usage
 from hearthline.journal.records import (
     FirstTokenTiming,
-    Mode,
     Outcome,
     Prompt,
+    Receipt,
     Record,
     UsageRecord,
     Work,
@@ -20,6 +21,7 @@ from hearthline.protocol.events import TokenCounts, encode_usage
 from hearthline.router import failures
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.events import Completed
+from hearthline.router.requests.prompt_tokens import estimate_billed_tokens
 
 _TEMPLATE_TOKENS = 1024
 """Allowance for what a chat template adds to a prompt."""
@@ -29,7 +31,6 @@ _SPECIAL_TOKENS = 64
 """Allowance for generated tokens that have no text."""
 _MAX_REASONING_TOKENS_PER_S = 1000
 """Allowance for reasoning tokens that an engine declares but does not send."""
-_BILLED_FAILURE_CODES = (failures.CANCELLED.code, failures.OUTPUT_TOO_LARGE.code)
 
 
 class Progress(msgspec.Struct, frozen=True, gc=False):
@@ -37,6 +38,7 @@ class Progress(msgspec.Struct, frozen=True, gc=False):
 
     token_count: int = 0
     relayed_token_count: int = 0
+    """Sent toward a client, which need not have received them."""
     output_bytes: int = 0
     gpu_ms: int = 0
 
@@ -46,7 +48,7 @@ class Settlement(msgspec.Struct, frozen=True, gc=False):
     usage: UsageRecord | None
     """Billed with the outcome."""
     deferred_usage: UsageRecord | None = None
-    """The total that applies once a client fetches or resumes the completion."""
+    """The total, up to which later receipts raise the bill."""
 
 
 class _Limits(msgspec.Struct, gc=False):
@@ -86,37 +88,41 @@ def settle_request(
     progress: Progress,
     finished_at: float,
     *,
+    receipt: Receipt | None,
     has_reader: bool,
-    has_known_client: bool,
     timing: FirstTokenTiming | None = None,
 ) -> Settlement:
-    """Without `has_known_client`, a dead owner may have refused the request or cut its stream."""
+    """`receipt` is the furthest so far. Without one, the client may have got only an error."""
     info, abandoned = work.info, record.abandoned_attempts
     common = (info, record.attempt, record.node_id, finished_at, record.was_restarted)
     billed = (info.request_id, info.tenant, info.model, record.node_id, finished_at)
-    is_ordered = has_known_client and info.mode is Mode.BACKGROUND
     if isinstance(result, Failure):
         failure = msgspec.structs.replace(
             result, request_id=info.request_id, attempt=record.attempt
         )
-        usage = UsageRecord(*billed, failure.code, key_id=info.key_id)
-        token_count = progress.token_count if is_ordered else progress.relayed_token_count
-        if has_known_client and progress.token_count and failure.code in _BILLED_FAILURE_CODES:
-            usage = msgspec.structs.replace(
-                usage,
-                prompt_tokens=work.prompt.token_count,
-                completion_tokens=_limit_output(token_count, work.prompt),
-                is_estimated=True,
-                gpu_ms=progress.gpu_ms * token_count // progress.token_count,
-            )
         outcome = Outcome(
             *common,
             failure=failure,
             abandoned_attempts=abandoned,
+            history=b"" if failure.code == failures.NEVER_ACKNOWLEDGED.code else work.history,
             prompt_tokens=work.prompt.token_count,
             timing=timing,
         )
-        return Settlement(outcome, usage)
+        usage = UsageRecord(*billed, failure.code, key_id=info.key_id)
+        if not (progress.token_count and _is_billed(result, receipt, has_reader=has_reader)):
+            return Settlement(outcome, usage)
+        total = msgspec.structs.replace(
+            usage,
+            prompt_tokens=estimate_billed_tokens(work.prompt),
+            completion_tokens=_limit_output(progress.token_count, work.prompt),
+            is_estimated=True,
+            gpu_ms=progress.gpu_ms,
+        )
+        received = reduce_usage(total, outcome, receipt or Receipt())
+        relayed = reduce_usage(total, outcome, Receipt(None, progress.relayed_token_count))
+        assert received and relayed
+        is_final = received.completion_tokens >= relayed.completion_tokens
+        return Settlement(outcome, received, None if is_final else relayed)
     counts = _correct_counts(result.counts, work.prompt, progress)
     is_estimated = counts is not result.counts
     usage = UsageRecord(
@@ -137,21 +143,14 @@ def settle_request(
         history=work.history,
         timing=timing,
     )
-    if has_reader or is_ordered:
-        return Settlement(outcome, usage)
-    return Settlement(outcome, _reduce_usage(usage, progress), usage)
+    received = reduce_usage(usage, outcome, receipt) if receipt else None
+    return Settlement(outcome, received, None if received == usage else usage)
 
 
-def _reduce_usage(usage: UsageRecord, progress: Progress) -> UsageRecord | None:
-    """Return the part of a completion's usage that was relayed before its last reader left."""
-    relayed_count, token_count = progress.relayed_token_count, progress.token_count
-    if not relayed_count:
-        return None
-    return msgspec.structs.replace(
-        usage,
-        completion_tokens=usage.completion_tokens * relayed_count // token_count,
-        gpu_ms=usage.gpu_ms * relayed_count // token_count,
-    )
+def _is_billed(failure: Failure, receipt: Receipt | None, *, has_reader: bool) -> bool:
+    if failure is failures.OUTPUT_TOO_LARGE:
+        return has_reader or receipt is not None
+    return failure is failures.CANCELLED or (failure is failures.CLIENT_GONE and bool(receipt))
 
 
 def _correct_counts(claimed: TokenCounts, prompt: Prompt, progress: Progress) -> TokenCounts:
@@ -159,7 +158,7 @@ def _correct_counts(claimed: TokenCounts, prompt: Prompt, progress: Progress) ->
     prompt_tokens, completion_tokens = claimed.prompt_tokens, claimed.completion_tokens
     excess_tokens = prompt_tokens - len(prompt.body) - _TEMPLATE_TOKENS
     if excess_tokens > 0 and excess_tokens > _MEDIA_TOKENS * _count_media(prompt.body):
-        prompt_tokens = prompt.token_count
+        prompt_tokens = estimate_billed_tokens(prompt)
     max_unsent_tokens = _MAX_REASONING_TOKENS_PER_S * (1 + progress.gpu_ms // 1000)
     unsent_tokens = _SPECIAL_TOKENS + min(claimed.reasoning_tokens, max_unsent_tokens)
     if completion_tokens > progress.output_bytes + unsent_tokens:

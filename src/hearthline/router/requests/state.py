@@ -342,7 +342,11 @@ def _assign_node(state: RequestState, offer: events.Offered, now: float) -> Effe
     started_count = state.record.started_count + 1
     state.phase = Phase.ASSIGNING
     state.record = replace(
-        state.record, node_id=offer.node_id, started_count=started_count, previous_node_id=None
+        state.record,
+        node_id=offer.node_id,
+        started_count=started_count,
+        previous_node_id=None,
+        assigned_journal_s=offer.journal_time_s,
     )
     return [events.UpdateRecord()]
 

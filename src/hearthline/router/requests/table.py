@@ -29,11 +29,12 @@ class RequestTable:
         return sum(len(request.readers.streams) for request in self.by_id.values())
 
     def has_clients(self) -> bool:
-        """Return whether any client waits for one of the requests."""
+        """Return whether any client waits for one of the requests, or has an unstored receipt."""
         return any(
             request.readers.waiters
             or request.is_submitter_expected
             or not request.state.is_answered
+            or not request.early_receipt.is_stored
             for request in self.by_id.values()
         )
 
@@ -95,7 +96,6 @@ class RequestTable:
         request = OwnedRequest(
             dependencies, self.by_id, work, state, ticket, submission.body_hash, conditions
         )
-        request.is_forwarded = submission.needs_confirmation
         if submission.is_flex:
             ticket.wait_for_commit_turn(lambda: request.handle_event(events.Submitted()))
         else:
@@ -119,7 +119,10 @@ class RequestTable:
             is_flex=info.is_flex,
         )
         state = self._create_state(info, current.record, current.revision, needs_confirmation=False)
-        OwnedRequest(dependencies, self.by_id, work, state, ticket).handle_event(events.Adopted())
+        request = OwnedRequest(
+            dependencies, self.by_id, work, state, ticket, receipt=current.receipt
+        )
+        request.handle_event(events.Adopted())
 
     def disown_requests(self) -> None:
         """Call this when the session has ended."""

@@ -1,5 +1,6 @@
 """The clients' transport to simulated routers. It calls `RequestService` as `router.api` does."""
 
+import asyncio
 import hashlib
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from http import HTTPStatus
@@ -7,12 +8,13 @@ from typing import Any
 
 import msgspec
 
-from hearthline.journal.records import Mode, Outcome, RequestInfo
+from hearthline.journal.records import Mode, Outcome, Receipt, RequestInfo
 from hearthline.journal.routing import Route, hash_conversation
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Event
 from hearthline.router.api.errors import build_error_headers
 from hearthline.router.placement.prompts import build_prompt
+from hearthline.router.requests.deliveries import build_receipt
 from hearthline.router.requests.interfaces import (
     Cursor,
     RequestHandle,
@@ -77,6 +79,7 @@ class _Handler:
             await self._serve_stream(info, Cursor(is_fresh=True), handle)
         elif info.mode is Mode.BACKGROUND:
             self._write_acknowledgement(info)
+            self._service.report_delivery(info, Receipt())
         else:
             await self._wait_for_outcome(handle)
 
@@ -92,7 +95,12 @@ class _Handler:
         self._write_outcome(await self._service.fetch(tenant, request_id, wait_s))
 
     async def cancel(self, tenant: str, request_id: str) -> None:
-        self._write_outcome(await self._service.cancel(tenant, request_id))
+        """As in Responses, the reply has a completion's text."""
+        outcome = await self._service.cancel(tenant, request_id)
+        if outcome.failure:
+            self.write_error(outcome.failure, may_retry=False)
+        else:
+            self._write_outcome(outcome)
 
     async def delete(self, tenant: str, request_id: str) -> None:
         await self._service.delete(tenant, request_id)
@@ -120,19 +128,27 @@ class _Handler:
     async def _serve_stream(
         self, state: RequestInfo | Outcome, cursor: Cursor, handle: RequestHandle | None = None
     ) -> None:
-        self._write_acknowledgement(get_info(state))
+        self._write_acknowledgement(info := get_info(state))
+        if info.mode is Mode.BACKGROUND:
+            self._service.report_delivery(info, Receipt())
         try:
             if handle:
                 state = await handle.stream_events(cursor, self)
             elif isinstance(state, RequestInfo):
                 state = await self._service.follow(state.tenant, state.request_id, cursor, self)
-            if state.failure:
-                raise RequestError(state.failure)
         except RequestError as error:
             self._exchange.write(_record_failure, error.failure, False)
+            return
+        except asyncio.CancelledError:
+            self._service.report_delivery(info, Receipt(cursor.attempt, cursor.token_count))
+            raise
+        if state.failure:
+            self._exchange.write(_record_failure, state.failure, False)
         else:
             write_new_events(cursor, self, state.attempt, state.events)
             self._exchange.write(CallRecorder.record_completion)
+        if receipt := build_receipt(state, cursor):
+            self._service.report_delivery(info, receipt)
 
     def _write_outcome(self, outcome: Outcome) -> None:
         if outcome.failure:
@@ -143,6 +159,8 @@ class _Handler:
             for events in (outcome.events[:1], outcome.events[1:]):
                 self._exchange.write(CallRecorder.record_text, extract_text(events))
             self._exchange.write(CallRecorder.record_completion)
+        if receipt := build_receipt(outcome):
+            self._service.report_delivery(outcome.info, receipt)
 
     def _write_acknowledgement(self, info: RequestInfo) -> None:
         headers = HTTPStatus.OK.value, info.request_id, info.deadline_ms

@@ -4,6 +4,7 @@ The history checker compares what clients saw with each other and with the engin
 adds what the journal really held at each moment.
 """
 
+import functools
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -38,6 +39,8 @@ from hearthline.testbed.simulator.network import SimulatedLink
 from hearthline.testbed.simulator.scheduler import Process
 
 _REFUSAL_STATUSES = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE)
+_RECEIPT_DELAY_S = 2.0
+"""Without a fault, a delivery is billed within this time."""
 
 
 @dataclass(slots=True)
@@ -49,7 +52,6 @@ class RequestTrace:
     outcome: Outcome | None = None
     finished_at: float = float("inf")
     billed_at: float = float("inf")
-    has_usage: bool = False
 
 
 class Audit:
@@ -62,6 +64,9 @@ class Audit:
         self._granted: set[tuple[str, int]] = set()
         self._idempotency_hashes: set[tuple[str, bytes]] = set()
         self._unkeyed_ids_by_label: dict[str, str] = {}
+        self._processes: dict[Process, None] = {}
+        self._exit_times: dict[str, float] = {}
+        """By router ID: when its process last ended."""
         cluster.fabric.observers.append(self._observe_message)
         for journal in cluster.journals.values():
             journal.observers.append(self._observe_transaction)
@@ -83,6 +88,9 @@ class Audit:
         for call in record.calls:
             for promise, kind, finding in _check_call(call, trace, may_be_deleted=may_be_deleted):
                 yield create_violation(promise, kind, record, call, finding)
+            if call.result == "completed" and self._is_bill_missing(call, trace):
+                finding = "got a completion that was never billed"
+                yield create_violation("P1", "unbilled_completion", record, call, finding)
 
     def check_usage(self) -> None:
         """Require exactly one usage record, with the same status, for each outcome.
@@ -119,6 +127,15 @@ class Audit:
         now = self._cluster.runtime.get_wall_time()
         self.violations.append(Violation(promise, kind, evidence, now))
 
+    def _is_bill_missing(self, call: Call, trace: RequestTrace) -> bool:
+        """The bill follows the reply, so it is lost if the router ends first."""
+        is_due = self._cluster.runtime.get_wall_time() > call.ended_at + _RECEIPT_DELAY_S
+        has_exited = self._exit_times.get(call.router_id, 0.0) > call.started_at
+        return is_due and not has_exited and trace.billed_at == float("inf")
+
+    def _record_exit(self, router_id: str) -> None:
+        self._exit_times[router_id] = self._cluster.runtime.get_wall_time()
+
     def _check_refusal(
         self, record: RequestRecord, call: Call, request_id: str
     ) -> Iterator[Violation]:
@@ -138,6 +155,9 @@ class Audit:
         self, sender: Process, transaction: Transaction, result: Result
     ) -> None:
         metro = self._cluster.hosts[sender.name].metro
+        if sender not in self._processes:
+            self._processes[sender] = None
+            sender.exit_callbacks[functools.partial(self._record_exit, sender.name)] = None
         for key, value in transaction.puts if result.is_applied else ():
             request_id = key.partition(b"/")[2].decode(errors="replace")
             if key.startswith(keys.RECORD):
@@ -165,13 +185,9 @@ class Audit:
         return "" if self._cluster.plan.scenario.forwarding else metro, info.idempotency_hash
 
     def _observe_usage(self, pending: PendingUsage) -> None:
-        """A held record covers only the part of a completion that was delivered.
-
-        A delete ends the hold, which does not make that record cover the rest.
-        """
+        """A held record covers only the part of a completion that was delivered."""
         trace = self.traces[pending.usage.request_id]
-        is_total = pending.is_delivery or (pending.hold is Hold.NONE and not trace.has_usage)
-        trace.has_usage = True
+        is_total = pending.is_delivery or pending.hold is Hold.NONE
         if is_total and pending.usage.status == "completed":
             trace.billed_at = self._cluster.runtime.get_wall_time()
 
@@ -196,7 +212,9 @@ class Audit:
             trace.outcome, trace.finished_at = outcome, self._cluster.runtime.get_wall_time()
             if was_refused(outcome):
                 self._idempotency_hashes.discard(self._get_claim(trace.metro, outcome.info))
-        elif not outcome.is_deleted and outcome != replace(trace.outcome, adjustment=None):
+        elif not outcome.is_deleted and trace.outcome != replace(
+            outcome, adjustment=trace.outcome.adjustment
+        ):
             self.add_violation(
                 "P1", "second_outcome", f"{sender.name} finalized {request_id} again"
             )
@@ -223,8 +241,6 @@ def _check_call(
             yield "P2", "uncommitted_completion", "got a completion that was not committed"
         elif call.text and not extract_text(outcome.events).startswith(f"{call.text[0].run}."):
             yield "P2", "different_completion", "completed with a run other than the stored one"
-        elif trace.billed_at > call.ended_at:
-            yield "P1", "unbilled_completion", "got a completion that had no usage record"
     elif reports_failure(call) and call.error_code != stored_code:
         yield "P1", "uncommitted_failure", f"got {call.error_code}, which was not the outcome"
     if call.events and call.first_token_at:

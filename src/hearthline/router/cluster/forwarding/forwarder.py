@@ -7,7 +7,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import Mode, Outcome, RequestInfo
+from hearthline.journal.records import Mode, Outcome, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
@@ -211,10 +211,7 @@ class Forwarder:
             response.info,
         )
         # A keyed request needs no confirmation, and a blocking call has no acknowledgement.
-        is_keyed = submission.idempotency_key is not None
-        if submission.mode is Mode.BACKGROUND or (
-            submission.mode is Mode.STREAMING and not is_keyed
-        ):
+        if submission.idempotency_key is None and submission.mode is not Mode.BLOCKING:
             time_left_s = submission.received_at + ANSWER_TIMEOUT_S - get_time()
             if not await handle.confirm(max(time_left_s, _MIN_CONFIRMATION_TIMEOUT_S)):
                 raise RequestError(failures.describe_unavailable_metro(router.metro))
@@ -273,12 +270,16 @@ class _RemoteHandle:
             if (answer := await self._query_owner(Operation.FETCH)) and answer.outcome:
                 return answer.outcome
         except asyncio.CancelledError:
-            self.abandon()
+            self._runtime.spawn_task(self._query_owner(Operation.ABANDON, receipt=Receipt()))
             raise
         return await self._service.fetch(self.info.tenant, self.info.request_id, None)
 
     def _query_owner(
-        self, operation: Operation, cursor: Cursor | None = None, sink: Sink | None = None
+        self,
+        operation: Operation,
+        cursor: Cursor | None = None,
+        sink: Sink | None = None,
+        receipt: Receipt | None = None,
     ) -> Coroutine[Any, Any, Answer | None]:
-        query = Query(operation, self.info.tenant, self.info.request_id, cursor)
+        query = Query(operation, self.info.tenant, self.info.request_id, cursor, receipt=receipt)
         return self._resolver.query_accepting_router(self._address, query, sink)

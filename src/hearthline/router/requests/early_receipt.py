@@ -1,0 +1,42 @@
+"""The furthest `Receipt` of an unfinished request. The journal keeps a copy for its next owner."""
+
+import asyncio
+
+from hearthline.journal.records import Receipt, RequestInfo
+from hearthline.journal.store import Result
+from hearthline.router.requests.dependencies import Dependencies
+
+
+class EarlyReceipt:
+    __slots__ = ("_dependencies", "_info", "_is_writing", "_stored", "receipt")
+
+    def __init__(
+        self, dependencies: Dependencies, info: RequestInfo, stored: Receipt | None
+    ) -> None:
+        self.receipt = self._stored = stored
+        self._dependencies = dependencies
+        self._info = info
+        self._is_writing = False
+
+    @property
+    def is_stored(self) -> bool:
+        return self.receipt is self._stored
+
+    def add_receipt(self, receipt: Receipt) -> None:
+        if not self.receipt or receipt.position > self.receipt.position:
+            self.receipt = receipt
+            self.store_receipt()
+
+    def store_receipt(self) -> None:
+        """The owner repeats this until `is_stored`."""
+        receipt, dependencies = self.receipt, self._dependencies
+        if not receipt or self._is_writing or not dependencies.membership.is_journal_available:
+            return
+
+        def handle_result(write: asyncio.Future[Result]) -> None:
+            self._is_writing = False
+            if not (write.cancelled() or write.exception()):
+                self._stored = receipt
+
+        self._is_writing = True
+        dependencies.journal.store_receipt(self._info, receipt).add_done_callback(handle_result)

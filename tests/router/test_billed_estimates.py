@@ -1,0 +1,56 @@
+"""A count that the router estimates for a bill errs low."""
+
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+
+from hearthline.journal.records import Mode, Receipt, Record, RequestInfo, Work
+from hearthline.protocol.messages import Events
+from hearthline.router import failures
+from hearthline.router.placement.prompts import build_prompt
+from hearthline.router.requests.attempt import Attempt
+from hearthline.router.requests.outcomes import Progress, settle_request
+from tests.router.test_node_input import connect_node, fleet  # noqa: F401
+
+# With the count of Llama 3's tokenizer.
+TEXTS = {
+    "English": (
+        "The committee met on Monday to discuss the budget for the coming year. " * 20,
+        281,
+    ),
+    "Russian": (
+        "Комитет собрался в понедельник, чтобы обсудить бюджет на следующий год. " * 20,
+        421,
+    ),
+    "Chinese": ("委员会星期一开会讨论了明年的预算、并决定推迟投票。" * 20, 420),
+    "Thai": ("คณะกรรมการประชุมกันเมื่อวันจันทร์เพื่อหารือเรื่องงบประมาณ " * 20, 501),
+    "Hindi": ("समिति ने अगले वर्ष के बजट पर चर्चा करने के लिए सोमवार को बैठक की। " * 20, 661),
+    "CSV": ("20270108,14.25,993817,0.5\n" * 20, 300),
+    "code": ("    for index, row in enumerate(rows):\n        total += row[0]\n" * 20, 320),
+}
+
+
+@pytest.mark.parametrize(("text", "true_count"), TEXTS.values(), ids=TEXTS)
+def test_cancelled_prompt_costs_no_more_than_a_completed_one(text, true_count):
+    request = {"model": "model", "messages": [{"role": "user", "content": text}]}
+    prompt = build_prompt("tenant", request, msgspec.json.encode(request))
+    work = Work(RequestInfo("id", "tenant", "model", 0.0, 800, Mode.STREAMING), prompt)
+    settlement = settle_request(
+        work,
+        Record("session", 1, "home"),
+        failures.CANCELLED,
+        Progress(5, 5, 20, 100),
+        1.0,
+        receipt=Receipt(1, 5),
+        has_reader=False,
+    )
+    assert true_count / 4 <= settlement.usage.prompt_tokens <= true_count
+
+
+async def test_long_tokens_of_a_node_without_counts_are_not_overcounted(fleet):  # noqa: F811
+    node = connect_node(fleet)
+    attempt = Attempt(node, 1, Mock(), float, 0.0, 0.0)
+    node.handle_message(Events(1, 0, ["incomprehensibility " * 30, "counterrevolutionary " * 10]))
+    attempt.end(None)
+    assert attempt.measure_progress().token_count == 40

@@ -1,0 +1,286 @@
+"""A tenant pays at most for what it received or ordered, and exactly that if nothing broke."""
+
+import asyncio
+import contextlib
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.journal import keys
+from hearthline.journal.batches import decode_usage_batch
+from hearthline.protocol.request_ids import parse_metro
+from hearthline.testbed.history import Call, RequestRecord
+from hearthline.testbed.load.transport import CallRecorder
+from hearthline.testbed.scenario import Journal, Links, Metro
+from hearthline.testbed.simulator.network import cut_routes
+from tests.support.simulator import METRO, create_cluster, create_request, make_call, run_requests
+
+ENTRY_ROUTER = "entry-router-0"
+OWNER_ROUTER = f"{METRO}-router-0"
+RETENTION_S = 100
+TOKEN_COUNT = 240
+
+
+def create_fleet(seed=1, **fields):
+    return create_cluster(
+        seed=seed,
+        metros=(Metro("entry", nodes=0, routers=1), Metro(METRO, nodes=8, routers=2)),
+        forwarding=True,
+        links=Links(rtt_ms=(10, 30), uplink_mbit=20, inter_metro_rtt_ms=20),
+        journal=Journal(retention_s=RETENTION_S),
+        **fields,
+    )
+
+
+async def submit(cluster, router_id, index=0, *, timeout_s=None, is_streaming=True, **options):
+    """Disconnect after `timeout_s`."""
+    get_wall_time = cluster.runtime.get_wall_time
+    token_count = options.pop("token_count", TOKEN_COUNT)
+    request = create_request(index, 0, token_count, options.pop("prompt_tokens", 100))
+    request = replace(request, row=replace(request.row, is_streaming=is_streaming))
+    request = replace(request, is_flex=options.pop("is_flex", False))
+    call = Call("submit", router_id, get_wall_time())
+    record = RequestRecord(
+        request.label, METRO, "tenant", 100, TOKEN_COUNT, True, 0, 0, calls=[call]
+    )
+    with contextlib.suppress(ConnectionError, TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            recorder = CallRecorder(record, call, get_wall_time)
+            await cluster.transport.submit(router_id, request, request.label, recorder, **options)
+    call.ended_at = get_wall_time()
+    return record
+
+
+def run_and_read_bills(cluster, run_script):
+    """Return the prompt and completion tokens by request ID, once every hold has ended."""
+
+    async def run_until_expiry():
+        await run_script()
+        await asyncio.sleep(RETENTION_S + 90)
+
+    run, bills = run_requests(cluster, [], run_until_expiry), {}
+    assert run.audit.violations == []
+    for key, entry in cluster.journals[METRO].database.entries.items():
+        for usage in decode_usage_batch(entry).records if key.startswith(keys.USAGE_BATCH) else ():
+            prompt_tokens, token_count = bills.get(usage.request_id, (0, 0))
+            bills[usage.request_id] = (
+                prompt_tokens + usage.prompt_tokens,
+                token_count + usage.completion_tokens,
+            )
+    assert bills.keys() == run.audit.traces.keys()
+    return bills, run.audit.traces
+
+
+def count_received_tokens(record):
+    spans = [span for call in record.calls for span in call.text]
+    return max((span.first_index + span.token_count for span in spans), default=0)
+
+
+async def run_random_client(cluster, rng, index):
+    """Return the record, and whether the client has ordered a background request."""
+    await asyncio.sleep(rng.uniform(0, 3))
+    router_ids, kind = (
+        list(cluster.routers),
+        rng.choice(["stream"] * 4 + ["blocking", "background"]),
+    )
+    record = await submit(
+        cluster,
+        rng.choice(router_ids),
+        index,
+        timeout_s=None if kind == "background" else rng.choice([None, rng.uniform(0.3, 6)]),
+        is_streaming=kind == "stream",
+        is_background=kind == "background",
+        idempotency_key=rng.choice([None, f"key{index}"]),
+    )
+    for _ in range(rng.randint(0, 3) if record.request_id else 0):
+        await asyncio.sleep(rng.choice([0, 0, 1, 8]) * rng.random())
+        router_id = rng.choice(router_ids)
+        match rng.choice(["resume", "resume", "fetch", "cancel", "delete", "describe"]):
+            case "resume":
+                timeout_s = rng.choice([None, rng.uniform(0.3, 2)])
+                await make_call(cluster, record, "resume", router_id, None, 0, timeout_s=timeout_s)
+            case "fetch":
+                await make_call(cluster, record, "fetch", router_id, rng.choice([0, 20]))
+            case "describe":
+                router = cluster.routers[router_id]
+                if not router.process.has_exited:
+                    router.process.start_task(describe_request(router, record))
+            case operation:
+                await make_call(cluster, record, operation, router_id)
+    return record, kind == "background" and record.request_id is not None
+
+
+async def describe_request(router, record):
+    """As a reference from another request does."""
+    with contextlib.suppress(Exception):
+        await router.router.service.describe(record.tenant, record.request_id)
+
+
+async def stop_router(router, fault):
+    router.kill() if fault == "kill" else router.drain()
+    while not router.process.has_exited:
+        await asyncio.sleep(0.1)
+
+
+async def inject_fault(cluster, rng, fault):
+    await asyncio.sleep(rng.uniform(1, 7))
+    router = rng.choice(list(cluster.routers.values()))
+    if fault == "reclaim":
+        for home in rng.sample(list(cluster.homes.values()), 3):
+            home.panel.set_budget(0)
+    elif fault == "partition":
+        others = [each.host for each in cluster.routers.values() if each is not router]
+        with cut_routes(router.host, others):
+            await asyncio.sleep(10)
+    elif fault:
+        await stop_router(router, fault)
+        await asyncio.sleep(3)
+        router.start()
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("fault", [None, "drain", "reclaim", "partition", "kill"])
+def test_bill_matches_what_random_clients_received(seed, fault):
+    cluster, rng, results = create_fleet(seed), random.Random(f"{seed} {fault}"), []
+
+    async def run_script():
+        clients = [run_random_client(cluster, random.Random(rng.random()), i) for i in range(14)]
+        results.extend((await asyncio.gather(inject_fault(cluster, rng, fault), *clients))[1:])
+
+    bills, traces = run_and_read_bills(cluster, run_script)
+    # One batch of the simulated engine can be on its way when a client disconnects.
+    max_in_flight_tokens = 32
+    for record, is_ordered in results:
+        if not record.request_id:
+            continue
+        assert parse_metro(record.request_id) == METRO
+        (_, billed_count), outcome = bills.pop(record.request_id), traces[record.request_id].outcome
+        received_count = count_received_tokens(record)
+        if not is_ordered:
+            assert billed_count <= received_count + max_in_flight_tokens, record
+        if not fault and is_ordered and not outcome.failure:
+            assert billed_count == TOKEN_COUNT, record
+        elif not fault:
+            assert billed_count >= received_count, record
+    assert [bill for bill in bills.values() if bill[1]] == []
+
+
+@pytest.mark.parametrize("router_id", [OWNER_ROUTER, ENTRY_ROUTER])
+@pytest.mark.parametrize("fault", ["kill", "partition"])
+@pytest.mark.parametrize("is_streaming", [True, False])
+def test_call_that_breaks_during_the_commit_of_its_outcome_is_free(router_id, fault, is_streaming):
+    cluster, records = create_fleet(), []
+    router = cluster.routers[router_id]
+
+    async def break_router():
+        router.host.is_partitioned = True
+        await asyncio.sleep(20 * (fault == "partition"))
+        router.kill()
+        router.host.is_partitioned = False
+        router.start()
+
+    def observe_transaction(sender, transaction, result):
+        if any(key.startswith(keys.OUTCOME) for key, _ in transaction.puts) and not breaks:
+            router.host.is_partitioned = True
+            breaks.append(cluster.scheduler.main_process.start_task(break_router()))
+
+    async def run_script():
+        records.append(await submit(cluster, router_id, is_streaming=is_streaming, timeout_s=60))
+
+    breaks = []
+    cluster.journals[METRO].observers.append(observe_transaction)
+    bills, _ = run_and_read_bills(cluster, run_script)
+    assert (records[0].calls[0].result != "completed", list(bills.values())) == (True, [(0, 0)])
+
+
+@pytest.mark.parametrize("cut_s", [1, 3])
+def test_forwarded_stream_that_a_partition_breaks_is_free(cut_s):
+    cluster = create_fleet()
+    owners = [router.host for name, router in cluster.routers.items() if name != ENTRY_ROUTER]
+
+    async def cut_entry():
+        await asyncio.sleep(cut_s)
+        with cut_routes(cluster.hosts[ENTRY_ROUTER], owners):
+            await asyncio.sleep(20)
+
+    async def run_script():
+        record, _ = await asyncio.gather(submit(cluster, ENTRY_ROUTER), cut_entry())
+        assert record.calls[0].error_code == "metro_unavailable"
+
+    assert list(run_and_read_bills(cluster, run_script)[0].values()) == [(0, 0)]
+
+
+@pytest.mark.parametrize("is_flex", [False, True])
+def test_stream_that_a_journal_outage_ends_with_an_error_is_free(is_flex):
+    cluster = create_fleet()
+
+    async def stop_journal():
+        await asyncio.sleep(2)
+        for replica_id in cluster.journals[METRO].replicas:
+            await cluster.pause("journal", replica_id)
+        await asyncio.sleep(50)
+        for replica_id in cluster.journals[METRO].replicas:
+            await cluster.resume("journal", replica_id)
+
+    async def run_script():
+        record, _ = await asyncio.gather(
+            submit(cluster, OWNER_ROUTER, is_flex=is_flex), stop_journal()
+        )
+        assert record.calls[0].error_code == "journal_unavailable"
+
+    assert list(run_and_read_bills(cluster, run_script)[0].values()) == [(0, 0)]
+
+
+def test_repeat_whose_reply_fails_is_free():
+    cluster = create_fleet()
+
+    async def run_script():
+        await submit(cluster, OWNER_ROUTER, timeout_s=1, is_streaming=False, idempotency_key="key")
+        await asyncio.sleep(20)
+        service = cluster.routers[OWNER_ROUTER].router.service
+        open_repeat = service.open_repeat
+
+        async def open_repeat_and_stall(*arguments):
+            await open_repeat(*arguments)
+            await asyncio.Future()
+
+        service.open_repeat = open_repeat_and_stall
+        await submit(cluster, OWNER_ROUTER, timeout_s=3, is_streaming=False, idempotency_key="key")
+
+    assert list(run_and_read_bills(cluster, run_script)[0].values()) == [(0, 0)]
+
+
+@pytest.mark.parametrize("router_id", [OWNER_ROUTER, ENTRY_ROUTER])
+def test_stream_that_is_closed_before_its_first_token_pays_for_the_prompt(router_id):
+    cluster = create_fleet()
+
+    async def run_script():
+        record = await submit(cluster, router_id, timeout_s=0.3, prompt_tokens=4000)
+        assert (record.calls[0].http_status, count_received_tokens(record)) == (200, 0)
+
+    ((prompt_tokens, token_count),) = run_and_read_bills(cluster, run_script)[0].values()
+    assert (prompt_tokens >= 4000, token_count) == (True, 0)
+
+
+@pytest.mark.parametrize("fault", ["drain", "kill"])
+@pytest.mark.parametrize("ending", ["completion", "cancel", "background"])
+def test_change_of_owner_keeps_what_a_client_has_received_or_ordered(fault, ending):
+    cluster, records, other_id = create_fleet(), [], f"{METRO}-router-1"
+    owner = cluster.routers[OWNER_ROUTER]
+
+    async def run_script():
+        options = {"is_background": ending == "background", "timeout_s": 1.5, "token_count": 1200}
+        records.append(await submit(cluster, OWNER_ROUTER, **options))
+        await asyncio.sleep(1)
+        await stop_router(owner, fault)
+        await asyncio.sleep(4)
+        owner.start()
+        if ending == "cancel":
+            await make_call(cluster, records[0], "cancel", other_id)
+
+    bills, traces = run_and_read_bills(cluster, run_script)
+    ((_, token_count),), (trace,) = bills.values(), traces.values()
+    assert len({record.owner for _, record in trace.records}) == 2
+    expected_count = 1200 if ending == "background" else count_received_tokens(records[0])
+    assert token_count == expected_count > 0
