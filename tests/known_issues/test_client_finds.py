@@ -2,23 +2,19 @@
 
 import asyncio
 import contextlib
-from unittest.mock import Mock
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
 from hearthline.journal.models import Model
 from hearthline.journal.records import Mode
 from hearthline.node.http import HttpPoller
-from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.errors import RequestError
 from hearthline.router.api.parsing import build_engine_request
-from hearthline.router.api.responses.endpoints import ResponsesEndpoints
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.interfaces import Submission
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.api import MESSAGES
-from tests.support.simulator import create_cluster
 
 
 def build_submission(runtime, **fields):
@@ -39,31 +35,6 @@ def run_in_router(cluster, run_script):
         return task.result()
 
     return cluster.scheduler.run(wait_for_result())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K225: a 429 counts as a delivery")
-def test_refused_fetch_does_not_erase_unstored_text(monkeypatch):
-    monkeypatch.setattr("hearthline.router.api.endpoints.authenticate", lambda *_: "tenant")
-    cluster = create_cluster()
-
-    async def run_script(router):
-        submission = replace(
-            build_submission(router.runtime, fake_output_tokens=10), is_stored=False
-        )
-        request_id = (await router.service.submit(submission)).info.request_id
-        await asyncio.sleep(5)
-        request = Mock(path_parameter=request_id, query=b"")
-        request.call.head.headers = {b"authorization": b"Bearer key"}
-        request.connection.hold_outcome.side_effect = RequestError(Failure(429, "fleet_busy", ""))
-        endpoints = ResponsesEndpoints(router.service, router.catalogue, router.runtime)
-        with pytest.raises(RequestError):
-            await endpoints._handle_retrieve(request)
-        await asyncio.sleep(90)
-        with contextlib.suppress(RequestError):
-            return await router.service.fetch("tenant", request_id, 0)
-        return None
-
-    assert run_in_router(cluster, run_script)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K228: a poll gets a stale answer")

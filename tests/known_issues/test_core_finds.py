@@ -222,19 +222,3 @@ def test_adopted_flex_backlog_leaves_memory_for_other_tenants(monkeypatch):
         return await submit_background(cluster, survivor_id, other_request)
 
     assert get_error_code(cluster.scheduler.run(stop_router())) is None
-
-
-@expect_failure("K260: a forwarder's confirmation does not make the client known")
-def test_forwarded_background_response_is_billed_without_a_fetch():
-    metros = Metro("entry", nodes=0, routers=1), Metro(METRO, nodes=2, routers=1)
-    cluster = create_cluster(metros=metros, forwarding=True)
-
-    async def submit_at_entry():
-        await cluster.wait_until_ready()
-        await start_request(cluster, "entry-router-0", create_request(0, 0, 30, 50))
-        await asyncio.sleep(60)
-
-    cluster.scheduler.run(submit_at_entry())
-    assert [(each.status, each.completion_tokens) for each in list_usage(cluster)] == [
-        ("completed", 30)
-    ]

@@ -284,3 +284,14 @@ def test_change_of_owner_keeps_what_a_client_has_received_or_ordered(fault, endi
     assert len({record.owner for _, record in trace.records}) == 2
     expected_count = 1200 if ending == "background" else count_received_tokens(records[0])
     assert token_count == expected_count > 0
+
+
+@pytest.mark.parametrize("key", [None, "key"])
+def test_forwarded_background_response_is_billed_without_a_fetch(key):
+    cluster = create_fleet()
+
+    async def run_script():
+        await submit(cluster, ENTRY_ROUTER, is_background=True, idempotency_key=key)
+
+    ((_, token_count),) = run_and_read_bills(cluster, run_script)[0].values()
+    assert token_count == TOKEN_COUNT

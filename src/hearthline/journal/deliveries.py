@@ -23,6 +23,8 @@ from hearthline.journal.records import (
 
 _PROMPT_RECEIPT_S = 30.0
 """A later receipt does not end a hold. That would prolong the retention, which starts then."""
+_PROMPT_COMPLETION_S = 5.0
+"""Replaces it for a whole completion, which a separate record can bill without any loss."""
 
 Puts: TypeAlias = list[tuple[bytes, bytes]]
 
@@ -50,11 +52,7 @@ def apply_receipt(
     if not stored.adjustment:
         return stored, []
     adjustment = replace(stored.adjustment, finished_at=wall_time)
-    if (
-        pending
-        and pending.awaits_delivery
-        and time_s < pending.written_journal_s + _PROMPT_RECEIPT_S
-    ):
+    if pending and pending.awaits_delivery and _is_prompt(stored, pending, receipt, time_s):
         total = replace(adjustment.add_counts(pending.usage), is_adjustment=False)
         return _raise_pending_usage(stored, pending, total, receipt, time_s)
     if not receipt.is_complete:
@@ -71,6 +69,12 @@ def apply_receipt(
 def encode_pending_usage(pending: PendingUsage) -> tuple[bytes, bytes]:
     key = keys.PENDING_USAGE + pending.usage.request_id.encode()
     return key + b"/delivery" * pending.is_delivery, encode_value(pending, version=2)
+
+
+def _is_prompt(stored: Outcome, pending: PendingUsage, receipt: Receipt, time_s: float) -> bool:
+    is_whole = receipt.is_complete and not stored.failure and pending.hold is Hold.RETENTION
+    limit_s = _PROMPT_COMPLETION_S if is_whole else _PROMPT_RECEIPT_S
+    return time_s < pending.written_journal_s + limit_s
 
 
 def _raise_pending_usage(

@@ -124,11 +124,13 @@ class RequestJournal(OutcomeStore):
         operation = _update_record(current, record, self.state.cluster_id, is_forced=is_forced)
         return start_operation(self._store, operation)
 
-    def store_receipt(self, info: RequestInfo, receipt: Receipt) -> asyncio.Future[Result]:
-        """Keep `receipt` for later owners, unless the request is finished."""
+    def store_receipt(
+        self, info: RequestInfo, receipt: Receipt, session_id: str
+    ) -> asyncio.Future[Result]:
+        """Keep `receipt` for later owners, unless the request is finished or the session ended."""
         name = info.request_id.encode()
         write = Transaction(
-            [(keys.RECORD + name, PRESENT)],
+            [(keys.RECORD + name, PRESENT), (keys.SESSION + session_id.encode(), PRESENT)],
             [(keys.EARLY_RECEIPT + name, encode_value(receipt))],
             is_quota_exempt=True,
             tenant=info.tenant,

@@ -214,6 +214,10 @@ class RouterService:
             raise self._create_refusal(failures.KEY_RELEASED, submission.tenant)
         return _Handle(self, answer.info, answer.outcome or answer.info, None)
 
+    @property
+    def pending_receipt_count(self) -> int:
+        return len(self._resolver.receipts.pending)
+
     def report_delivery(self, info: RequestInfo, receipt: Receipt) -> None:
         self._resolver.receipts.send_receipt(info, receipt)
 

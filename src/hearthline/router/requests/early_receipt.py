@@ -29,8 +29,9 @@ class EarlyReceipt:
 
     def store_receipt(self) -> None:
         """The owner repeats this until `is_stored`."""
-        receipt, dependencies = self.receipt, self._dependencies
-        if not receipt or self._is_writing or not dependencies.membership.is_journal_available:
+        receipt, membership = self.receipt, self._dependencies.membership
+        session_id = membership.session_id
+        if self._is_writing or not (receipt and session_id and membership.is_journal_available):
             return
 
         def handle_result(write: asyncio.Future[Result]) -> None:
@@ -39,4 +40,5 @@ class EarlyReceipt:
                 self._stored = receipt
 
         self._is_writing = True
-        dependencies.journal.store_receipt(self._info, receipt).add_done_callback(handle_result)
+        write = self._dependencies.journal.store_receipt(self._info, receipt, session_id)
+        write.add_done_callback(handle_result)
