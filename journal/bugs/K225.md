@@ -1,12 +1,13 @@
-# K225: A fetch that gets 429 counts as the delivery
+# K225: A fetch that got 429 counted as the delivery
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** While a tenant's uploads held its share of a router's memory, the first fetch of a background response of 100 KB with `store: false` got
-429. It was billed, and 80 s later the unread text gave 410 instead of 200.
+**Symptom:** It was billed, and `store: false` text was erased unread.
 
-**Cause:** `router/cluster/resolver.py` records the delivery before `hold_state` in `router/api/endpoints.py` refuses the call.
+**Cause:** See [K130](K130.md).
 
-**Test:** `tests/known_issues/test_client_finds.py::test_refused_fetch_does_not_erase_unstored_text`
+**Fix:** See [K130](K130.md).
+
+**Test:** `tests/api/test_deliveries.py::test_fetch_that_gets_429_is_no_delivery`

@@ -1,13 +1,13 @@
-# K260: A forwarded background response is billed nothing unless it is fetched
+# K260: A forwarded background response was not billed unless it was fetched
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** Without any fault, six background responses that entered at another metro got 200 and completed. Each had no usage record until its
-expiry, and then `never_fetched` with no tokens. Release 0.7.0 bills them, and so does a submission at the owning metro.
+**Symptom:** A regression that the fix of [K103](K103.md) caused: the confirmation no longer made the client known. It was never released.
 
-**Cause:** A forwarder confirms with `Operation.DESCRIBE`. Since 65050fe, `_query_owned_request` does not count that as a known client, so
-`settle_request` does not treat the response as ordered.
+**Cause:** See [K130](K130.md).
 
-**Test:** `tests/known_issues/test_core_finds.py::test_forwarded_background_response_is_billed_without_a_fetch`
+**Fix:** See [K130](K130.md).
+
+**Test:** `tests/simulator/test_bills.py::test_forwarded_background_response_is_billed_without_a_fetch`

@@ -63,7 +63,9 @@ def is_on_time(record):
 
 
 def set_weights(cluster, router_id, version, **weights):
-    routing = Routing(version, {"entry": 0.0} | weights)
+    routing = Routing(
+        version, ({"entry": 0.0} if ENTRY_ROUTER in cluster.routers else {}) | weights
+    )
     table = ForwardingTable({routing.compute_id(): routing})
     cluster.routers[router_id].router.forwarding.merge_table(table)
 
@@ -177,6 +179,34 @@ def test_table_reaches_a_metro_that_forwards_nothing():
 
     cluster.scheduler.run(set_table())
     assert len({each.router.forwarding.digest for each in cluster.routers.values()}) == 1
+
+
+def test_metro_that_the_table_does_not_name_finds_its_own_keys():
+    metros = (Metro("east", nodes=2, routers=1), Metro("west", nodes=2, routers=1))
+    cluster, requests = create_cluster(metros=metros), create_requests(2, output_tokens=2)
+
+    async def repeat_requests():
+        await cluster.wait_until_ready()
+        first = await submit_keyed(cluster, requests, "west-router-0")
+        set_weights(cluster, "east-router-0", 1, east=1.0)
+        await asyncio.sleep(10)
+        return first, await submit_keyed(cluster, requests, "west-router-0")
+
+    first, repeats = cluster.scheduler.run(repeat_requests())
+    assert (
+        [each.request_id for each in repeats] == [each.request_id for each in first] != [None] * 2
+    )
+
+
+def test_draining_entry_names_itself_and_not_the_metro():
+    cluster = create_fleet()
+
+    async def submit_while_draining():
+        await cluster.wait_until_ready()
+        cluster.routers[ENTRY_ROUTER].router.readiness.is_draining = True
+        return await submit_once(cluster, create_requests(1)[0])
+
+    assert cluster.scheduler.run(submit_while_draining()).calls[0].error_code == "router_draining"
 
 
 def test_owner_without_clients_asks_an_earlier_owner_again_after_its_failure():

@@ -88,6 +88,8 @@ class Forwarder:
     async def submit(self, submission: Submission) -> RequestHandle:
         """Try the ranked metros in order. A request with an idempotency key has only its owner."""
         self._metros.used_at = self._runtime.get_time()
+        if submission.idempotency_key and (repeat := await self.owner.find_own_repeat(submission)):
+            return repeat
         failure: Failure | None = None
         unavailability: Failure | None = None
         refusing_metros: list[str] = []
@@ -103,6 +105,8 @@ class Forwarder:
                 return await self.owner.submit_request(submission)
             except RequestError as error:
                 failure = error.failure
+            if failure is failures.DRAINING and router:
+                break  # This router's own refusal.
             if router and failure.code in _ROUTER_FAILURE_CODES:
                 unavailability = failures.describe_unavailable_metro(metro)
             elif failure.status == HTTPStatus.SERVICE_UNAVAILABLE:

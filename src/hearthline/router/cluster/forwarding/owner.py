@@ -132,6 +132,16 @@ class Owner:
             metros.append(table.current.rank_metros(tenant, route)[0])
         return await self._find_earlier_claim(submission, metros)
 
+    async def find_own_repeat(self, submission: Submission) -> RequestHandle | None:
+        """No owner asks a metro that the table does not name, so it looks for its own keys."""
+        table = self._replica.table
+        if not table or self._metro in table.current.weights:
+            return None
+        if self._replica.settled_ids.get(self._metro, "") >= min(table.routings):
+            return None
+        claim = await self._find_earlier_claim(submission, [self._metro])
+        return await self._service.open_repeat(submission, claim) if claim else None
+
     async def _submit_keyed(self, submission: Submission) -> RequestHandle:
         """Create or repeat a request with an idempotency key, or raise `TABLE_CHANGED`."""
         condition = await self._commit_table()

@@ -1,0 +1,22 @@
+# K130: A call that delivered no text counted as the delivery
+
+**Status:** fixed
+
+**Found by:** an independent model-run test
+
+**Symptom:** A late cancel, or a refused reference, billed a closed stream in full and started the erasure of unread `store: false` text.
+
+**Cause:** Delivery was presumed: every query was one by default, and so was any waiter at the moment of the outcome's commit, also a silent peer.
+
+**Fix:** Usage now waits in the outcome until a `Receipt` arrives. Only the router that holds the client's connection sends one, after its write to
+the socket, and never for a call that the system broke. The receipt also starts the erasure. The furthest receipt of an unfinished request is stored,
+fenced by the owner's session, for the next owner. A router of 0.7.0 still bills its own reads in full.
+
+**Test:** `tests/api/test_deliveries.py`, and the seeded property test `tests/simulator/test_bills.py::test_bill_matches_what_random_clients_received`
+
+**Cost:** One more journal read and commit for each request, after its reply, and one for each closed stream or background request. A receipt that
+dies with its router, or cannot reach its metro for 5 minutes, is not billed. Bytes that a socket has accepted count as received.
+
+**Failed attempts:** The first version did not fence the stored receipt, so a woken router could overwrite it, and a late fetch prolonged the
+retention. The simulator's existing tests showed both. Its audit now expects the bill within 2 s of the reply instead of before it, and a receipt that
+loses a race with a delete is billed instead of refused.
