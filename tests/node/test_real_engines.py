@@ -219,6 +219,15 @@ def test_json_mode_and_ordinary_schemas_are_enforced(home):
     assert 1905 <= answer["year"] <= 1999
 
 
+def test_grammar_that_is_much_larger_than_its_schema_is_enforced(home):
+    bounds = {"type": "integer", "minimum": -123456789012345, "maximum": 123456789012345}
+    properties = {f"n{index}": bounds for index in range(40)}
+    response_format = build_format({"properties": properties, "required": list(properties)})
+    options = {"temperature": 0, "max_tokens": 10}
+    completion = home.create_chat(QUESTION, response_format=response_format, **options)
+    assert re.match(r'\s*{\s*"n', completion.choices[0].message.content)
+
+
 def test_stop_sequence_removes_only_a_whole_match(home):
     def create_answer(**fields):
         completion = home.create_chat("Describe the Moon.", temperature=0, max_tokens=8, **fields)

@@ -99,6 +99,20 @@ def test_schema_that_would_crash_the_engine_or_be_ignored_is_refused(kind, schem
     assert raised.value.reason is StopReason.INVALID_REQUEST
 
 
+def test_inlined_definition_cannot_multiply_a_tools_size():
+    definition = {"properties": {"a": {"description": "a" * 100_000}}}
+    reference = {"$ref": "#/$defs/a", "minProperties": 1}
+    schema = {"anyOf": [reference] * 200, "$defs": {"a": definition}}
+    with pytest.raises(EngineError, match="may exceed"):
+        adapt_request("llama-server", tools=[build_tool(schema)])
+
+
+def test_largest_number_of_ordinary_tools_is_accepted():
+    properties = {f"field_{index}": {"description": "a" * 100} for index in range(10)}
+    tools = [build_tool({"properties": properties})] * 512
+    assert len(adapt_request("llama-server", tools=tools)[0]["tools"]) == 512
+
+
 def test_ollamas_grammar_buffer_holds_a_grammar_that_is_larger_than_its_schema():
     bounds = {"type": "integer", "minimum": -123456789012345, "maximum": 123456789012345}
     schema = {"properties": {str(index): bounds for index in range(40)}}

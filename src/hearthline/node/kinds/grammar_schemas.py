@@ -26,6 +26,8 @@ _MAX_DEPTH = 48
 _MAX_DEFINITION_COUNT = 500
 _MAX_ALTERNATIVE_COUNT = 2000
 _MAX_RULE_NAME_BYTES = 1000
+_MAX_PATTERN_CHARACTERS = 10_000
+"""Of a request's distinct patterns, whose translation blocks the event loop."""
 _MAX_INTEGER = 10**16 - 1
 """The engine's integers have at most 16 digits."""
 _RULE_BYTES = 100
@@ -75,7 +77,8 @@ class SchemaRewriter:
         self.has_pattern = False
         """Whether the last schema has a `pattern`."""
         self._max_grammar_bytes = max_grammar_bytes
-        self._name_count = 0
+        self._name_count = self._pattern_characters = 0
+        self._translations: dict[str, tuple[str, int]] = {}
         self._root: JsonObject = {}
         self._is_enforced = self._is_tool = False
         self._names: dict[str, str] = {}
@@ -88,7 +91,7 @@ class SchemaRewriter:
         rewritten: JsonObject
         if is_tool:  # Templates read the `properties` at the top level.
             rewritten = {"type": "object"}
-            rewritten |= self._rewrite_node(rewritten | root, 300, 0, is_inlined=True)
+            rewritten |= self._rewrite_node(rewritten | root, 0, 0, is_inlined=True)
         else:  # The indirection keeps names of properties apart from those of built-in rules.
             rewritten = {"anyOf": [self._rewrite_reference("#")]}
         definitions = {}
@@ -112,6 +115,7 @@ class SchemaRewriter:
         self._add_size(_RULE_BYTES + 4 * name_bytes)
         fields = schema if isinstance(schema, dict) else {}
         rewritten = {key: fields[key] for key in _ANNOTATIONS if self._is_tool and key in fields}
+        self._add_size(len(msgspec.json.encode(rewritten)))
         hints: JsonObject = {}
         try:
             if depth > _MAX_DEPTH or name_bytes > _MAX_RULE_NAME_BYTES:
@@ -152,6 +156,7 @@ class SchemaRewriter:
         return {} if self._is_tool else {"type": _ALL_TYPES}
 
     def _get_constraints(self, schema: Schema, hints: JsonObject) -> JsonObject:
+        self._add_size(2 * _RULE_BYTES)
         if is_unsatisfiable(schema):
             raise SchemaError("a subschema allows no value")
         if isinstance(schema, bool):
@@ -162,8 +167,8 @@ class SchemaRewriter:
                     raise SchemaError(f"the keyword `{key}` is not supported")
                 hints[key] = schema[key]
         constraints = {key: schema[key] for key in _CONSTRAINTS if key in schema}
-        sizes = (len(value) for value in constraints.values() if isinstance(value, list | dict))
-        self._add_size(_RULE_BYTES + 4 * sum(sizes) + len(str(constraints.get("$ref"))))
+        # A subschema may be inlined many times, and each time it is copied and compared.
+        self._add_size(len(msgspec.json.encode(constraints)) // 4)
         parse_keywords(constraints)
         return {
             key: value for key, value in constraints.items() if value is not None or key == "const"
@@ -247,15 +252,15 @@ class SchemaRewriter:
     def _rewrite_object(
         self, constraints: JsonObject, keywords: Keywords, name_bytes: int, depth: int
     ) -> JsonObject:
-        additional = keywords.additional_properties
+        additional, required = keywords.additional_properties, set(keywords.required)
         schemas = {
             name: schema
             for name, schema in keywords.properties.items()
-            if not is_unsatisfiable(schema) or name in keywords.required
+            if not is_unsatisfiable(schema) or name in required
         }
         schemas |= {name: additional for name in keywords.required if name not in schemas}
         # The engine's work grows with the square of the number of optional properties.
-        self._add_size(8 * (len(schemas) - len(set(keywords.required))) ** 2)
+        self._add_size(8 * (len(schemas) - len(required)) ** 2)
         properties = {}
         for name, schema in schemas.items():
             byte_count = name_bytes + len(msgspec.json.encode(name))
@@ -299,12 +304,20 @@ class SchemaRewriter:
             if pattern is None and self._is_enforced:
                 pattern = _FORMAT_PATTERNS.get(keywords.format)
         if pattern is not None:
-            self._add_size(_RULE_BYTES * len(pattern))
-            translator = PatternTranslator(pattern)
-            rewritten["pattern"] = text = translator.translate()
+            text, repetition_count = self._translate_pattern(pattern)
             rule_bytes = 2 * (name_bytes + 10) * text.count("{")
-            self._add_size(2 * len(text) + rule_bytes + translator.repetition_count)
+            self._add_size(3 * len(text) + rule_bytes + repetition_count)
+            rewritten["pattern"] = text
         return rewritten
+
+    def _translate_pattern(self, pattern: str) -> tuple[str, int]:
+        if pattern not in self._translations:
+            self._pattern_characters += len(pattern)
+            if self._pattern_characters > _MAX_PATTERN_CHARACTERS:
+                raise SchemaError(f"the patterns exceed {_MAX_PATTERN_CHARACTERS} characters")
+            translator = PatternTranslator(pattern)
+            self._translations[pattern] = translator.translate(), translator.repetition_count
+        return self._translations[pattern]
 
     def _rewrite_counts(
         self, noun: str, minimum: int, maximum: int | None, hints: JsonObject

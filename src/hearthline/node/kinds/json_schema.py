@@ -150,6 +150,7 @@ class SchemaChecker:
             default = keywords.additional_properties
             subchecks += [(keywords.properties.get(key, default), value[key]) for key in value]
         elif type(value) in (int, float):
+            self._count_steps(10 if keywords.multiple_of else 0)
             violation = _check_number(keywords, value)
         self._count_steps(len(subchecks) // 16)
         for subschema, part in subchecks:
