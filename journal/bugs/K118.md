@@ -9,10 +9,15 @@
 **Cause:** A watcher forgot what it had seen whenever two heartbeats spanned more than 1.2 s, which two slow commits always did.
 
 **Fix:** Each heartbeat adds at most 0.65 s to the time watched, and only a failed one resets it. So fencing needs 2 s and four heartbeats, in which a
-live router on the same journal commits too.
+live router on the same journal commits too. Running attempts no longer wait for that: a node names those whose link has been closed for 2 s, or
+silent for 3 s, in a trailing field of `Report`, to one router at a time. That router takes the request over in three journal calls, if the record
+names that node and the node answers a probe.
 
 **Test:** `tests/simulator/test_slow_journal.py` sweeps the latency from 2 ms to 5 s, for one router and for all, with and without a router's death.
+`tests/simulator/test_adoption.py::test_attempt_survives_its_router_on_a_slow_journal` covers the node's report.
 
-**Cost:** On a slow journal, fencing takes four heartbeats instead of 2 s.
+**Cost:** On a slow journal, fencing takes four heartbeats instead of 2 s. If a journal call takes over about 2 s, or the home still runs release
+0.7.0, the node's 10 s can pass first, and the request restarts. A live owner whose link is silent for 3 s loses the request to another router, which
+replays it.
 
-**Failed attempts:** None.
+**Failed attempts:** The change to fencing alone. With fsyncs of 0.3 s on real etcd, fencing, the sweep and the claim took 18 s.

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from hearthline.journal import keys
 from hearthline.journal.batches import decode_usage_batch
 from hearthline.protocol.messages import StopReason
-from hearthline.router.admission import tickets
 from hearthline.router.admission.tenants import Tenants
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
@@ -201,24 +200,3 @@ def test_uneven_traffic_below_the_rate_limit_is_not_refused(monkeypatch):
 
     codes = set(map(get_error_code, cluster.scheduler.run(send_requests())))
     assert "rate_limit_exceeded" not in codes
-
-
-@expect_failure("K259: adopted requests can take all of a router's prompt memory")
-def test_adopted_flex_backlog_leaves_memory_for_other_tenants(monkeypatch):
-    monkeypatch.setattr(tickets, "MAX_MEMORY_BYTES", 20 * tickets.MIN_REQUEST_MEMORY_BYTES)
-    cluster = create_metro(1, 2)
-    stopped_id, survivor_id = cluster.routers
-    request = replace(create_request(0, 0, 1, 10), is_flex=True)
-
-    async def stop_router():
-        await cluster.wait_until_ready()
-        await cluster.set_budget(next(iter(cluster.homes)), 0)
-        await asyncio.sleep(3)
-        for router_id in [*cluster.routers] * 10:
-            await start_request(cluster, router_id, request)
-        await cluster.drain("router", stopped_id)
-        await asyncio.sleep(20)
-        other_request = replace(request, row=replace(request.row, tenant="other"))
-        return await submit_background(cluster, survivor_id, other_request)
-
-    assert get_error_code(cluster.scheduler.run(stop_router())) is None

@@ -20,6 +20,7 @@ MAX_ABANDONED_ATTEMPTS = 8
 NEVER_FETCHED_STATUS = "never_fetched"
 HISTORY_MARGIN_FRACTION = 0.1
 """Of the retention. A `history` may depend on outcomes this much older, which are kept longer."""
+LARGE_WORK_BYTES = 32 << 10
 
 _COUNT_FIELDS = ("prompt_tokens", "completion_tokens", "cached_tokens", "gpu_ms")
 _MAX_DECODED_BYTES = 1 << 30
@@ -122,6 +123,8 @@ class Record(Stored, frozen=True):
     """For operators: the last `MAX_ABANDONED_ATTEMPTS`, oldest first."""
     assigned_journal_s: float | None = None
     """When `node_id` was chosen, unless that was at the request's creation."""
+    large_work_bytes: int = 0
+    """The size of a `Work` above `LARGE_WORK_BYTES`, which bounds an adopter's reads."""
 
 
 class FirstTokenTiming(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -184,7 +184,8 @@ class RequestJournal(OutcomeStore):
             raise StoreUnavailableError("the journal's format version has not been read yet")
         key = keys.WORK + _encode_id(orphan.request_id)
         receipt_key = keys.EARLY_RECEIPT + _encode_id(orphan.request_id)
-        result = await self._store.transact(Transaction(reads=[key, receipt_key, keys.GENERATION]))
+        reads, is_bulk = [key, receipt_key, keys.GENERATION], bool(orphan.record.large_work_bytes)
+        result = await self._store.transact(Transaction(reads=reads, is_bulk=is_bulk))
         entry = result.find_entry(key)
         work = decode_entry(entry, Work) if entry else None
         is_restored = entry and predates_restore(entry, result)

@@ -25,10 +25,12 @@ from hearthline.node.time_budget import (
     STREAM_LEASE_S,
 )
 from hearthline.node.tracked_engine import TrackedEngine
+from hearthline.node.unclaimed import assign_unclaimed
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.grants import read_grant_body
 from hearthline.protocol.link import Link, Message, Network
 from hearthline.protocol.messages import (
+    MAX_UNCLAIMED_COUNT,
     MIN_PROTOCOL_VERSION,
     PROTOCOL_VERSION,
     Adopt,
@@ -290,6 +292,12 @@ class Agent:
             link.send(reply)
         self._schedule_timer(self.ledger.get_next_pull_time(), now)
 
+    def _report_unclaimed(self, now: float) -> None:
+        unclaimed = assign_unclaimed(self._attempts, self.links.connections.values(), now)
+        for link, request_ids in unclaimed.items():
+            states = self.ledger.get_states(now)
+            link.send(Report(0, states, tuple(request_ids[:MAX_UNCLAIMED_COUNT])))
+
     def _schedule_timer(self, due_at: float, now: float) -> None:
         """Make the agent's single timer fire by `due_at`."""
         if due_at < self._timer_at and not self._is_stopping:
@@ -314,5 +322,6 @@ class Agent:
             self.links.close_silent_links(now)
             self.ledger.remove_expired(now)
             self._attempts.enforce_timeouts(now)
+            self._report_unclaimed(now)
             if self.pause_reason and now + _SWEEP_INTERVAL_S >= self._drain_ends_at:
                 self._attempts.stop_attempts(self.pause_reason)

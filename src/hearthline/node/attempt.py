@@ -17,12 +17,15 @@ from hearthline.node.ledger import Reservation, Route
 from hearthline.node.output import Output, OutputTooLargeError
 from hearthline.node.time_budget import NOTICE_S, STOP_TIMEOUT_S
 from hearthline.node.usage import build_usage
+from hearthline.protocol.events import get_event_size
 from hearthline.protocol.link import Link, Message
 from hearthline.protocol.messages import Events, Finish, Grant, Stopped, StopReason
 from hearthline.runtime import Runtime
 
 _MAX_MESSAGE_LENGTH = 500
 _MAX_TOKENS_PER_EVENT = 4
+_REPLAY_MESSAGE_BYTES = 32 << 10
+"""A router counts its link as silent until a whole message has arrived."""
 _PROTOCOL_1_REASONS = {
     StopReason.PREEMPTED: StopReason.RECLAIMED,
     StopReason.ENGINE_CRASHED: StopReason.ENGINE_FAILED,
@@ -151,6 +154,17 @@ class Attempt:
             link.send(message)
         elif self.route is not None and self.state is State.STOPPED:
             send_stop(self.route, self.stop_reason, self.stop_message, self.job.token_count)
+
+    def replay_output(self) -> None:
+        """Send a new holder all events, in messages of about `_REPLAY_MESSAGE_BYTES`."""
+        assert self.route, "replay_output without a holder"
+        (link, handle), events, size_bytes = self.route, self.output.events, 0
+        for index, event in enumerate(events):
+            if size_bytes >= _REPLAY_MESSAGE_BYTES:
+                link.send(Events(handle, self._sent_count, events[self._sent_count : index]))
+                self._sent_count, size_bytes = index, 0
+            size_bytes += get_event_size(event)
+        self.send_updates()
 
     def collect_output(self) -> None:
         if self._call:

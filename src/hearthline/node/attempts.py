@@ -10,9 +10,8 @@ from hearthline.node.config import EngineConfig
 from hearthline.node.gpu import Gpu
 from hearthline.node.power import compute_spare_watts
 from hearthline.protocol.link import Link
-from hearthline.protocol.messages import Adopt, Cancel, Stopped, StopReason
+from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S, Adopt, Cancel, Stopped, StopReason
 
-UNCLAIMED_TIMEOUT_S = 10.0
 RETENTION_S = 120.0
 """How long a finished attempt waits for `Confirm`, and a tombstone lasts."""
 MAX_RETAINED_BYTES = 16 << 20
@@ -53,6 +52,13 @@ class AttemptTable:
     def has_running_attempt(self, link: Link) -> bool:
         return any(attempt.is_held_by(link) for attempt in self._charged.values())
 
+    def list_holders(self) -> list[tuple[str, Link | None, float]]:
+        """Return each active attempt's request ID, holder and `unclaimed_since`."""
+        return [
+            (attempt.key[0], attempt.route[0] if attempt.route else None, attempt.unclaimed_since)
+            for attempt in self._list_active()
+        ]
+
     def has_buffer_space(self) -> bool:
         return self._retained_bytes < MAX_RETAINED_BYTES
 
@@ -84,7 +90,7 @@ class AttemptTable:
         else:
             attempt.transfer_to((link, message.handle), message.revision)
             if isinstance(message, Adopt):
-                attempt.send_updates()
+                attempt.replay_output()
                 return
             if self._drop_retained(key):
                 self._add_tombstone(key, message.revision, StopReason.CANCELLED, "", now)

@@ -36,12 +36,16 @@ LINK_TIMEOUT_S = 5.0
 IDLE_PING_INTERVAL_S = 5.0
 IDLE_LINK_TIMEOUT_S = 9.0
 """Replaces `LINK_TIMEOUT_S` on a protocol 2 link that has no reservation or running attempt."""
+UNCLAIMED_TIMEOUT_S = 10.0
+"""A node stops an attempt that no router has held for this long."""
+MAX_UNCLAIMED_COUNT = 64
 
 _SlotCount = Annotated[int, msgspec.Meta(ge=0, le=256)]
 _Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_COUNT)]
 _Rate = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
 _Ratio = Annotated[float, msgspec.Meta(ge=0, le=256)]
 _Text = Annotated[str, msgspec.Meta(max_length=2000)]
+_RequestId = Annotated[str, msgspec.Meta(max_length=200)]
 
 
 class Fields(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -221,6 +225,10 @@ class Report(Fields, frozen=True, tag=6):
 
     ping_id: int
     states: _GpuStates
+    unclaimed_ids: Annotated[
+        tuple[_RequestId, ...], msgspec.Meta(max_length=MAX_UNCLAIMED_COUNT)
+    ] = ()
+    """The requests of running attempts whose router is gone or silent. The receiver adopts them."""
 
 
 class Reserve(Fields, frozen=True, tag=7):

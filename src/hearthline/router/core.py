@@ -1,7 +1,6 @@
 """A router's components, without its sockets. The simulator runs this class."""
 
 import asyncio
-import functools
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -31,11 +30,12 @@ from hearthline.router.cluster.home_certificates import record_certificates
 from hearthline.router.cluster.journal_maintenance import JournalMaintenance
 from hearthline.router.cluster.load_exchange import send_counters
 from hearthline.router.cluster.peers import Peers
-from hearthline.router.cluster.recovery import Recovery, transfer_request
+from hearthline.router.cluster.recovery import Recovery
 from hearthline.router.cluster.registry_follower import RegistryFollower
 from hearthline.router.cluster.registry_replication import RegistryReplication
 from hearthline.router.cluster.registry_verification import RegistryVerification
 from hearthline.router.cluster.resolver import Resolver
+from hearthline.router.cluster.transfers import Transfers
 from hearthline.router.config import RouterConfig
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.homes import Homes
@@ -120,7 +120,7 @@ class Router:
             Blame(fleet, admission),
             FlushSchedule(runtime.get_cpu_time),
             self.metrics,
-            functools.partial(transfer_request, runtime, membership, self.peers),
+            lambda request_id, revision: self._transfers.transfer_request(request_id, revision),
         )
         self.placer.is_tenant_blocked = lambda tenant, now: (
             dependencies.blame.is_tenant_blocked(tenant, now)
@@ -129,6 +129,8 @@ class Router:
         dependencies.blame.completion_observers.append(self.auditor.sample_completion)
         self.requests = requests = RequestTable(config.metro, dependencies)
         self._recovery = recovery = Recovery(config.metro, dependencies, requests)
+        self._transfers: Transfers = Transfers(dependencies, requests, self.peers, recovery)
+        fleet.unclaimed_listeners.append(recovery.handle_unclaimed)
         self._resolver = Resolver(
             config.metro, dependencies, requests, self.peers, recovery, config.journal.retention_s
         )
@@ -160,7 +162,7 @@ class Router:
         )
         self.verification.listeners.append(self.homes.check_early_links)
         self.peers.handlers[Method.FORWARDING] = self.service.forwarder.owner.answer_invocation
-        self.peers.handlers[Method.TRANSFER] = recovery.answer_transfer
+        self.peers.handlers[Method.TRANSFER] = self._transfers.answer_transfer
         self.peers.handlers[Method.REGISTRY] = self._replication.answer_pull
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
@@ -190,6 +192,7 @@ class Router:
             self.verification.run(),
             self.membership.run(),
             self._recovery.run(),
+            self._transfers.run(),
             self.auditor.run(),
             JournalMaintenance(
                 self.config.metro,
@@ -285,7 +288,7 @@ class Router:
             send_counters(self._counters, self.membership, self.peers, now)
             self.peers.handle_tick()
             self.requests.handle_tick(now)
-            self._recovery.handle_tick(now)
+            self._transfers.handle_tick(now)
 
     def _apply_registry(self, changed_kinds: set[str]) -> None:
         self.tenants.apply_registry(self.registry.current)

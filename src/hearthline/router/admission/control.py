@@ -1,7 +1,6 @@
 """Admission of new requests. A refusal asks no node and reads no journal."""
 
 import contextlib
-import math
 import random
 from collections.abc import Callable, Iterator
 
@@ -194,19 +193,26 @@ class AdmissionControl:
         model: str,
         prompt: Prompt,
         mode: Mode,
-        now: float,
+        started_at: float,
         *,
+        deadline_at: float,
         byte_count: int,
         is_flex: bool,
     ) -> Ticket:
         priority = Priority.FLEX if is_flex else Priority.ACCEPTED
-        demand = Demand(tenant, model, prompt, now, math.inf, priority, mode is Mode.STREAMING)
+        demand = Demand(
+            tenant, model, prompt, started_at, deadline_at, priority, mode is Mode.STREAMING
+        )
         demand.may_spill = not self._has_fixed_metro(tenant)
         pool, shares = (
             self._fleet.get_pool(model) or Pool(),
             self._counters.get_shares(model, is_flex),
         )
-        return Ticket(self._holdings, shares, pool, demand, byte_count)
+        return Ticket(self._holdings, shares, pool, demand, byte_count, is_adopted=True)
+
+    def can_adopt_flex(self) -> bool:
+        """Return whether the memory for flex prompts allows adopting queued ones."""
+        return self._holdings.flex_memory.adoptable_amount > 0
 
     def _find_pool(self, model: str, prompt: Prompt) -> Pool | Failure:
         if not (pool := self._fleet.get_pool(model)):

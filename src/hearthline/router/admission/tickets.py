@@ -58,6 +58,7 @@ class Ticket:
         "_flex_gpu_s",
         "_has_slot",
         "_holdings",
+        "_is_adopted",
         "_is_waiting",
         "_offered_at",
         "_pool",
@@ -67,7 +68,14 @@ class Ticket:
     )
 
     def __init__(
-        self, holdings: Holdings, shares: SlotShares, pool: Pool, demand: Demand, byte_count: int
+        self,
+        holdings: Holdings,
+        shares: SlotShares,
+        pool: Pool,
+        demand: Demand,
+        byte_count: int,
+        *,
+        is_adopted: bool = False,
     ) -> None:
         self.demand = demand
         """For the request's first search."""
@@ -75,6 +83,7 @@ class Ticket:
         self._shares = shares
         self._pool = pool
         self._byte_count = byte_count
+        self._is_adopted = is_adopted
         self._has_slot = self._is_waiting = True
         self._starting_work = 0
         self._flex_gpu_s = 0.0
@@ -140,10 +149,11 @@ class Ticket:
         holdings, demand = self._holdings, self.demand
         is_flex = demand.priority is Priority.FLEX
         memory = holdings.flex_memory if is_flex else holdings.memory
-        memory.add_amount(demand.tenant, sign * max(self._byte_count, MIN_REQUEST_MEMORY_BYTES))
+        byte_count = max(self._byte_count, MIN_REQUEST_MEMORY_BYTES)
+        memory.add_amount(demand.tenant, sign * byte_count, is_adopted=self._is_adopted)
         if is_flex:
             key = demand.tenant, demand.model
-            backlog = holdings.flex_backlogs.pop(key, None) or FlexBacklog(demand.started_at)
+            backlog = holdings.flex_backlogs.pop(key, None) or FlexBacklog(holdings.get_time())
             backlog.request_count += sign
             backlog.waiting_count += sign * self._is_waiting
             backlog.unfinished_gpu_s += sign * self._flex_gpu_s

@@ -7,60 +7,38 @@ request from a live owner is as safe as taking it from a dead one, and loses no 
 import asyncio
 import contextlib
 import logging
-import math
 import zlib
+from collections import defaultdict
+from collections.abc import Sequence
 
-import msgspec
-
+from hearthline.journal.records import LARGE_WORK_BYTES, Record
 from hearthline.journal.requests import OwnershipLostError, VersionedRecord
-from hearthline.journal.sessions import Membership
 from hearthline.journal.store import StoreUnavailableError
-from hearthline.protocol.peer_messages import Method
-from hearthline.router.cluster.peers import Peers, PeerUnavailableError, PeerVersionError
+from hearthline.protocol.messages import MAX_UNCLAIMED_COUNT
+from hearthline.protocol.request_ids import parse_metro
+from hearthline.router.cluster.byte_limiter import ByteLimiter
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.state import Phase
 from hearthline.router.requests.table import RequestTable
-from hearthline.runtime import Runtime
 
 _SWEEP_INTERVAL_S_PER_ROUTER = 5.0
 _RESWEEP_DELAY_S = 0.5
 _NO_FLEET_PASS_COUNT = 12
 """Passes that a router without homes leaves to others before it claims orphans itself."""
-_CLAIM_CONCURRENCY = 64
-_TRANSFER_PEER_COUNT = 4
+_MAX_CLAIM_BYTES = 4 << 20
+"""Of the prompts that are being read: for started requests, and again for queued flex work."""
+_UNCLAIMED_RETRY_DELAY_S = 0.5
 _PROBE_TIMEOUT_S = 0.5
 """Beyond two round trips."""
 _PROBE_POLL_INTERVAL_S = 0.05
-_ISOLATION_TIMEOUT_S = 2.0
 
 _logger = logging.getLogger(__name__)
 
 
-async def transfer_request(
-    runtime: Runtime, membership: Membership, peers: Peers, request_id: str, revision: int
-) -> bool | None:
-    """Return whether a router that reaches its home took the request, or None if none answered."""
-    own = membership.members.get(membership.session_id or "")
-    addresses = [
-        member.link_address
-        for member in membership.members.values()
-        if own and member.link_address != own.link_address
-    ]
-    sample = runtime.rng.sample(addresses, min(_TRANSFER_PEER_COUNT, len(addresses)))
-    payload = msgspec.msgpack.encode((request_id, revision))
-    answers = await asyncio.gather(*(_offer_transfer(peers, each, payload) for each in sample))
-    return any(answers) if answers.count(None) < len(answers) or not answers else None
-
-
-async def _offer_transfer(peers: Peers, address: str, payload: bytes) -> bool | None:
-    try:
-        answer = await peers.invoke(address, Method.TRANSFER, payload)
-    except PeerVersionError:
-        return False
-    except PeerUnavailableError:
-        return None
-    return msgspec.msgpack.decode(answer, type=bool)
+def _is_queued_flex(record: Record) -> bool:
+    """Only flex work is created without a node."""
+    return record.node_id is None and record.attempt == 1
 
 
 class Recovery:
@@ -72,22 +50,30 @@ class Recovery:
         self._readiness = dependencies.readiness
         self._fleet = dependencies.fleet
         self._metrics = dependencies.metrics
-        self._transfer_request = dependencies.transfer_request
+        self._has_flex_memory = dependencies.admission.can_adopt_flex
         self._requests = requests
         self._is_due = asyncio.Event()
-        self._claim_slots = asyncio.Semaphore(_CLAIM_CONCURRENCY)
-        self._isolation_check_at = math.inf
+        self._running_claims = ByteLimiter(_MAX_CLAIM_BYTES)
+        self._queued_claims = ByteLimiter(_MAX_CLAIM_BYTES)
+        self._claiming_ids: set[str] = set()
+        self._unclaimed_ids = defaultdict[str, set[str]](set)
+        """By node: the requests that it has reported, and that are being taken over."""
+        self._was_sweep_interrupted = False
 
     def request_sweep(self) -> None:
         if self._membership.session_id in self._membership.list_watchers():
             self._is_due.set()
 
-    def handle_tick(self, now: float) -> None:
-        is_due = now >= self._isolation_check_at
-        if self._fleet.nodes or not self._requests.by_id or is_due:
-            self._isolation_check_at = now + _ISOLATION_TIMEOUT_S
-        if is_due and not self._fleet.nodes:
-            self._runtime.spawn_task(self._check_isolation())
+    def handle_unclaimed(self, node_id: str, request_ids: Sequence[str]) -> None:
+        """Take over attempts that their node will soon stop, without waiting for a sweep."""
+        pending = self._unclaimed_ids[node_id]
+        for request_id in request_ids:
+            is_known = request_id in pending or request_id in self._claiming_ids
+            if is_known or parse_metro(request_id) != self._metro:
+                continue
+            if len(pending) < MAX_UNCLAIMED_COUNT and not self._readiness.is_withdrawn:
+                pending.add(request_id)
+                self._runtime.spawn_task(self._adopt_unclaimed(node_id, request_id))
 
     async def run(self) -> None:
         pass_index = 0
@@ -97,31 +83,8 @@ class Recovery:
                 delay_s = self._runtime.add_jitter(_RESWEEP_DELAY_S if pass_index else interval_s)
                 await asyncio.wait_for(self._is_due.wait(), delay_s)
             self._is_due.clear()
-            try:
-                has_orphans = await self._sweep_records(pass_index)
-            except StoreUnavailableError:
-                has_orphans = True
+            has_orphans = await self._sweep_records(pass_index)
             pass_index = pass_index + 1 if has_orphans else 0
-
-    async def answer_transfer(self, payload: bytes) -> bytes:
-        request_id, revision = msgspec.msgpack.decode(payload, type=tuple[str, int])
-        # A committed claim must be adopted even if the caller's link closes.
-        task = self._runtime.spawn_task(self._accept_transfer(request_id, revision))
-        return msgspec.msgpack.encode(await asyncio.shield(task))
-
-    async def _accept_transfer(self, request_id: str, revision: int) -> bool:
-        """With an empty `request_id`, return whether any home is linked."""
-        if not self._fleet.nodes or self._readiness.is_withdrawn:
-            return False
-        if not request_id:
-            return True
-        try:
-            found = await self._journal.read_record(request_id)
-        except StoreUnavailableError:
-            return False
-        if not found or found.revision != revision:
-            return False
-        return await self.take_over_request(found, needs_node=True)
 
     async def take_over_request(self, current: VersionedRecord, *, needs_node: bool) -> bool:
         """Claim a request although its owner may be alive, and return whether that succeeded.
@@ -129,11 +92,13 @@ class Recovery:
         With `needs_node`, do so only if this router can continue it without a restart.
         """
         node_id = current.record.node_id or current.record.previous_node_id
-        if needs_node and not (await self._probe_node(node_id) if node_id else self._fleet.nodes):
+        if needs_node and not (await self.probe_node(node_id) if node_id else self._fleet.nodes):
             return False
-        return await self._adopt_request(current, is_forced=True)
+        # A committed claim must be adopted even if the caller is cancelled.
+        task = self._runtime.spawn_task(self._adopt_request(current, is_forced=True))
+        return await asyncio.shield(task)
 
-    async def _probe_node(self, node_id: str) -> bool:
+    async def probe_node(self, node_id: str) -> bool:
         """The link to a dead home may not have timed out yet."""
         if not (node := self._fleet.nodes.get(node_id)):
             return False
@@ -146,17 +111,25 @@ class Recovery:
                 return node.is_open
         return False
 
-    async def _check_isolation(self) -> None:
-        """Without homes, keep the requests only if another router answers and has none either."""
-        if await self._transfer_request("", 0) is not False and not self._fleet.nodes:
-            _logger.warning("no home is linked, so other routers take over the requests")
-            await self._membership.resign()
+    async def _adopt_unclaimed(self, node_id: str, request_id: str) -> None:
+        with contextlib.suppress(StoreUnavailableError):
+            found = await self._journal.read_record(request_id)
+            # A home's word counts only for its own attempts.
+            is_running = found and found.record.node_id == node_id
+            if found and is_running and request_id not in self._claiming_ids:
+                is_own = found.record.owner == self._membership.session_id
+                if not is_own or self._is_orphan(found):
+                    await self.take_over_request(found, needs_node=True)
+        await asyncio.sleep(_UNCLAIMED_RETRY_DELAY_S)
+        self._unclaimed_ids[node_id].discard(request_id)
 
     async def _sweep_records(self, pass_index: int) -> bool:
         """Claim this router's part of the orphans, and return whether there were any."""
         unseen = {name: each for name, each in self._requests.by_id.items() if each.state.revision}
         has_orphans = False
         claims: list[asyncio.Task[bool]] = []
+        queued: list[VersionedRecord] = []
+        may_restart, self._was_sweep_interrupted = not self._was_sweep_interrupted, False
         try:
             async for page in self._journal.scan_records(
                 self._metro, self._runtime.get_wall_time()
@@ -164,14 +137,25 @@ class Recovery:
                 for current in page:
                     if current.record.owner == self._membership.session_id:
                         unseen.pop(current.request_id, None)
-                    if self._is_orphan(current):
-                        has_orphans = True
-                        if self._should_claim(current, pass_index):
-                            claims.append(self._runtime.spawn_task(self._adopt_request(current)))
-                if self._is_due.is_set() and not (has_orphans or pass_index):
-                    return False  # A session has ended. Most of its records are in the first pages.
-        finally:
-            await asyncio.gather(*claims)
+                    is_queued = _is_queued_flex(current.record)
+                    if not self._is_orphan(current) or (is_queued and not self._has_flex_memory()):
+                        continue
+                    has_orphans = True
+                    if not self._should_claim(current, pass_index):
+                        continue
+                    if is_queued:
+                        queued.append(current)
+                    else:
+                        claims.append(self._runtime.spawn_task(self._adopt_request(current)))
+                if may_restart and self._is_due.is_set() and not (has_orphans or pass_index):
+                    # A session has ended. Most of its records are in the first pages.
+                    self._was_sweep_interrupted = True
+                    return False
+        except StoreUnavailableError:
+            has_orphans, unseen = True, {}
+        await asyncio.gather(*claims)
+        queued.sort(key=lambda each: each.request_id)  # IDs sort by creation time.
+        await asyncio.gather(*map(self._runtime.spawn_task, map(self._adopt_request, queued)))
         # A request that waits for a node makes no write, which would show that it was taken over.
         for request in unseen.values():
             if request.state.phase is Phase.WAITING:
@@ -198,12 +182,21 @@ class Recovery:
         return watchers[index] == self._membership.session_id
 
     async def _adopt_request(self, previous: VersionedRecord, *, is_forced: bool = False) -> bool:
-        membership = self._membership
-        async with self._claim_slots:
+        membership, limiter = self._membership, self._running_claims
+        byte_count = LARGE_WORK_BYTES
+        if is_backlog := _is_queued_flex(previous.record) and not is_forced:
+            limiter, byte_count = self._queued_claims, 2 * LARGE_WORK_BYTES
+        async with limiter.hold_bytes(max(byte_count, previous.record.large_work_bytes)):
+            adopted = self._requests.by_id.get(previous.request_id)
+            if adopted and adopted.state.revision > previous.revision:
+                return False
+            if is_backlog and not self._has_flex_memory():
+                return False  # It stays in the journal, until a router has memory for it.
             session_id = membership.session_id
             is_leaving = self._readiness.is_stopping if is_forced else self._readiness.is_withdrawn
             if not session_id or is_leaving or not membership.is_journal_available:
                 return False
+            self._claiming_ids.add(previous.request_id)
             try:
                 current, work = await self._journal.claim_request(
                     previous, session_id, self._runtime.get_wall_time(), is_forced=is_forced
@@ -214,6 +207,8 @@ class Recovery:
                 if is_forced:
                     self._is_due.set()  # If the claim committed after all, a sweep finds it.
                 return False
+            finally:
+                self._claiming_ids.discard(previous.request_id)
         if membership.session_id == session_id:
             self._requests.adopt_request(work, current)
             self._metrics.adoptions.inc()

@@ -31,6 +31,8 @@ class Fleet:
         """The newest link of each node that has sent `Hello`."""
         self.node_listeners: list[Callable[[NodeLink], None]] = []
         """Called after each `Hello`, before the node can get work."""
+        self.unclaimed_listeners: list[Callable[[str, Sequence[str]], None]] = []
+        """Called with a node's ID and its `Report.unclaimed_ids`."""
         self.withholding_reasons: dict[str, set[str]] = {}
         """By the ID of each node that keeps its attempts and gets no new ones."""
         self.loop_lag = LoopLag()
@@ -109,6 +111,10 @@ class Fleet:
     def record_prefixes(self, gpu: Gpu, fingerprints: list[int]) -> None:
         if self._has_prefix_affinity:
             self._prefixes.record_prefixes((gpu.node.node_id, gpu.index), fingerprints)
+
+    def report_unclaimed(self, node: NodeLink, request_ids: Sequence[str]) -> None:
+        for listener in self.unclaimed_listeners:
+            listener(node.node_id, request_ids)
 
     def find_prefix_holder(self, model: str, prefixes: Sequence[Prefix]) -> dict[Gpu, int]:
         """Return the GPU that probably caches most of a prompt, if any, with the token count."""

@@ -1,7 +1,7 @@
 """The router's end of a link to one node."""
 
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Protocol, TypeAlias
 
 from hearthline.protocol.errors import ProtocolError
@@ -66,6 +66,8 @@ class FleetListener(Protocol):
 
     def record_prefixes(self, gpu: "Gpu", fingerprints: list[int]) -> None: ...
 
+    def report_unclaimed(self, node: "NodeLink", request_ids: Sequence[str]) -> None: ...
+
 
 class Gpu:
     """The latest, and always stale, view of one GPU."""
@@ -104,6 +106,7 @@ class NodeLink:
         "_fleet",
         "_get_input_wait_s",
         "_get_time",
+        "_kept_alive_at",
         "_last_handle",
         "_message_count",
         "gpus",
@@ -145,6 +148,7 @@ class NodeLink:
         self._fleet = fleet
         self._get_time = get_time
         self._get_input_wait_s = get_input_wait_s
+        self._kept_alive_at = 0.0
         self._last_handle = 0
         self._message_count = 0
         self._counted_since = get_time()
@@ -164,6 +168,11 @@ class NodeLink:
             self.link.close(f"no message for {LINK_TIMEOUT_S:g} s")
         elif health.probe_handle is not None:
             was_gray = health.is_gray
+            is_overdue = now >= max(health.probe_sent_at, self._kept_alive_at) + _PING_INTERVAL_S
+            if is_overdue and self.silent_tick_count == 1:
+                # The reply waits behind output that is arriving, and the node must not time out.
+                self._kept_alive_at = now
+                self.link.send(Ping(self.allocate_handle()))
             if health.check_probe(now):
                 self._fleet.update_node(self)
                 if not was_gray:
@@ -224,6 +233,8 @@ class NodeLink:
             self._handle_hello(message)
         elif type(message) is Report:
             self._record_states(message.ping_id, message.states)
+            if message.unclaimed_ids:
+                self._fleet.report_unclaimed(self, message.unclaimed_ids)
         elif type(message) is Cached and message.gpu_index < len(self.gpus):
             self._fleet.record_prefixes(self.gpus[message.gpu_index], message.fingerprints)
         elif type(message) is Pull or type(message) is Decline:

@@ -1,21 +1,21 @@
 """Accepted requests that wait for a GPU, in an order that is fair among tenants."""
 
+import bisect
 import heapq
 import itertools
-from collections import OrderedDict
-from collections.abc import Callable
+import operator
+from collections.abc import Callable, Hashable
 
 from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.search import Cancellable, ResultHandler
 
-_MAX_SKIPPED_COUNT = 16
-"""Limit on the tenants, and on the requests of each, that `take_next` tests."""
+_get_rank = operator.attrgetter("rank")
 
 
 class Waiter:
     """A request that is in a `FairQueue`, or whose turn has started `search`."""
 
-    __slots__ = ("demand", "handle_result", "queue", "search", "search_count")
+    __slots__ = ("demand", "group", "handle_result", "queue", "rank", "search", "search_count")
 
     def __init__(self, queue: "FairQueue", demand: Demand, handle_result: ResultHandler) -> None:
         self.queue = queue
@@ -23,6 +23,9 @@ class Waiter:
         self.handle_result = handle_result
         self.search: Cancellable | None = None
         self.search_count = 0
+        self.group: Hashable = None
+        self.rank: tuple[bool, float, int] | None = None
+        """Its order among its tenant's requests, or None while it is not in `queue`."""
 
     def cancel(self) -> None:
         self.queue.remove_waiter(self)
@@ -37,10 +40,19 @@ class FairQueue:
     Admission bounds the requests that a router holds, and so this queue.
     """
 
-    def __init__(self, compute_service: Callable[[Demand], float]) -> None:
-        """`compute_service` returns what a turn adds to its tenant's virtual time."""
+    def __init__(
+        self,
+        compute_service: Callable[[Demand], float],
+        get_group: Callable[[Demand], Hashable] = lambda demand: None,
+    ) -> None:
+        """`compute_service` returns what a turn adds to its tenant's virtual time.
+
+        The requests of one tenant and group must be all suitable or all unsuitable for `take_next`.
+        """
         self._compute_service = compute_service
-        self._waiters: dict[str, OrderedDict[Waiter, None]] = {}
+        self._get_group = get_group
+        self._waiters: dict[str, dict[Hashable, list[Waiter]]] = {}
+        """By tenant and group, sorted by rank. No list is empty."""
         self._turns: list[tuple[float, int, str]] = []
         """A heap with the virtual time of each tenant in `_waiters`."""
         self._sequence = itertools.count()
@@ -50,33 +62,49 @@ class FairQueue:
     def __len__(self) -> int:
         return self._length
 
-    def add_waiter(self, waiter: Waiter, *, is_urgent: bool = False) -> None:
-        """A request that is urgent, or older than its tenant's first one, goes before that."""
+    def add_waiter(
+        self, waiter: Waiter, *, is_urgent: bool = False, queued_at: float | None = None
+    ) -> None:
+        """A tenant's urgent requests are first. Then `queued_at` or `started_at` decides."""
         tenant = waiter.demand.tenant
-        if (waiters := self._waiters.get(tenant)) is None:
-            waiters = self._waiters[tenant] = OrderedDict()
+        if tenant not in self._waiters:
+            self._waiters[tenant] = {}
             heapq.heappush(self._turns, (self._virtual_time, next(self._sequence), tenant))
-        waiters[waiter] = None
+        queued_at = waiter.demand.started_at if queued_at is None else queued_at
+        waiter.rank = not is_urgent, queued_at, next(self._sequence)
+        self._insert_waiter(waiter)
         self._length += 1
-        if is_urgent or waiter.demand.started_at < next(iter(waiters)).demand.started_at:
-            waiters.move_to_end(waiter, last=False)
 
     def remove_waiter(self, waiter: Waiter) -> None:
-        waiters = self._waiters.get(waiter.demand.tenant)
-        if waiters and waiter in waiters:
-            del waiters[waiter]
-            self._length -= 1
-            if not self._length:
-                self._waiters, self._turns = {}, []
+        if waiter.rank is None:
+            return
+        groups = self._waiters[waiter.demand.tenant]
+        waiters = groups[waiter.group]
+        del waiters[bisect.bisect_left(waiters, waiter.rank, key=_get_rank)]
+        if not waiters:
+            del groups[waiter.group]
+        waiter.rank = None
+        self._length -= 1
+        if not self._length:
+            self._waiters, self._turns = {}, []
+
+    def regroup_waiters(self) -> None:
+        """Call this when the results of `get_group` have changed."""
+        for groups in self._waiters.values():
+            waiters = sorted(itertools.chain.from_iterable(groups.values()), key=_get_rank)
+            groups.clear()
+            for waiter in waiters:
+                self._insert_waiter(waiter)
 
     def take_next(self, is_suitable: Callable[[Demand], bool] = bool) -> Waiter | None:
         """Remove and return the first suitable request."""
         skipped_turns: list[tuple[float, int, str]] = []
         waiter = None
-        while self._turns and not waiter and len(skipped_turns) < _MAX_SKIPPED_COUNT:
+        while self._turns and not waiter:
             virtual_time, _, tenant = turn = heapq.heappop(self._turns)
-            candidates = itertools.islice(self._waiters[tenant], _MAX_SKIPPED_COUNT)
-            if waiter := next((each for each in candidates if is_suitable(each.demand)), None):
+            heads = (waiters[0] for waiters in self._waiters[tenant].values())
+            candidates = (each for each in heads if is_suitable(each.demand))
+            if waiter := min(candidates, key=_get_rank, default=None):
                 self._virtual_time = max(self._virtual_time, virtual_time)
                 next_time = self._virtual_time + self._compute_service(waiter.demand)
                 skipped_turns.append((next_time, next(self._sequence), tenant))
@@ -89,3 +117,8 @@ class FairQueue:
         if waiter:
             self.remove_waiter(waiter)
         return waiter
+
+    def _insert_waiter(self, waiter: Waiter) -> None:
+        waiter.group = self._get_group(waiter.demand)
+        waiters = self._waiters[waiter.demand.tenant].setdefault(waiter.group, [])
+        bisect.insort(waiters, waiter, key=_get_rank)

@@ -5,9 +5,10 @@ GPU has no interactive work, and only then is the request chosen. That may be a 
 every reservation is marked as one, and a GPU that runs a suspect pulls no further flex work.
 """
 
+import bisect
 import functools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 
 from hearthline.protocol import parameters
 from hearthline.protocol.messages import Priority, Pull, Reserve
@@ -30,7 +31,9 @@ class FlexQueue:
         get_weight: Callable[[str], float],
         is_tenant_blocked: Callable[[str, float], bool],
     ) -> None:
-        self.waiters = FairQueue(self._compute_service)
+        self.waiters = FairQueue(self._compute_service, self._get_group)
+        self._context_sizes: list[int] = []
+        """Of the GPUs that have pulled since the queue was last empty, sorted."""
         self._environment = environment
         self._get_pool = get_pool
         self._get_weight = get_weight
@@ -48,6 +51,8 @@ class FlexQueue:
         """Spread the reservations while any request waits, and release them when none does."""
         if self.waiters:
             self._add_reservations(parameters.SAMPLE_SIZE)
+        else:
+            self._context_sizes.clear()
         while self._reservations and not self.waiters:
             self._reservations.popitem()[1].release()
 
@@ -101,10 +106,19 @@ class FlexQueue:
 
     def _take_waiter(self, pool: Pool, gpu: Gpu, now: float) -> Waiter | None:
         """End the waits that are past their deadline, which journal time notices a second later."""
+        if gpu.info.context_tokens not in self._context_sizes:
+            bisect.insort(self._context_sizes, gpu.info.context_tokens)
+            self.waiters.regroup_waiters()
         is_suitable = functools.partial(self._is_suitable, pool, gpu, now)
         while (waiter := self.waiters.take_next(is_suitable)) and waiter.demand.deadline_at < now:
             waiter.handle_result(None)
         return waiter
+
+    def _get_group(self, demand: Demand) -> Hashable:
+        """Return what `_is_suitable` depends on, apart from the tenant."""
+        token_count = max(demand.prompt.token_count, demand.min_context_tokens)
+        size_index = bisect.bisect_left(self._context_sizes, token_count)
+        return size_index, demand.excluded_node_ids, demand.may_spill
 
     def _is_suitable(self, pool: Pool, gpu: Gpu, now: float, demand: Demand) -> bool:
         return (

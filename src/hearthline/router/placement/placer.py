@@ -135,4 +135,5 @@ class Placer:
         if offer:
             waiter.handle_result(offer)
         else:
-            self._moves.add_waiter(waiter)
+            # By age, requests that no GPU takes would keep the later ones from searching.
+            self._moves.add_waiter(waiter, queued_at=self.get_time())

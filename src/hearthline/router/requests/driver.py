@@ -41,6 +41,7 @@ from hearthline.router.requests.outcomes import (
     was_refused,
 )
 from hearthline.router.requests.readers import Readers, Stream, find_cursor_conflict
+from hearthline.router.requests.retries import has_run
 from hearthline.router.requests.stalls import ProgressStatus
 from hearthline.router.requests.state import LINK_CLOSED, Phase, RequestState
 from hearthline.router.requests.writer import Write
@@ -223,9 +224,15 @@ class OwnedRequest:
                 self.handle_event(events.WriteStalled(waited_s))
         if not self.early_receipt.is_stored:
             self.early_receipt.store_receipt()
+        if self.state.phase is Phase.PLACING and self.info.is_flex:
+            # It waits for a commit turn, which no write ends during an outage.
+            refusal = self._dependencies.readiness.find_refusal(now)
+            is_overdue = now - self._ticket.demand.started_at > _CREATION_TIMEOUT_S
+            if is_overdue and refusal is failures.JOURNAL_UNAVAILABLE:
+                self.handle_event(events.Failed(refusal))
         is_refusal_due = self.state.phase is Phase.WAITING and now > self.state.timeout_at
         blame = self._dependencies.blame
-        if is_refusal_due and blame.has_other_node(self._build_demand(), must_be_usable=True):
+        if is_refusal_due and blame.has_other_node(self.build_demand(), must_be_usable=True):
             self.handle_event(events.OtherNodeSeen())
         self.handle_event(tick)
         if self.state.phase is Phase.RUNNING and self._attempt and self._attempt.was_relayed:
@@ -255,14 +262,14 @@ class OwnedRequest:
                 token_count=result.token_count or attempt.token_count,
                 has_large_output=attempt.has_large_output,
             )
-            demand = self._build_demand()
+            demand = self.build_demand()
             result = dependencies.blame.record_loss(result, attempt, self.info, demand, now)
         else:
             refusing_ids = retries.refusing_node_ids if retries else ()
             dependencies.blame.record_completion(attempt, self._work, result, refusing_ids)
         self.handle_event(result)
 
-    def _build_demand(self) -> Demand:
+    def build_demand(self) -> Demand:
         """Return the request's demand, with what the refusals of nodes have shown."""
         if not (retries := self.state.retries):
             return self._ticket.demand
@@ -273,7 +280,7 @@ class OwnedRequest:
         )
 
     def _start_search(self, effect: events.StartSearch, now: float) -> None:
-        demand = self._build_demand()
+        demand = self.build_demand()
         if self.state.is_keyed and not self.state.revision:
             self._ticket.expect_commit_before_grant()
             self._bucket_read = self._dependencies.journal.prefetch_bucket(
@@ -284,10 +291,9 @@ class OwnedRequest:
                 demand, self.state.record, has_waited=self._search is not None
             )
             self._search_restart_at = now + _AVOIDANCE_INTERVAL_S if avoided_ids else math.inf
-            has_run = any(lost.cause != "rejected" for lost in self.state.record.abandoned_attempts)
             demand = dataclasses.replace(
                 demand,
-                deadline_at=math.inf if has_run else demand.deadline_at,
+                deadline_at=math.inf if has_run(self.state.record) else demand.deadline_at,
                 started_at=demand.started_at if self.info.is_flex else now,
                 priority=Priority.FLEX if self.info.is_flex else Priority.ACCEPTED,
                 excluded_node_ids=demand.excluded_node_ids + avoided_ids,
@@ -363,6 +369,8 @@ class OwnedRequest:
             node.link.send(
                 Adopt(handle, self.info.request_id, state.record.attempt, state.revision)
             )
+            if not state.is_flex:  # `StartRelay` may have preceded the link.
+                self._start_relay(events.StartRelay(), now)
         elif now >= self._adoption_timeout_at:
             self._adoption_timeout_at, wall_time = math.inf, dependencies.runtime.get_wall_time()
             self.handle_event(

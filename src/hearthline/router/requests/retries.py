@@ -4,6 +4,8 @@ Blame needs evidence from two engines. One refusal may be a broken home's, and o
 request's doing. Two crashes at different points of the output may be the doing of two others.
 """
 
+from msgspec.structs import replace
+
 from hearthline.journal.records import AbandonedAttempt, Record, extend_history
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.messages import StopReason
@@ -39,6 +41,11 @@ def _is_confirmed_overflow(loss: AttemptLost) -> bool:
 
 def _disproves_refusals(cause: str, token_count: int | None) -> bool:
     return bool(token_count) and cause not in _REFUSAL_CAUSES
+
+
+def has_run(record: Record) -> bool:
+    """Return whether a node has accepted the grant of an abandoned attempt."""
+    return any(lost.cause != "rejected" for lost in record.abandoned_attempts)
 
 
 class RetryHistory:
@@ -82,10 +89,11 @@ class RetryHistory:
                 return self.refusal
             cause = f"{loss.cause} {loss.message}"
             return failures.describe_exhausted_attempts(started_count, cause)
-        return Record(
-            record.owner,
-            record.attempt + 1,
+        return replace(
+            record,
+            attempt=record.attempt + 1,
             node_id=None,
+            assigned_journal_s=None,
             started_count=started_count,
             was_restarted=record.was_restarted or loss.was_relayed or is_adopted,
             previous_node_id=record.node_id,

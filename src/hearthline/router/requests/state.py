@@ -29,7 +29,7 @@ from hearthline.protocol.messages import StopReason
 from hearthline.router import failures
 from hearthline.router.requests import events
 from hearthline.router.requests.events import Effect, RequestEvent
-from hearthline.router.requests.retries import RetryHistory
+from hearthline.router.requests.retries import RetryHistory, has_run
 
 REQUEST_TIMEOUT_S = 3600.0
 """In journal time. For flex work it counts from the deadline."""
@@ -149,7 +149,8 @@ def _resume_request(state: RequestState, event: events.Adopted, now: float) -> E
 def _accept_offer(state: RequestState, offer: events.Offered, now: float) -> Effects:
     if now > offer.send_by:
         return _withdraw_request(state, failures.ROUTER_STALLED)
-    state.record, state.timeout_at = Record(state.record.owner, 1, offer.node_id), offer.send_by
+    state.record = replace(state.record, node_id=offer.node_id, started_count=1)
+    state.timeout_at = offer.send_by
     if state.is_keyed:
         state.phase = Phase.CREATING
         return [events.CreateRecord()]
@@ -391,10 +392,11 @@ def _check_timeouts(state: RequestState, tick: events.Tick, now: float) -> Effec
         return _finalize_request(state, refusal or failures.NEVER_ACKNOWLEDGED)
     if state.phase is Phase.CONFIRMING and now - state.reader_seen_at > READER_TIMEOUT_S:
         return _finalize_request(state, failures.NEVER_ACKNOWLEDGED)
+    is_overdue = state.is_flex and not record.node_id and time_left_s < REQUEST_TIMEOUT_S
+    if is_overdue and not has_run(record):
+        return _finalize_request(state, failures.NO_CAPACITY)
     if record.attempt > 1:
         return ()
-    if state.is_flex and not record.node_id and time_left_s < REQUEST_TIMEOUT_S:
-        return _finalize_request(state, failures.NO_CAPACITY)
     if state.needs_reader and now - state.reader_seen_at > READER_TIMEOUT_S:
         return _finalize_request(state, failures.CLIENT_GONE)
     return ()

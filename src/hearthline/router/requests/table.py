@@ -1,8 +1,9 @@
 """The requests that this router owns or is placing."""
 
+import math
 from collections.abc import Sequence
 
-from hearthline.journal.records import Mode, Record, RequestInfo, Work
+from hearthline.journal.records import LARGE_WORK_BYTES, Mode, Record, RequestInfo, Work
 from hearthline.journal.registry import KEY_ID_LENGTH
 from hearthline.journal.requests import VersionedRecord
 from hearthline.protocol.errors import Failure
@@ -13,6 +14,8 @@ from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.interfaces import Submission
 from hearthline.router.requests.state import REQUEST_TIMEOUT_S, RequestState
+
+_MAX_CLOCK_DIFFERENCE_S = 5.0
 
 
 class RequestTable:
@@ -57,13 +60,14 @@ class RequestTable:
         if dependencies.blame.is_tenant_blocked(tenant, now):
             return failures.CRASH_LIMIT_EXCEEDED
         history = submission.history if dependencies.journal.state.has_format_2 else b""
+        byte_count = len(submission.prompt.body) + len(submission.api_context) + len(history)
         ticket = admission.admit_request(
             tenant,
             submission.model,
             submission.prompt,
             submission.mode,
             submission.received_at,
-            byte_count=len(submission.prompt.body) + len(submission.api_context) + len(history),
+            byte_count=byte_count,
             deadline_ms=submission.deadline_ms,
             waited_s=submission.waited_s,
             is_rate_counted=submission.is_rate_counted,
@@ -88,7 +92,13 @@ class RequestTable:
             is_flex=submission.is_flex,
             is_stored=submission.is_stored,
         )
-        record = Record(dependencies.membership.session_id or "", 1, None, started_count=0)
+        record = Record(
+            dependencies.membership.session_id or "",
+            1,
+            None,
+            started_count=0,
+            large_work_bytes=byte_count if byte_count > LARGE_WORK_BYTES else 0,
+        )
         state = self._create_state(
             info, record, 0, needs_confirmation=submission.needs_confirmation
         )
@@ -109,12 +119,17 @@ class RequestTable:
             if earlier.state.revision >= current.revision:
                 return
             earlier.handle_event(events.OwnershipLost())
+        started_at, deadline_at = dependencies.runtime.get_time(), math.inf
+        if info.is_flex:
+            started_at -= self._estimate_age_s(info)
+            deadline_at = started_at + info.deadline_ms / 1000
         ticket = dependencies.admission.adopt_request(
             info.tenant,
             info.model,
             work.prompt,
             info.mode,
-            dependencies.runtime.get_time(),
+            started_at,
+            deadline_at=deadline_at,
             byte_count=len(work.prompt.body) + len(info.api_context) + len(work.history),
             is_flex=info.is_flex,
         )
@@ -137,6 +152,15 @@ class RequestTable:
         for request in list(self.by_id.values()):
             if now >= request.tick_at:
                 request.handle_tick(now, with_reader if request.readers.waiters else without_reader)
+
+    def _estimate_age_s(self, info: RequestInfo) -> float:
+        """Wall time is precise enough to order requests, and is used if journal time agrees."""
+        if info.created_journal_s is None:
+            return 0.0
+        journal_age_s = self._dependencies.journal.state.time_s - info.created_journal_s
+        wall_age_s = self._dependencies.runtime.get_wall_time() - info.created_at
+        is_plausible = abs(wall_age_s - journal_age_s) < _MAX_CLOCK_DIFFERENCE_S
+        return max(0.0, wall_age_s if is_plausible else journal_age_s)
 
     def _create_state(
         self, info: RequestInfo, record: Record, revision: int, *, needs_confirmation: bool

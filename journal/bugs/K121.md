@@ -1,0 +1,19 @@
+# K121: Large prompts stalled an adoption
+
+**Status:** fixed
+
+**Found by:** an independent model-run test
+
+**Symptom:** With 100 prompts of 1 MB, adoption took up to 34 s and most generations restarted.
+
+**Cause:** 64 prompts were read at once in the shared commit queue, whose limits count only written bytes. The batch timed out and was repeated.
+
+**Fix:** The record of a prompt above 32 KiB states its size. Claims read at most 4 MiB at a time for started requests, and as much for queued ones,
+and large prompts use the bulk queue.
+
+**Test:** `tests/simulator/test_adoption.py::test_adoption_reads_few_large_prompts_at_a_time`
+
+**Cost:** About 20 bytes in such a record. A router of release 0.7.0 omits the field, so its requests count as small. An adopter that cannot read all
+running prompts within the node's 10 s still restarts the rest.
+
+**Failed attempts:** None.

@@ -1,0 +1,122 @@
+"""Flex work keeps its order and its stated times, and a request that fits no GPU blocks none."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.node.ledger import GrantRejectedError, SlotLedger
+from hearthline.testbed.simulator import cluster as cluster_module
+from tests.support.background_requests import (
+    create_uniform_metro,
+    list_runs,
+    read_records,
+    submit_background,
+)
+from tests.support.simulator import METRO, make_call
+
+
+async def start_without_power(cluster):
+    await cluster.wait_until_ready()
+    await cluster.set_budget(next(iter(cluster.homes)), 0)
+    await asyncio.sleep(3)
+
+
+def test_adopted_requests_keep_their_order_among_those_of_the_adopter():
+    cluster = create_uniform_metro(1, 2, slot_count=1)
+    labels = [f"r{index}" for index in range(20)]
+
+    async def stop_router():
+        await start_without_power(cluster)
+        for label, router_id in zip(labels, [*cluster.routers] * 10, strict=True):
+            await submit_background(cluster, router_id, 5, label=label, is_flex=True)
+            await asyncio.sleep(0.7)
+        await cluster.drain("router", next(iter(cluster.routers)))
+        await asyncio.sleep(20)
+        await cluster.set_budget(next(iter(cluster.homes)), 10_000)
+        await asyncio.sleep(30)
+
+    cluster.scheduler.run(stop_router())
+    assert [run.label for run in list_runs(cluster)] == labels
+
+
+@pytest.mark.parametrize("offset_s", [0.0, 0.3, 0.6])
+def test_adopted_request_does_not_start_after_its_deadline(offset_s):
+    cluster = create_uniform_metro(1, 2, slot_count=1)
+    owner_id, adopter_id = cluster.routers
+
+    async def free_gpu_after_deadline():
+        await cluster.wait_until_ready()
+        await asyncio.sleep(offset_s)
+        await submit_background(cluster, adopter_id, 300)
+        await submit_background(cluster, owner_id, is_flex=True, deadline_ms=9700)
+        await cluster.kill("router", owner_id)
+        await asyncio.sleep(20)
+
+    cluster.scheduler.run(free_gpu_after_deadline())
+    assert len(list_runs(cluster)) == 1
+    assert not read_records(cluster)
+
+
+def test_request_with_a_rejected_grant_fails_at_its_deadline(monkeypatch):
+    cluster = create_uniform_metro(1, 1)
+    (router_id,), (home,) = cluster.routers, cluster.homes.values()
+
+    def reject_grant(*arguments):
+        cluster.runtime.spawn_task(cluster.set_budget(home.host.name, 0))
+        monkeypatch.setattr(SlotLedger, "get_allowed_slots", lambda *_: [0])
+        raise GrantRejectedError("interactive work has taken the GPU")
+
+    async def fetch_outcome():
+        await cluster.wait_until_ready()
+        monkeypatch.setattr(SlotLedger, "consume_pull", reject_grant)
+        record = await submit_background(cluster, router_id, is_flex=True, deadline_ms=5000)
+        await asyncio.sleep(4)
+        assert read_records(cluster)[record.request_id].attempt > 1
+        return await make_call(cluster, record, "fetch", router_id, 4)
+
+    assert cluster.scheduler.run(fetch_outcome()).error_code == "no_capacity"
+
+
+def test_submissions_are_refused_in_time_during_a_journal_outage():
+    cluster = create_uniform_metro(1, 1)
+    (router_id,) = cluster.routers
+
+    async def submit_during_outage():
+        await cluster.wait_until_ready()
+        for replica in cluster.journals[METRO].replicas.values():
+            replica.host.is_partitioned = True
+        await asyncio.sleep(0.2)
+        calls = [submit_background(cluster, router_id, is_flex=True) for _ in range(20)]
+        done, _ = await asyncio.wait(map(asyncio.ensure_future, calls), timeout=1.8)
+        return [task.result().calls[0].error_code for task in done]
+
+    assert cluster.scheduler.run(submit_during_outage()) == ["journal_unavailable"] * 20
+
+
+@pytest.mark.parametrize("tenant_count", [1, 40])
+def test_prompts_that_fit_no_usable_gpu_block_no_other(monkeypatch, tenant_count):
+    build_node_config = cluster_module.build_node_config
+
+    def build_config_with_context(plan, home, settings):
+        config = build_node_config(plan, home, settings)
+        context_tokens = 32_768 if home.node_id == next(iter(plan.homes)) else 3000
+        return replace(config, engines=(replace(config.engines[0], context_tokens=context_tokens),))
+
+    monkeypatch.setattr(cluster_module, "build_node_config", build_config_with_context)
+    cluster = create_uniform_metro(2, 1)
+    (router_id,) = cluster.routers
+
+    async def submit_batch():
+        await start_without_power(cluster)
+        for index in range(40):
+            tenant = f"tenant-{index % tenant_count}"
+            await submit_background(cluster, router_id, 1, 6000, tenant, is_flex=True)
+        for _ in range(5):
+            await submit_background(cluster, router_id, 1, 100, "tenant-0", "short", is_flex=True)
+        await submit_background(cluster, router_id, 1, 100, "other", "short", is_flex=True)
+        await asyncio.sleep(10)
+
+    cluster.scheduler.run(submit_batch())
+    assert [run.label for run in list_runs(cluster)] == ["short"] * 6
+    assert len(read_records(cluster)) == 40
