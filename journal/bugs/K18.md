@@ -1,19 +1,19 @@
-# K18: Format 1 ignores `store: false`
+# K18: Format 1 ignored `store: false`
 
-**Status:** open.
+**Status:** partly fixed. The text is erased. A closed stream is still billed only if it is fetched.
 
 **Found by:** the project's records.
 
-**Symptom:** Until the switch to format 2, such a text is kept for the whole retention, and a completed stream that its client closed is
-billed only if it is fetched.
+**Symptom:** Until the switch to format 2, such a text was kept for the whole retention, and a completed stream that its client closed was
+not billed.
 
-**Cause:** Both need values that routers of 0.6.0 cannot read.
+**Cause:** Both used values that routers of 0.6.0 cannot read.
 
-**Fix:** None. Refusing these requests would fail clients in the middle of an upgrade. A key that schedules an ordinary delete, which 0.6.0
-ignores, should work for the text.
+**Fix:** In format 1 such an outcome stays out of packs, and its delivery schedules the deletion of its key, which 0.6.0 ignores. Format 1
+has one usage record for each request, so it cannot bill a part now and the rest at a later fetch.
 
-**Test:** `tests/known_issues/test_storage.py`, expected to fail.
+**Test:** `tests/simulator/test_stored_history.py`; the open part in `tests/known_issues/test_storage.py`.
 
-**Cost:** None.
+**Cost:** Two keys for each such request for about a minute. While a router of 0.6.0 runs, every other router looks for due texts.
 
-**Failed attempts:** Nothing was built.
+**Failed attempts:** None.

@@ -2,33 +2,36 @@
 
 import asyncio
 import contextlib
-import functools
 import sys
 
 import openai
 import pytest
 
-from hearthline.journal import keys
-from hearthline.journal.records import encode_value
-from hearthline.journal.registry import Registry
+from hearthline.journal.records import Receipt
 from hearthline.journal.sqlite_store import SqliteStore
 from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.router.api.responses.conversations import MAX_SOURCE_COUNT
-from hearthline.router.requests.interfaces import Submission
-from hearthline.testbed.simulator import api
-from tests.support import simulator
-from tests.support.journal_simulation import delete_and_restore, fetch_result, run_script
+from tests.support.journal_simulation import delete_and_restore
+from tests.support.records import (
+    RECORD,
+    batch_usage,
+    build_ending,
+    build_work,
+    create_journal,
+    open_store_with_sessions,
+    read_usage,
+    set_journal_time,
+)
 from tests.support.sdk import MODEL
-from tests.support.simulator import METRO, submit_request
 
 PAUSED_WRITER_SCRIPT = """
-import asyncio, os, pathlib, signal, sys
+import asyncio, pathlib, signal, sys
 from hearthline.journal.sqlite_store import SqliteStore
 from hearthline.journal.store import Transaction
 
 def pause_process(*arguments):
     print(flush=True)
-    os.kill(os.getpid(), signal.SIGSTOP)
+    signal.raise_signal(signal.SIGSTOP)  # Unlike a signal to the process, it stops this thread now.
 
 async def write_key():
     store = await SqliteStore.open(pathlib.Path(sys.argv[1]), 1 << 30)
@@ -87,19 +90,16 @@ def test_deleted_turn_does_not_reach_the_engine_again(create_cluster):
             assert add_turn("next", last.id).usage.input_tokens < first.usage.input_tokens
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K18: format 1 ignores store: false")
-def test_unstored_text_is_erased_in_format_1(monkeypatch):
-    monkeypatch.setattr(api, "Submission", functools.partial(Submission, is_stored=False))
-    cluster = simulator.create_cluster()
-    registry = keys.FORMAT_1_REGISTRY, encode_value(Registry())
-    cluster.journals[METRO].database.apply_transaction(Transaction(puts=[registry]))
-    router_id, results = next(iter(cluster.routers)), []
-
-    async def fetch_twice():
-        request_id = (await submit_request(cluster, router_id)).request_id
-        for delay_s in (55, 20):
-            await asyncio.sleep(delay_s)
-            results.append(await fetch_result(cluster, router_id, request_id))
-
-    run_script(cluster, fetch_twice)
-    assert results == ["completed", "request_deleted"]
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K18: format 1 does not bill a closed stream"
+)
+async def test_closed_stream_is_billed_in_format_1(tmp_path):
+    async with open_store_with_sessions(tmp_path) as store:
+        journal, work = create_journal(store, format_version=1), build_work()
+        outcome, usage = build_ending(work)
+        current = await journal.create_request(work, RECORD, b"")
+        finalized = await journal.finalize_request(current, outcome, None, deferred_usage=usage)
+        await journal.record_delivery(finalized.outcome, 300.0, Receipt(1, token_count=1))
+        await set_journal_time(store, 100.0, journal)
+        await batch_usage(store, format_version=1)
+        assert [record.prompt_tokens for record in (await read_usage(store))[0]] == [3]

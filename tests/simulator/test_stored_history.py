@@ -1,11 +1,20 @@
 """Which histories the journal stores, and that a delete erases them."""
 
+import asyncio
+import functools
+
 import pytest
 
+from hearthline.journal import keys
+from hearthline.journal.records import encode_value
+from hearthline.journal.registry import Registry
 from hearthline.journal.routing import Route
+from hearthline.journal.sessions import Member
+from hearthline.journal.store import Transaction
 from hearthline.router.requests.interfaces import Submission
+from hearthline.testbed.scenario import Journal
 from hearthline.testbed.simulator import api
-from tests.support.journal_simulation import call_router, run_script
+from tests.support.journal_simulation import call_router, fetch_result, run_script
 from tests.support.simulator import METRO, create_cluster, submit_request
 
 HISTORY = b"the input of this turn"
@@ -38,3 +47,38 @@ def test_history_is_stored_until_a_delete(monkeypatch, held_ratio, metro):
         assert not is_stored()
 
     run_script(cluster, check_history)
+
+
+def test_cancelled_turn_has_the_margin_of_a_stored_response(monkeypatch):
+    monkeypatch.setattr(api, "Submission", functools.partial(Submission, history=HISTORY))
+    cluster = create_cluster(journal=Journal(retention_s=200))
+    router_id = next(iter(cluster.routers))
+
+    async def check_retention():
+        request_id = (await submit_request(cluster, router_id, is_background=True)).request_id
+        await call_router(cluster, router_id, lambda r: r.service.cancel("tenant", request_id))
+        await asyncio.sleep(219)
+        assert await fetch_result(cluster, router_id, request_id) == "request_cancelled"
+
+    run_script(cluster, check_retention)
+
+
+@pytest.mark.parametrize("has_older_router", [False, True])
+def test_unstored_text_is_deleted_in_format_1(monkeypatch, has_older_router):
+    monkeypatch.setattr(api, "Submission", functools.partial(Submission, is_stored=False))
+    cluster = create_cluster()
+    router_id, database = next(iter(cluster.routers)), cluster.journals[METRO].database
+    database.apply_transaction(
+        Transaction(puts=[(keys.FORMAT_1_REGISTRY, encode_value(Registry()))])
+    )
+    heartbeat = [(keys.SESSION + b"a.1", encode_value(Member("a", "", True)))] * has_older_router
+
+    async def check_deletion():
+        request_id = (await submit_request(cluster, router_id)).request_id
+        for duration_s, expected in ((58, "completed"), (15, "request_expired")):
+            for _ in range(duration_s):
+                database.apply_transaction(Transaction(puts=heartbeat))
+                await asyncio.sleep(1)
+            assert await fetch_result(cluster, router_id, request_id) == expected
+
+    run_script(cluster, check_deletion)

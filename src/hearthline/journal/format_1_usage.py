@@ -3,23 +3,32 @@
 An undelivered completion has a `DeferredUsage` instead of a `PendingUsage`. Its first delivery
 writes the usage record, and otherwise its expiry writes one without tokens. Both are a
 compare-and-swap on the same key, so there is exactly one record.
+
+A `store: false` outcome has no tombstone in format 1. It stays out of packs, and is deleted whole.
 """
 
 import asyncio
+import math
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from hearthline.journal import keys
+from hearthline.journal.batches import get_batch_key
+from hearthline.journal.batching import TEXT_RETENTION_S
+from hearthline.journal.clock import MAX_STEP_S
 from hearthline.journal.corruption import decode_entry
 from hearthline.journal.expiry import ExpiryBound
 from hearthline.journal.records import (
     NEVER_FETCHED_STATUS,
     PendingUsage,
+    RequestInfo,
     Stored,
     UsageRecord,
     encode_value,
 )
 from hearthline.journal.scans import PAGE_SIZE, read_pages
+from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.journal.store import Entry, Store, Transaction, select_prefix
 
 
@@ -31,7 +40,19 @@ class DeferredUsage(Stored, frozen=True):
     """None if release 0.6.0 wrote the value."""
 
 
-async def bill_deferred_usage(store: Store, request_id: str, now: float) -> bool:
+def schedule_deletion(info: RequestInfo, time_s: float) -> list[tuple[bytes, bytes]]:
+    """Return the puts that accompany a delivery at the journal time `time_s`."""
+    if info.is_stored:
+        return []
+    due_s = math.ceil(time_s + MAX_STEP_S + SESSION_TIMEOUT_S + TEXT_RETENTION_S)
+    name = info.request_id.encode()
+    key = b"%b/%b" % (get_batch_key(keys.TEXT_EXPIRY, due_s), name)
+    return [(key, encode_value([keys.OUTCOME + name]))]
+
+
+async def bill_deferred_usage(
+    store: Store, request_id: str, now: float, puts: Sequence[tuple[bytes, bytes]] = ()
+) -> bool:
     """Write the usage record unless it was written before. Return False if it has expired."""
     key = keys.FORMAT_1_DEFERRED_USAGE + request_id.encode()
     entry = (await store.transact(Transaction(reads=[key]))).find_entry(key)
@@ -41,7 +62,7 @@ async def bill_deferred_usage(store: Store, request_id: str, now: float) -> bool
         result = await store.transact(
             Transaction(
                 [(key, entry.revision)],
-                [marker, _encode_pending_usage(deferred.usage, now)],
+                [marker, _encode_pending_usage(deferred.usage, now), *puts],
                 conflict_reads=[key],
                 is_quota_exempt=True,
             )

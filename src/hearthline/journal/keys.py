@@ -28,7 +28,7 @@ TEXT = b"text/"
 """Format 2, by request ID: the `Outcome` of a `store: false` request, which hides its tombstone."""
 
 TEXT_EXPIRY = b"text-expiry/"
-"""Format 2, by journal time and batch number: the `TEXT` keys to delete at that time."""
+"""By journal time: the `TEXT` keys, or in format 1 the `OUTCOME` key, to delete at that time."""
 
 IDEMPOTENCY = b"idempotency/"
 """By `RequestInfo.idempotency_hash`: an `IdempotencyClaim` that is not in a bucket."""

@@ -14,7 +14,7 @@ from hearthline.journal.clock import MAX_STEP_S
 from hearthline.journal.config import DEFAULT_RETENTION_S
 from hearthline.journal.corruption import decode_entry
 from hearthline.journal.deliveries import Puts, apply_receipt, encode_pending_usage
-from hearthline.journal.format_1_usage import DeferredUsage, bill_deferred_usage
+from hearthline.journal.format_1_usage import DeferredUsage, bill_deferred_usage, schedule_deletion
 from hearthline.journal.operations import Operation, start_operation
 from hearthline.journal.records import (
     NEVER_FETCHED_STATUS,
@@ -62,7 +62,8 @@ def encode_outcome(
     """Return the outcome as it is stored, and the puts. The first is that of the `OUTCOME` key."""
     total, name = deferred_usage or usage, outcome.info.request_id.encode()
     assert total, "one of usage and deferred_usage is required"
-    hold, text_state, text_puts = Hold.NONE, TextState.STORED, []
+    hold, text_state = Hold.NONE, TextState.STORED
+    text_puts: Puts = []
     if not state.has_format_2:
         usage = replace(total, key_id="", cached_tokens=0, gpu_ms=0)
         if deferred_usage and not outcome.failure:
@@ -73,6 +74,8 @@ def encode_outcome(
                 (keys.OUTCOME + name, encode_value(outcome)),
                 (keys.FORMAT_1_DEFERRED_USAGE + name, encode_value(deferred)),
             ]
+        if is_delivered:
+            text_puts = schedule_deletion(outcome.info, state.time_s)
     elif deferred_usage or not (outcome.info.is_stored or is_delivered):
         if deferred_usage:
             hold = Hold.RESUME if usage else Hold.RETENTION
@@ -84,6 +87,7 @@ def encode_outcome(
         text_state = TextState.UNDELIVERED if outcome.adjustment else TextState.DELIVERED
         text_puts, value = [(keys.TEXT + name, value)], encode_value(_build_tombstone(outcome))
     is_packable = len(value) <= packs.MAX_PACKED_OUTCOME_BYTES
+    is_packable &= state.has_format_2 or outcome.info.is_stored
     pending = PendingUsage(
         usage or total,
         idempotency_hash,
@@ -144,7 +148,8 @@ class OutcomeStore:
         if outcome.is_usage_deferred:
             if not (receipt.is_complete or outcome.info.mode is Mode.BACKGROUND):
                 return True
-            return await bill_deferred_usage(self._store, outcome.info.request_id, wall_time)
+            puts = schedule_deletion(outcome.info, self.state.time_s) if receipt.is_complete else []
+            return await bill_deferred_usage(self._store, outcome.info.request_id, wall_time, puts)
         if not (outcome.adjustment or outcome.is_deleted):
             return True
         return await self._rewrite_outcome(outcome.info, self._bind_receipt(receipt, wall_time))

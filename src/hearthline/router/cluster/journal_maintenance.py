@@ -140,6 +140,8 @@ class JournalMaintenance:
 
     async def _expire_outcomes(self) -> None:
         if not self._should_free_space:
+            if self._has_format_1_member:  # It may be the first member, and erases no text.
+                await expire_texts(self._store, self._membership.journal_state.time_s)
             return
         clock, max_batch_revision = await self._clock.read_expiry_time()
         bound_s, now = clock.time_s - self._retention_s, self._runtime.get_wall_time()
