@@ -1,11 +1,17 @@
-# K256: A request for reasoning needs no capability
+# K256: A request for reasoning needed no capability
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** With `--capabilities none`, `reasoning_effort: "high"` and `enable_thinking: true` get 200 instead of 400.
+**Symptom:** With `--capabilities none`, `reasoning_effort` and `enable_thinking` got 200.
 
-**Cause:** `_list_required_capabilities` in `router/api/parsing.py` never yields `reasoning`.
+**Cause:** The check never listed `reasoning`.
 
-**Test:** `tests/known_issues/test_client_finds.py::test_request_for_reasoning_needs_the_capability`
+**Fix:** Both get 400 unless they turn reasoning off.
+
+**Test:** `tests/api/test_responses.py::test_request_for_reasoning_needs_the_capability`
+
+**Cost:** None measured.
+
+**Failed attempts:** None.

@@ -9,9 +9,11 @@ import pytest
 from msgspec.structs import replace
 from openai.types.responses import Response, ResponseStreamEvent
 
+from hearthline.journal.models import Model
 from hearthline.journal.records import Mode
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
+from hearthline.router.catalogue import Catalogue
 from tests.support.api import (
     MODEL,
     REQUEST_ID,
@@ -349,6 +351,28 @@ async def test_nesting_is_limited_before_the_submission(http, service, path, dep
     body = f'{{"model":"{MODEL}","{name}":[{{"role":"user","content":"a","x":{nested}}}]}}'
     assert (await http.post(path, data=body)).status == status
     assert len(service.submissions) == (status == 200)
+
+
+async def test_instructions_do_not_count_towards_the_limit_on_items(http):
+    items = [{"role": "user", "content": "a"}] * 4096
+    response = await http.post(RESPONSES, json=REQUEST | {"input": items, "instructions": "b"})
+    assert response.status == 200
+    chat = {"model": MODEL, "messages": [*items, items[0]]}
+    response = await http.post("/v1/chat/completions", json=chat)
+    assert (response.status, (await response.json())["error"]["param"]) == (400, "messages")
+
+
+@pytest.mark.parametrize(
+    ("fields", "status"),
+    [
+        ({"reasoning": {"effort": "high"}}, 400),
+        ({"chat_template_kwargs": {"enable_thinking": True}}, 400),
+        ({"reasoning": {"effort": "none"}, "chat_template_kwargs": {"thinking": False}}, 200),
+    ],
+)
+async def test_request_for_reasoning_needs_the_capability(http, monkeypatch, fields, status):
+    monkeypatch.setattr(Catalogue, "get_model", lambda *_: Model(capabilities=()))
+    assert (await http.post(RESPONSES, json=REQUEST | fields)).status == status
 
 
 def mutate_value(value, rng):

@@ -6,11 +6,8 @@ import contextlib
 import msgspec
 import pytest
 
-from hearthline.journal.models import Model
 from hearthline.journal.records import Mode
 from hearthline.node.http import HttpPoller
-from hearthline.protocol.errors import RequestError
-from hearthline.router.api.parsing import build_engine_request
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.interfaces import Submission
 from hearthline.testbed.fake_engine.config import MODEL
@@ -54,12 +51,3 @@ async def test_answer_after_an_interim_reply_is_not_taken_for_the_next_polls():
             for poll_index in range(2):
                 with contextlib.suppress(OSError, ValueError):
                     assert await poller.fetch_body(5) == b"%d" % poll_index
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K256: `reasoning` is not checked")
-def test_request_for_reasoning_needs_the_capability():
-    fields = {"model": "m", "messages": MESSAGES, "reasoning_effort": "high"}
-    request = None
-    with contextlib.suppress(RequestError):
-        request = build_engine_request(fields, Model(capabilities=()))
-    assert request is None

@@ -78,3 +78,8 @@ def test_report_refuses_a_damaged_file(bundle_path, tmp_path):
     result = run_hearthline("fleet", "report", bundle_path, path)
     assert result.returncode == 2
     assert str(path) in result.stderr
+
+
+def test_load_balancer_is_refused_instead_of_ignored(tmp_path):
+    result = prepare_bundle(tmp_path, f"load_balancer = true\n{SCENARIO}", MACHINES)
+    assert (result.returncode, "load_balancer" in result.stderr) == (2, True)

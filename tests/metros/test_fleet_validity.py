@@ -75,6 +75,7 @@ def test_stalled_machine_invalidates_only_its_metro_and_window(finished_run):
     ]
     report = build_fleet_report(bundle, parts, [], [Window(0, 2), Window(2, 4)])
     assert (report["valid"], list(report["invalid_metros"])) == (False, ["west"])
+    assert sum("second 3" in reason for reason in report["invalid_reasons"]) == 1
     first, second = report["per_window"]
     assert first["without_invalid_metros"]["offered"] == first["offered"]
     east_count = second["per_metro"]["east"]["offered"]

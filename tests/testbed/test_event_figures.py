@@ -90,3 +90,16 @@ def test_same_targets_needs_a_previous_event_on_the_same_kind_of_target(earlier_
     event = {"at_s": 2, "action": "reclaim", "same_targets": True}
     with pytest.raises(msgspec.ValidationError, match="same_targets"):
         create_plan(events=[*earlier_events, event])
+
+
+def test_cut_stream_counts_for_the_latest_event_before_the_cut():
+    events = [{"at_s": 8, "action": "reclaim"}, {"at_s": 10.5, "action": "kill", "role": "router"}]
+    history = History(0, requests=[create_record(create_stream(end=4, result="broken"))])
+    figures = build_report(create_plan(events=events), history)["per_event"]
+    assert [each["window"]["cut_streams"] for each in figures] == [0, 1]
+
+
+@pytest.mark.parametrize(("runs", "expected_count"), [([], 1), ([create_run(23, 24)], 0)])
+def test_home_that_gets_no_work_again_is_counted(runs, expected_count):
+    figures = measure_event({"action": "reclaim"}, NODE_ID, engine_runs=runs)
+    assert figures["unreturned_count"] == expected_count

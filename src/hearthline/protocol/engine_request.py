@@ -219,7 +219,8 @@ class _TemplateArguments(_Fields, forbid_unknown_fields=True):
 
 class _EngineRequest(_Fields):
     model: ModelName
-    messages: Annotated[list[_Message], Meta(min_length=1, max_length=MAX_MESSAGE_COUNT)]
+    messages: Annotated[list[_Message], Meta(min_length=1, max_length=MAX_MESSAGE_COUNT + 1)]
+    """One more than a client may send, for the `instructions` of a Responses request."""
     max_tokens: TokenLimit | None = None
     max_completion_tokens: TokenLimit | None = None
     temperature: Annotated[float, Meta(ge=0, le=2)] | None = None

@@ -1,11 +1,12 @@
 """The wire format of Chat Completions."""
 
 from collections.abc import Sequence
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 
 from hearthline.journal.records import Outcome, RequestInfo
+from hearthline.protocol.engine_request import MAX_MESSAGE_COUNT
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
 from hearthline.protocol.validation import validate_fields
@@ -32,6 +33,7 @@ class _StreamOptions(msgspec.Struct, gc=False):
 
 
 class _ChatOptions(RouterOptions, kw_only=True):
+    messages: Annotated[list[Any], msgspec.Meta(max_length=MAX_MESSAGE_COUNT)] | None = None
     stream_options: _StreamOptions | None = None
 
 

@@ -82,6 +82,12 @@ def _list_required_capabilities(request: dict[str, Any]) -> Iterator[tuple[Capab
         yield "structured_output", "response_format"
     if request.get("logprobs"):
         yield "logprobs", "logprobs"
+    if request.get("reasoning_effort", "none") != "none":
+        yield "reasoning", "reasoning_effort"
+    if any(
+        each not in (False, "none") for each in request.get("chat_template_kwargs", {}).values()
+    ):
+        yield "reasoning", "chat_template_kwargs"
     for index, message in enumerate(request["messages"]):
         if isinstance(parts := message.get("content"), list):
             for part in parts:

@@ -58,6 +58,8 @@ def write_bundle(
 ) -> Manifest:
     if any(path.glob("*")):
         raise ConfigError(f"--output {path} is not empty")
+    if scenario.load_balancer:
+        raise ConfigError("`fleet run` starts no load balancer; remove `load_balancer`")
     plan = build_plan(scenario)
     assign_machines(plan, load_config(machines_path, MachinesFile).machines)
     requests = build_requests(scenario, load_factor)

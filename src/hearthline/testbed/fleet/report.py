@@ -63,7 +63,12 @@ def build_fleet_report(
         for window, invalid in zip(windows, invalid_by_window, strict=True)
     ]
     report = build_report(
-        bundle.plan, history, details, invalid_reasons, [*windows, *valid_windows]
+        bundle.plan,
+        history,
+        details,
+        invalid_reasons,
+        [*windows, *valid_windows],
+        are_stalls_listed=True,
     )
     for index, window in enumerate(windows):
         figures = report["per_window"][index]

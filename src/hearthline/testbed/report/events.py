@@ -17,7 +17,7 @@ from hearthline.testbed.load.client import SILENCE_TIMEOUT_S
 from hearthline.testbed.outcomes import TTFT_TARGET_MS, find_first_response, get_status, get_ttft_ms
 from hearthline.testbed.plan import Fault, Plan
 from hearthline.testbed.report.engine_work import group_attempts, is_moved
-from hearthline.testbed.report.samples import Sample, get_quantile, summarize_samples
+from hearthline.testbed.report.samples import Sample, divide, get_quantile, summarize_samples
 from hearthline.testbed.scenario import Event
 
 WINDOW_S = 10.0
@@ -50,10 +50,30 @@ def measure_events(plan: Plan, history: History, samples: Sequence[Sample]) -> l
                 "target_count": len(faults),
                 **observer.measure_response(event, faults),
                 **forwarding,
-                "window": summarize_samples(window, end_s - event.at_s),
+                "window": summarize_samples(window, end_s - event.at_s)
+                | _count_cuts(plan, event, [s for s in samples if s.metro in metros], end_s),
             }
         )
     return figures
+
+
+def _count_cuts(
+    plan: Plan, event: Event, samples: Sequence[Sample], end_s: float
+) -> dict[str, Any]:
+    """A cut belongs to the latest event before it, whenever its stream arrived."""
+    later_times_s = [
+        other.at_s
+        for other in plan.scenario.events
+        if other.at_s > event.at_s + event.over_s
+        and other.metro in (None, event.metro or other.metro)
+    ]
+    cut_end_s, cut_count, stream_count = min(end_s, *later_times_s, math.inf), 0, 0
+    for sample in samples:
+        if sample.is_interactive_stream:
+            is_cut = sample.cut_s is not None and event.at_s <= sample.cut_s < cut_end_s
+            cut_count += is_cut
+            stream_count += is_cut or event.at_s <= sample.arrival_s < end_s
+    return {"cut_streams": cut_count, "cut_stream_share": divide(cut_count, stream_count)}
 
 
 class _Observer:
@@ -139,6 +159,7 @@ class _Observer:
         """Measure when homes stopped getting work, and when they got it again."""
         during_s: list[float] = []
         after_s: list[float] = []
+        unreturned_count = 0
         for fault in faults:
             times = [run.started_at for run in self._runs_by_node.get(fault.target_id or "", ())]
             during_s += [
@@ -148,8 +169,10 @@ class _Observer:
                 continue  # Its link stays gray after the undo.
             later_times_s = (t - fault.ended_at for t in times if t >= fault.ended_at)
             after_s.append(min(later_times_s, default=math.inf))
+            unreturned_count += math.isfinite(fault.ended_at) and math.isinf(after_s[-1])
         return {
             "start_count": len(during_s),
+            "unreturned_count": unreturned_count,
             "last_start_s": _get_maximum(during_s),
             **_summarize_times("return", after_s),
         }

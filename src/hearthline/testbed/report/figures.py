@@ -59,8 +59,13 @@ def build_report(
     run_details: Mapping[str, Any] | None = None,
     invalid_reasons: Iterable[str] = (),
     windows: Iterable[Window] = (),
+    *,
+    are_stalls_listed: bool = False,
 ) -> Report:
-    """Check `history` and compute its figures. `run_details` become top-level keys."""
+    """Check `history` and compute its figures. `run_details` become top-level keys.
+
+    With `are_stalls_listed`, `invalid_reasons` already has the history's stalls.
+    """
     scenario = plan.scenario
     scored_s = scenario.duration_s - scenario.warmup_s
     work_by_label = collect_engine_work(plan, history)
@@ -68,7 +73,8 @@ def build_report(
     usage = FleetUsage(plan, history, work_by_label)
     figures = summarize_samples(samples, scored_s)
     stalls = Stalls(history, scenario.duration_s)
-    invalid_reasons = [*invalid_reasons, *_check_load(figures), *stalls.list_invalid_reasons()]
+    stall_reasons = () if are_stalls_listed else stalls.list_invalid_reasons()
+    invalid_reasons = [*invalid_reasons, *_check_load(figures), *stall_reasons]
     cpu_s = history.router_cpu_s
     by_second = group_by(samples, lambda sample: int(sample.arrival_s))
     return {

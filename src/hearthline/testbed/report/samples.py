@@ -44,6 +44,8 @@ class Sample(msgspec.Struct, gc=False):
     is_clean_800: bool
     is_cut: bool
     """The first accepted response ended without its completion, so a stock SDK raised."""
+    cut_s: float | None
+    """When that response ended, on the scale of `arrival_s`."""
     is_accepted: bool
     is_on_time: bool
     meets_own_deadline: bool
@@ -109,7 +111,8 @@ def create_sample(
         is_interactive_stream=record.is_interactive_stream,
         is_flex=record.is_flex,
         is_clean_800=is_clean_800(record),
-        is_cut=response is not None and response.result != "completed",
+        is_cut=(is_cut := response is not None and response.result != "completed"),
+        cut_s=response.ended_at - started_at if response and is_cut else None,
         is_accepted=record.request_id is not None or last_call.http_status == HTTPStatus.OK,
         is_on_time=is_completed and start_ms <= deadline_ms,
         meets_own_deadline=is_completed and start_ms <= get_deadline_ms(record),
