@@ -14,8 +14,8 @@ Otherwise its old member stays as a voter that is down, under an unreachable URL
 
 **Test:** `tests/journal/replicas/test_membership.py`. The recovery model checks that each write is on a majority of the disks.
 
-**Cost:** An etcd that hangs on its data is no longer replaced without an operator. One race remains, by reasoning: with five replicas, a supervisor that is paused between
-adding its learner and removing a voter can send that removal after another has taken its slot, which leaves three voters until one of the two is promoted.
+**Cost:** An etcd that hangs on its data is no longer replaced without an operator. A supervisor that is paused before its removal can send it after another has taken its slot,
+so each removes the member that was retired first. One race remains, by reasoning: with five replicas, two that retire at the same moment, and such a pause, can leave three voters until one is promoted.
 
 **Failed attempts:** Promoting the new member before removing the old one has no such race, but three replicas then have a quorum of three for a moment, and a lost disk in that moment needs an operator. We did not build it.
 In 2,000 seeds the model never reached two overlapping rejoins, so only the test on real processes covers the bound.

@@ -8,11 +8,11 @@
 
 **Cause:** A rejoining replica removed only a member of its own name.
 
-**Fix:** A joining replica takes the vote of any member that its `replicas` does not list, within the bound of [K89](K89.md). The leader removes any that remain, once all listed replicas vote
+**Fix:** A joining replica takes the vote of any member that its `replicas` does not list, within the bound of [K89](K89.md). The first replica by name removes any that remain, once all listed replicas vote
 and list the same names. Until then `status` exits 1 and names them.
 
 **Test:** `tests/journal/replicas/test_membership.py`.
 
-**Cost:** The leader lists the members every 2 s.
+**Cost:** That replica lists the members every 2 s.
 
-**Failed attempts:** None.
+**Failed attempts:** At first the leader removed them, and `status` asked only the leader. Both failed if an unlisted member led.

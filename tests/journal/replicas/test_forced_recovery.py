@@ -108,5 +108,5 @@ async def test_intact_replica_stays_out_of_a_journal_that_has_gone_back(start_gr
         return status and (status.phase is Phase.VOTER or "went back" in status.reason)
 
     await wait_for_result(fetch_decided_status)
-    await operations.force_recovery(group.get_config("a"))
+    assert not await operations.force_recovery(group.get_config("a"))
     await assert_recovered(group, load)

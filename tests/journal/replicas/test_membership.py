@@ -88,8 +88,13 @@ async def test_status_fails_until_voters_that_the_file_lacks_are_removed(start_g
     group, load = await start_group(5)
     replicas = read_replicas(group)[:3]
     group.update_config("a", replicas=replicas)
-    status = await group.run_command("a", "status")
-    assert (status.returncode, "does not list" in status.stderr) == (1, True)
+
+    async def is_mismatch_reported():
+        status = await group.run_command("a", "status")
+        assert status.returncode == 1
+        return "does not list" in status.stderr
+
+    await wait_for_result(is_mismatch_reported)
     await restart_with_replicas(group, replicas, "a", "b", "c")
     group.kill("d", "e")
     config = load_config(group.config_paths["a"], SupervisorConfig)

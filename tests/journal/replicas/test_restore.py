@@ -97,8 +97,14 @@ async def test_status_fails_if_one_value_differs_between_voters(start_group):
     await wait_for_result(lambda: value in path.read_bytes())
     group.kill("c")  # No majority can then replace the damaged disk.
     corrupt_value(path, value)
-    status = await group.run_command("a", "status")
-    assert (status.returncode, "data differ" in status.stderr) == (1, True)
+
+    async def is_difference_reported():
+        """Without a leader, as just after the kill, `status` compares nothing."""
+        status = await group.run_command("a", "status")
+        assert status.returncode == 1
+        return "data differ" in status.stderr
+
+    await wait_for_result(is_difference_reported)
 
 
 async def test_sqlite_journal_is_restored_under_a_running_router(tmp_path):

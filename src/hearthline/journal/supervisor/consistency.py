@@ -17,6 +17,7 @@ from hearthline.journal.supervisor.programs import find_tool, format_client_flag
 _T = TypeVar("_T")
 _Probe = Callable[[], Awaitable[object]]
 _MAX_ATTEMPT_COUNT = 5
+_MAX_FAILED_PROBE_COUNT = 2
 _RETRY_INTERVAL_S = 0.3
 _HASH_TIMEOUT_S = 900
 
@@ -73,10 +74,11 @@ async def fetch_digest(config: SupervisorConfig, group: Group, name: str, revisi
 
 async def wait_while_responsive(call: Awaitable[_T], is_responsive: _Probe, subject: str) -> _T:
     """Await a `call` whose duration has no bound, unless its server `subject` stops responding."""
-    result = asyncio.ensure_future(call)
+    result, failure_count = asyncio.ensure_future(call), 0
     try:
         while not (await asyncio.wait([result], timeout=_RETRY_INTERVAL_S))[0]:
-            if not await is_responsive() and not result.done():
+            failure_count = 0 if await is_responsive() else failure_count + 1
+            if failure_count >= _MAX_FAILED_PROBE_COUNT and not result.done():
                 raise StoreUnavailableError(f"{subject} has stopped responding")
         return result.result()
     finally:

@@ -58,6 +58,17 @@ def reserve_address(template_address: str = "127.0.0.1:0") -> Iterator[str]:
         yield f"{template_address.rpartition(':')[0]}:{holder.getsockname()[1]}"
 
 
+def is_address_free(address: str) -> bool:
+    """Return whether etcd could listen at `address`. This blocks while it resolves the host."""
+    try:
+        host, port = split_address(resolve_address(address))
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        socket.create_server((host, port), family=family).close()
+    except OSError:
+        return False
+    return True
+
+
 def format_listen_flag(config: SupervisorConfig, client_address: str) -> dict[str, object]:
     return {"listen-client-urls": config.format_url(resolve_address(client_address))}
 

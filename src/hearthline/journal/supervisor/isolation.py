@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import secrets
 import shutil
-import socket
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -19,13 +18,13 @@ from hearthline.journal.supervisor.etcd_process import (
     format_listen_flag,
     format_membership_flags,
     format_peer_url,
+    is_address_free,
     reserve_address,
     resolve_address,
     run_etcd,
 )
 from hearthline.journal.supervisor.group import Group
 from hearthline.journal.supervisor.state import PeerEpoch, ReplicaState
-from hearthline.protocol.addresses import split_address
 
 POLL_INTERVAL_S = 0.05
 
@@ -134,9 +133,8 @@ async def check_empty_start(config: SupervisorConfig, disk: ReplicaDisk, group: 
     await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
     try:
         for address in (own.client_address, own.peer_address):
-            host, port = split_address(await asyncio.to_thread(resolve_address, address))
-            family = socket.AF_INET6 if ":" in host else socket.AF_INET
-            socket.create_server((host, port), family=family).close()
+            if not await asyncio.to_thread(is_address_free, address):
+                return False
         async with (
             asyncio.timeout(_EMPTY_START_TIMEOUT_S),
             run_isolated_etcd(config, disk, create_isolated_epoch(), flags, overrides) as etcd,

@@ -85,7 +85,6 @@ class MemberRunner:
         if replica.revocations:
             await replica.revocations.prepare_start()
         replica.set_phase(Phase.LEARNER if state.is_learner else Phase.STARTING, "")
-        replica.log_check = rules.LogCheck.PENDING
         async with (
             run_etcd(replica.config, replica.disk, state, flags, overrides) as process,
             run_watchdog(process.pid) as report_tick,
@@ -170,6 +169,7 @@ class MemberRunner:
         while True:
             # etcd responds only once it has applied a proposal that it made after starting.
             if status := await fetch_status(self._endpoint):
+                replica.log_check = rules.LogCheck.PENDING
                 try:
                     if status.is_learner:
                         await membership.promote_if_caught_up(replica.group, replica.config.name)
@@ -217,15 +217,15 @@ class MemberRunner:
         return "stopped etcd, because its data differ from the majority's"
 
     async def _remove_unlisted_voters(self) -> str:
-        """The leader does so, once every replica votes and has the same list of replicas."""
+        """The first replica does so, once all vote and have the same list of replicas."""
         replica, config = self._replica, self._replica.config
         names = {each.name for each in config.replicas}
         while True:
             await asyncio.sleep(_MEMBERSHIP_INTERVAL_S)
             reports = self._exchange.get_reports().values()
             agreeing_count = sum(r.is_voter and r.peer_addresses.keys() == names for r in reports)
-            is_leader = replica.etcd_status and replica.etcd_status.is_leader
-            if is_leader and agreeing_count == len(config.other_replicas) > 0:
+            is_responsible = config.name == min(names) and replica.is_voting()
+            if is_responsible and agreeing_count == len(config.other_replicas) > 0:
                 with contextlib.suppress(StoreUnavailableError):
                     await membership.remove_unlisted_voter(self._endpoint, config)
 

@@ -30,12 +30,13 @@ class _Member(msgspec.Struct, frozen=True):
     is_learner: bool = msgspec.field(name="isLearner", default=False)
 
     @property
-    def is_retired(self) -> bool:
-        """A retired voter has given up its URL. It counts as down until it is removed."""
-        return urlsplit(self.peer_urls[0]).port == 0
+    def retirement_number(self) -> int:
+        """Rises with each voter that gives up its URL, and so counts as down. 0 for any other."""
+        url = urlsplit(self.peer_urls[0])
+        return ipaddress.IPv4Address(url.hostname).packed[1] if url.port == 0 else 0
 
     def get_replica_name(self, config: SupervisorConfig) -> str:
-        if self.is_retired:
+        if self.retirement_number:
             return f"retired-{self.member_id:x}"
         names = {replica.peer_address: replica.name for replica in config.replicas}
         return names.get(urlsplit(self.peer_urls[0]).netloc) or self.name or f"{self.member_id:x}"
@@ -89,9 +90,11 @@ async def add_learner(
     voter: Endpoint, config: SupervisorConfig, peer_url: str
 ) -> tuple[int, list[str]]:
     """Replace this replica's member. Return the join index, and the flags for the first start."""
-    for member in await list_members(voter):
+    members = await list_members(voter)
+    for member in members:
         if member.get_replica_name(config) == config.name:
-            host = ipaddress.IPv4Address(127 << 24 | member.member_id & 0xFFFFFF)
+            number = min(1 + max(each.retirement_number for each in members), 0xFF)
+            host = ipaddress.IPv4Address(127 << 24 | number << 16 | member.member_id & 0xFFFF)
             retired_url = format_peer_url(f"{host}:0")  # Unique, and nothing listens on port 0.
             await _call_cluster(voter, b"update", ID=member.member_id, peerURLs=[retired_url])
     members = await _call_cluster(voter, b"add", peerURLs=[peer_url], isLearner=True)
@@ -126,10 +129,12 @@ async def promote_if_caught_up(group: Group, name: str) -> None:
 
 
 def _list_unlisted_voters(members: Sequence[_Member], config: SupervisorConfig) -> list[_Member]:
-    """The retired ones come first."""
+    """A delayed removal must name the same member as a later one, so the order is stable."""
     names = {replica.name for replica in config.replicas}
     unlisted = (m for m in members if not m.is_learner and m.get_replica_name(config) not in names)
-    return sorted(unlisted, key=lambda member: (not member.is_retired, member.member_id))
+    return sorted(
+        unlisted, key=lambda each: (each.retirement_number or 0x100, each.member_id)
+    )
 
 
 async def _call_cluster(voter: Endpoint, action: bytes, **parameters: object) -> Sequence[_Member]:

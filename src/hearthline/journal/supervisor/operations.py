@@ -128,9 +128,21 @@ async def describe_group(config: SupervisorConfig) -> GroupStatus:
             voter_names = [status.name for status in present if status.phase is Phase.VOTER]
             try:
                 inconsistency = await find_inconsistency(config, group, voter_names)
-                members = await membership.list_members(group.get_endpoint(leader[0]))
-                comparison_error = membership.describe_mismatch(members, config)
-            except (ComparisonError, StoreUnavailableError) as error:
+            except ComparisonError as error:
                 comparison_error = str(error)
+        comparison_error = comparison_error or await _find_unlisted_voters(config, group, present)
     statuses = dict(zip((replica.name for replica in config.replicas), responses, strict=True))
     return GroupStatus(leader[0] if leader else None, statuses, inconsistency, comparison_error)
+
+
+async def _find_unlisted_voters(
+    config: SupervisorConfig, group: Group, statuses: list[SupervisorStatus]
+) -> str | None:
+    """Any voter is asked, because the leader itself can be unlisted."""
+    if not (name := next((each.name for each in statuses if each.phase is Phase.VOTER), None)):
+        return None
+    try:
+        members = await membership.list_members(group.get_endpoint(name))
+    except StoreUnavailableError as error:
+        return f"cannot list etcd's members: {error}"
+    return membership.describe_mismatch(members, config)

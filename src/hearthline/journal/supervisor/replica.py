@@ -54,6 +54,7 @@ class Replica:
         self.is_data_checked = False
         """Whether this process has found the database equal to another replica's."""
         self.is_private = False
+        self.is_recovering = False
         self.committed_at = -math.inf
         """When a write last committed through this replica's etcd as a voter."""
         self._reason = "the supervisor has just started"
@@ -135,4 +136,5 @@ class Replica:
             peer_addresses={each.name: each.peer_address for each in self.config.replicas},
             has_voted=self.committed_at > -math.inf,
             is_private=self.is_private,
+            is_recovering=self.is_recovering,
         )

@@ -41,7 +41,7 @@ class LogCheck(enum.Enum):
 
     FIRST_PENDING = enum.auto()
     PENDING = enum.auto()
-    """etcd has run since the last check, or that check has failed."""
+    """etcd has had a leader or has exited since the last check, or that check has failed."""
     PASSED = enum.auto()
 
 
@@ -122,6 +122,8 @@ def count_majority(replica_count: int) -> int:
 
 def decide_action(state: ReplicaState, view: View) -> Decision:
     """Every decision but `Run` stops a running etcd."""
+    if recovering_names := [name for name, each in view.reports.items() if each.is_recovering]:
+        return Wait(f"an operator is forcing a recovery from {recovering_names[0]}")
     stale_reason = state.stale_reason if view.has_data else "it is empty"
     source = _choose_source(state, view)
     if source and (reason := stale_reason or _find_rejoin_reason(state, view, source)):

@@ -64,6 +64,8 @@ class PeerReport(msgspec.Struct, frozen=True):
     """Whether the sender's etcd has been a voter since its supervisor started."""
     is_private: bool = False
     """Whether the sender's etcd runs with a client address that only its supervisor knows."""
+    is_recovering: bool = False
+    """Whether an operator is forcing a recovery from the sender's disk."""
 
 
 class ReplicaState(msgspec.Struct, frozen=True):

@@ -102,9 +102,7 @@ class Supervisor:
             if replay.is_complete:
                 exchange.state = exchange.state.mark_stale("a forced recovery was interrupted")
                 await exchange.save_state()
-                if not await temporary_quorum.save_whole_log(
-                    config, disk, self._replica.group, path
-                ):
+                if not await self._save_whole_log(path):
                     warning = "the entries that it did not know to be committed are lost"
             elif replay.progress or await self._can_etcd_start():
                 warning = "its log is damaged, so the writes after the damage may be lost"
@@ -233,6 +231,16 @@ class Supervisor:
             should_stop,
         )
 
+    async def _save_whole_log(self, output_path: Path) -> bool:
+        """The other replicas stop etcd meanwhile, because their writes would be discarded."""
+        self._replica.is_recovering = True
+        try:
+            return await temporary_quorum.save_whole_log(
+                self._config, self._disk, self._replica.group, output_path
+            )
+        finally:
+            self._replica.is_recovering = False
+
     async def _restart_member(self) -> int | None:
         replica = self._replica
         if replica.is_data_checked or not self._config.other_replicas:
@@ -249,6 +257,7 @@ class Supervisor:
         """Count an exit of etcd against its data, unless etcd fails without that data too."""
         if exit_code is not None and -exit_code not in _STOP_SIGNALS:
             self._replica.is_data_checked = False  # A damaged page makes etcd panic.
+            self._replica.log_check = rules.LogCheck.PENDING
             count = self._replica.failed_start_count
             self._replica.failed_start_count = count + 1 if await self._can_etcd_start() else 0
         return exit_code
@@ -300,6 +309,7 @@ class Supervisor:
         self._exchange.state, self._exchange.check = state, rules.Check.VERIFIED
         self._first_start_flags, self._replica.failed_start_count = flags, 0
         self._replica.is_data_checked, self._replica.readable_index = True, math.inf
+        self._replica.log_check = rules.LogCheck.PENDING
         await self._exchange.save_state()
 
     def _check_empty(self) -> None:

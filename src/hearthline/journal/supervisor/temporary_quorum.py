@@ -23,6 +23,7 @@ from hearthline.journal.supervisor.etcd_process import (
     Overrides,
     format_membership_flags,
     format_peer_url,
+    is_address_free,
     reserve_address,
     resolve_address,
 )
@@ -41,6 +42,8 @@ _ELECTION_TIMEOUT_S = 25.0
 """Without progress. A new member waits up to 10 s, twice, for a peer that is paused."""
 _TRANSFER_TIMEOUT_S = 900.0
 """Without progress but with a leader, which first sends its whole database."""
+_ADDRESS_TIMEOUT_S = 10.0
+"""For the replicas on this machine to stop etcd. A paused one never does."""
 _TIMING_FLAGS = {"heartbeat-interval": 100, "election-timeout": 1000}
 _CHUNK_BYTES = 1 << 18
 
@@ -59,6 +62,10 @@ async def save_whole_log(
             else stack.enter_context(reserve_address())
             for address in (replica.peer_address for replica in config.replicas)
         }
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_ADDRESS_TIMEOUT_S):
+                while not all(map(is_address_free, routes.values())):
+                    await asyncio.sleep(POLL_INTERVAL_S)
         proxy = await asyncio.start_server(partial(_serve_tunnel, routes), "127.0.0.1", 0)
         stack.callback(proxy.close)
         quorum = _Quorum(config, disk, group, routes, proxy.sockets[0].getsockname()[1])
