@@ -30,13 +30,7 @@ async def running_group(tmp_path):
 async def test_disk_that_has_lost_its_last_moments_does_not_vote(running_group):
     group, load = running_group
     await roll_back_unwitnessed(group, load)
-
-    async def fetch_decided_status():
-        status = await group.fetch_status("b")
-        is_decided = status and (status.phase is Phase.VOTER or "needs a leader" in status.reason)
-        return status if is_decided else None
-
-    assert (await wait_for_result(fetch_decided_status)).phase is not Phase.VOTER
+    assert await group.wait_for_vote_or_reason("b", "needs a leader") is not Phase.VOTER
 
 
 @pytest.mark.xfail(

@@ -239,6 +239,17 @@ class ReplicaGroup:
         async with Group(self.config) as group:
             return await wait_for_result(fetch_matching_status)
 
+    async def wait_for_vote_or_reason(self, name: str, *reasons: str) -> Phase:
+        """Return the replica's phase, once it votes or gives one of `reasons` for not voting."""
+
+        async def fetch_decided_phase() -> Phase | None:
+            if not (status := await self.fetch_status(name)):
+                return None
+            has_reason = any(reason in status.reason for reason in reasons)
+            return status.phase if has_reason or status.phase is Phase.VOTER else None
+
+        return await wait_for_result(fetch_decided_phase)
+
     async def wait_for_voters(self) -> None:
         for name in self.processes:
             await self.wait_for_phase(name, Phase.VOTER)

@@ -65,13 +65,7 @@ async def test_damaged_log_does_not_elect_a_lagging_replica(start_group, damage)
     else:
         group.roll_back_etcd("b")
     group.start("b", "c")
-
-    async def fetch_decided_status():
-        status = await group.fetch_status("b")
-        is_damaged = status and ("log ends" in status.reason or "exited" in status.reason)
-        return status if is_damaged or (status and status.phase is Phase.VOTER) else None
-
-    assert (await wait_for_result(fetch_decided_status)).phase is Phase.WAITING
+    assert await group.wait_for_vote_or_reason("b", "log ends", "exited") is Phase.WAITING
     group.start("a")
     await assert_recovered(group, load)
 
@@ -99,12 +93,7 @@ async def test_bare_majority_with_different_data_waits_for_the_third_replica(sta
     group.kill(*group.names)
     corrupt_value(path, value)
     group.start("a", "b")
-
-    async def fetch_decided_status():
-        status = await group.fetch_status("b")
-        return status and (status.phase is Phase.VOTER or "data differ" in status.reason)
-
-    await wait_for_result(fetch_decided_status)
+    assert await group.wait_for_vote_or_reason("b", "data differ") is Phase.STARTING
     with pytest.raises(StoreUnavailableError):
         await load.store.transact(Transaction(reads=[b"key"]))
     group.start("c")

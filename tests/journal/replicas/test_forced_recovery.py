@@ -64,7 +64,8 @@ async def test_recovery_waits_for_a_slow_replay(start_group):
     database_path = "etcd/member/snap/db"
     (group.directory / "backup" / database_path).replace(group.directory / "a" / database_path)
     # Each etcd runs for 10 ms at a time, with pauses of 200 ms, for its first 8 s.
-    throttle = "for _ in $(seq 40); do kill -STOP $$; sleep .2; kill -CONT $$; sleep .01; done"
+    cycle = "kill -STOP $$ && sleep .2 && kill -CONT $$ && sleep .01"
+    throttle = f"for _ in $(seq 40); do {cycle} || break; done"
     group.wrap_etcd("a", f"{{ ({throttle}) >/dev/null 2>&1 & }}")
     group.start("a")
     await group.wait_for_phase("a", Phase.WAITING)
@@ -102,11 +103,6 @@ async def test_intact_replica_stays_out_of_a_journal_that_has_gone_back(start_gr
     await roll_back_unwitnessed(group, load)
     await wait_for_result(lambda: load.store.witness.regression)
     group.start("a")
-
-    async def fetch_decided_status():
-        status = await group.fetch_status("a")
-        return status and (status.phase is Phase.VOTER or "went back" in status.reason)
-
-    await wait_for_result(fetch_decided_status)
+    assert await group.wait_for_vote_or_reason("a", "went back") is Phase.WAITING
     assert not await operations.force_recovery(group.get_config("a"))
     await assert_recovered(group, load)

@@ -121,13 +121,7 @@ async def test_replaced_machine_that_runs_again_leaves_its_successor_alone(start
     await asyncio.sleep(WITNESS_DELAY_S)
     group.config_paths["old"], group.config = group.config_path, old_config
     group.start_process("old", [*group.format_command("old"), "--name=c"])
-
-    async def fetch_decided_status():
-        status = await group.fetch_status("c")
-        is_decided = status and ("has replaced this" in status.reason or status.member_id)
-        return status if is_decided else None
-
-    assert (await wait_for_result(fetch_decided_status)).phase is Phase.WAITING
+    assert await group.wait_for_vote_or_reason("c", "has replaced this") is Phase.WAITING
     group.kill("old")
     group.erase_disk("old")
     group.config = new_config

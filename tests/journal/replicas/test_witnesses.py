@@ -56,13 +56,7 @@ async def test_router_without_its_histories_does_not_let_an_old_disk_vote(tmp_pa
         config = JournalConfig(None, urls, None, tmp_path / "witnesses")
         load.resume(await open_store(config, "router"))
         group.start("b", "c")
-
-        async def fetch_decided_status():
-            status = await group.fetch_status("b")
-            is_waiting = status and "witness_directory" in status.reason
-            return status if is_waiting or (status and status.phase is Phase.VOTER) else None
-
-        assert (await wait_for_result(fetch_decided_status)).phase is Phase.WAITING
+        assert await group.wait_for_vote_or_reason("b", "witness_directory") is Phase.WAITING
         group.start("a")
         await assert_recovered(group, load)
 

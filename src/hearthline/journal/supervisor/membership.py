@@ -132,9 +132,7 @@ def _list_unlisted_voters(members: Sequence[_Member], config: SupervisorConfig) 
     """A delayed removal must name the same member as a later one, so the order is stable."""
     names = {replica.name for replica in config.replicas}
     unlisted = (m for m in members if not m.is_learner and m.get_replica_name(config) not in names)
-    return sorted(
-        unlisted, key=lambda each: (each.retirement_number or 0x100, each.member_id)
-    )
+    return sorted(unlisted, key=lambda each: (each.retirement_number or 0x100, each.member_id))
 
 
 async def _call_cluster(voter: Endpoint, action: bytes, **parameters: object) -> Sequence[_Member]:
