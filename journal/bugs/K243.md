@@ -1,13 +1,18 @@
-# K243: Accepted long prompts fail while the only home with a large context restarts
+# K243: Accepted long prompts got a final 400 while the only large home restarted
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** With one home of 32,768 tokens and five of 4,096, a restart of the first home's agent for 2 s failed every accepted prompt of 6,000
-tokens. Queued flex requests end as `context_length_exceeded`, and running ones as `attempts_exhausted`. They should wait for the home.
+**Symptom:** A restart of 2 s failed running and queued requests that only that home's context could hold.
 
-**Cause:** `Pool.max_context_tokens` counts only linked GPUs, and `Demand.get_context_tokens` lowers the demand to it. The request then goes to homes
-whose declared context is too small, and their refusals count.
+**Cause:** The largest context was that of the linked homes, so a small home's overflow was final.
 
-**Test:** `tests/known_issues/test_core_finds.py::test_long_prompt_waits_for_the_restart_of_the_only_large_home`
+**Fix:** A request stores the largest context at its admission. An overflow on a smaller one makes it wait for a larger, as for any home. A new
+request that arrives during the restart is still judged by the linked homes.
+
+**Test:** `tests/simulator/test_contexts.py`
+
+**Cost:** If the large home never returns, the request waits for its hour and ends with `no_capacity`.
+
+**Failed attempts:** None.

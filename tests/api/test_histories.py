@@ -16,6 +16,7 @@ from hearthline.router.api.responses.conversations import (
     Conversation,
 )
 from hearthline.router.api.responses.input_items import translate_item
+from hearthline.router.requests.interfaces import PartialOutput
 from tests.support.api import MODEL, USAGE, build_text_events
 
 RETENTION_S = 3600
@@ -31,7 +32,7 @@ class Responses:
     async def read_state(self, response_id):
         self.read_count += 1
         if isinstance(self.outcomes[response_id], RequestInfo):
-            return self.outcomes[response_id]
+            return PartialOutput(self.outcomes[response_id], 1, [])
         if self.now > self.outcomes[response_id].finished_at + RETENTION_S + MARGIN_S:
             raise RequestError(failures.EXPIRED)
         return self.outcomes[response_id]

@@ -129,17 +129,20 @@ def test_unavailable_response_cannot_be_continued_or_referred_to(cluster, client
     assert len(script.requests) == 1
 
 
-def test_chat_goes_on_after_a_stopped_answer(client, engine):
+@pytest.mark.parametrize("is_cancelled", [True, False])
+def test_chat_goes_on_with_the_text_that_was_seen_of_a_stopped_answer(client, engine, is_cancelled):
     is_released = threading.Event()
     reply = build_reply({"content": "Once"})
     script = set_replies(engine, [*reply[:2], is_released.wait], reply)
     with create_response(client, "Tell a story", stream=True) as stream:
         response_id, item_id = next(stream).response.id, next(stream).item.id
-    client.responses.cancel(response_id)
-    is_released.set()
+    if is_cancelled:
+        client.responses.cancel(response_id)
     question = {"role": "user", "content": "Tell a story"}
     create_response(client, [question, build_reference(item_id), question])
-    assert get_last_contents(script) == ["Tell a story", "", "Tell a story"]
+    assert get_last_contents(script) == ["Tell a story", "Once", "Tell a story"]
+    client.responses.cancel(response_id)
+    is_released.set()
     with expect_error(400, "previous_response_not_found") as raised:
         create_response(client, "More", previous_response_id=response_id)
     assert "request_cancelled" in raised.value.message

@@ -3,7 +3,6 @@
 import asyncio
 
 import pytest
-from msgspec.structs import replace
 
 from hearthline.journal import keys
 from hearthline.journal.batches import decode_usage_batch
@@ -12,8 +11,6 @@ from hearthline.router.admission.tenants import Tenants
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import GpuClass, Metro
-from hearthline.testbed.simulator import cluster as cluster_module
-from hearthline.testbed.simulator.engine import SimulatedEngine
 from tests.support.simulator import METRO, create_cluster, create_request
 
 GPU_CLASS = GpuClass("test", 1.0, 12, 8000, 30, 0.0, 50, 25)
@@ -61,43 +58,6 @@ def list_usage(cluster):
         if key.startswith(keys.USAGE_BATCH)
         for record in decode_usage_batch(entry).records
     ]
-
-
-@expect_failure("K243: a moved request is sent to homes whose context is too small")
-@pytest.mark.parametrize("is_queued", [True, False], ids=["queued flex", "running"])
-def test_long_prompt_waits_for_the_restart_of_the_only_large_home(monkeypatch, is_queued):
-    build_node_config, start_run = cluster_module.build_node_config, SimulatedEngine.start_run
-
-    def build_config_with_context(plan, home, settings):
-        config = build_node_config(plan, home, settings)
-        context_tokens = 32_768 if home.node_id == next(iter(plan.homes)) else 4096
-        return replace(config, engines=(replace(config.engines[0], context_tokens=context_tokens),))
-
-    def start_run_if_it_fits(engine, body, connection):
-        if engine in cluster.homes[large_id].engines:
-            start_run(engine, body, connection)
-        else:
-            connection.refuse(StopReason.CONTEXT_OVERFLOW, "the context has 4096 tokens")
-
-    monkeypatch.setattr(cluster_module, "build_node_config", build_config_with_context)
-    monkeypatch.setattr(SimulatedEngine, "start_run", start_run_if_it_fits)
-    cluster = create_metro(6, 1)
-    large_id, (router_id,) = next(iter(cluster.homes)), cluster.routers
-
-    async def restart_agent():
-        await cluster.wait_until_ready()
-        request = create_request(0, 0, 240, 6000)
-        request_id = await start_request(cluster, router_id, request)
-        if is_queued:
-            request_id = await start_request(cluster, router_id, replace(request, is_flex=True))
-        await asyncio.sleep(2)
-        await cluster.kill("agent", large_id)
-        await asyncio.sleep(2)
-        await cluster.restart("agent", large_id, "intact")
-        fetch = cluster.transport.fetch
-        return await record_call(cluster, fetch, router_id, "tenant", request_id, 60)
-
-    assert get_error_code(cluster.scheduler.run(restart_agent())) is None
 
 
 @expect_failure("K244: each GPU runs one bystander of a crash at a time")

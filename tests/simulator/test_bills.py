@@ -295,3 +295,24 @@ def test_forwarded_background_response_is_billed_without_a_fetch(key):
 
     ((_, token_count),) = run_and_read_bills(cluster, run_script)[0].values()
     assert token_count == TOKEN_COUNT
+
+
+def test_router_that_stops_right_after_a_delivery_reports_it():
+    cluster = create_fleet()
+    entry = cluster.routers[ENTRY_ROUTER]
+    service = entry.router.service
+    report_delivery = service.report_delivery
+
+    def report_and_stop(*arguments):
+        report_delivery(*arguments)
+        entry.process.start_task(entry.router.stop())
+
+    async def run_script():
+        service.report_delivery = report_and_stop
+        await submit(cluster, ENTRY_ROUTER)
+        await asyncio.sleep(3)
+        entry.kill()
+        entry.start()
+
+    ((_, token_count),) = run_and_read_bills(cluster, run_script)[0].values()
+    assert token_count == TOKEN_COUNT

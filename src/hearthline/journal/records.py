@@ -93,6 +93,8 @@ class Work(Stored, frozen=True):
     prompt: Prompt
     history: bytes = b""
     """Format 2. It becomes `Outcome.history` of a completion."""
+    context_tokens: int = 0
+    """The model's largest context at admission. A smaller one's overflow does not fail it."""
 
 
 class AbandonedAttempt(Stored, frozen=True):

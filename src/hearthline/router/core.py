@@ -52,6 +52,8 @@ from hearthline.runtime import Runtime
 
 _KEEP_ALIVE_INTERVAL_S = LINK_TIMEOUT_S / 4
 """While every tick is late. Homes close a silent link, and a handshake costs a hundred pings."""
+_RECEIPT_WAIT_S = 1.0
+"""How long a stop waits for the receipts of delivered answers, which are otherwise not billed."""
 _DRAIN_NOTICE_S = 7.0
 """By default HAProxy needs 6 s to notice. A router without clients or recent requests skips it."""
 
@@ -259,6 +261,7 @@ class Router:
     async def stop(self) -> None:
         """Hand the remaining requests to the other routers, and end their clients' calls."""
         self.readiness.is_withdrawn = True
+        await self._resolver.receipts.wait_for_receipts(_RECEIPT_WAIT_S)
         self.readiness.is_draining = self.readiness.is_stopping = True
         for loop in self._loops:
             loop.cancel()

@@ -20,7 +20,13 @@ from hearthline.router.cluster.resolver import Resolver
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.idempotency import KeyLookup, LookupBudget, hash_idempotency_key
-from hearthline.router.requests.interfaces import Cursor, RequestHandle, Sink, Submission
+from hearthline.router.requests.interfaces import (
+    Cursor,
+    PartialOutput,
+    RequestHandle,
+    Sink,
+    Submission,
+)
 from hearthline.router.requests.outcomes import was_refused
 from hearthline.router.requests.readers import Stream, find_cursor_conflict
 from hearthline.router.requests.table import RequestTable
@@ -231,6 +237,13 @@ class RouterService:
                 raise RequestError(answer.outcome.failure)
             _check_cursor(cursor, answer.outcome)
         return answer.outcome or answer.info
+
+    async def read_output(
+        self, tenant: str, request_id: str, key_hash: str = ""
+    ) -> PartialOutput | Outcome:
+        query = Query(Operation.DESCRIBE, tenant, request_id, key_hash=key_hash, needs_output=True)
+        answer = await self._resolver.resolve_query(query)
+        return answer.outcome or answer.output or PartialOutput(answer.info, 1, [])
 
     async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
         try:

@@ -7,10 +7,6 @@ from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 
-_REGISTRY_STALE = Failure(
-    503, "registry_stale", "The metro of this request has not received the API key yet."
-)
-
 
 class Tenants:
     def __init__(self, is_verified: Callable[[], bool], is_current: Callable[[], bool]) -> None:
@@ -32,7 +28,7 @@ class Tenants:
 
     def check_forwarded_key(self, key_hash: str, tenant: str) -> None:
         """Another metro has accepted the key, so this one may be behind if it does not know it."""
-        if self._find_tenant(key_hash, _REGISTRY_STALE) != tenant:
+        if self._find_tenant(key_hash, failures.REGISTRY_STALE) != tenant:
             raise RequestError(failures.INVALID_API_KEY)
 
     def _find_tenant(self, key_hash: str, unknown_key_failure: Failure) -> str:

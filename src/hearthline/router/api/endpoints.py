@@ -29,6 +29,7 @@ from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.deliveries import build_receipt
 from hearthline.router.requests.interfaces import (
     Cursor,
+    PartialOutput,
     RequestHandle,
     RequestService,
     Submission,
@@ -411,10 +412,11 @@ def _check_framing(request: Request) -> None:
         raise RequestError(_UNFRAMED_STREAM)
 
 
-def hold_state(request: Request, state: RequestInfo | Outcome) -> None:
-    if isinstance(state, Outcome):
+def hold_state(request: Request, state: RequestInfo | PartialOutput | Outcome) -> None:
+    if not isinstance(state, RequestInfo):
         byte_count = sum(map(get_event_size, state.events)) + _EVENT_BYTES * len(state.events)
-        request.connection.hold_outcome(byte_count + len(state.history))
+        history_bytes = len(state.history) if isinstance(state, Outcome) else 0
+        request.connection.hold_outcome(byte_count + history_bytes)
     request.connection.release_query_slot()
 
 

@@ -25,6 +25,7 @@ _TRANSIENT_CODES = frozenset(
         failures.OWNER_UNREACHABLE,
         failures.PENDING,
         failures.RATE_LIMITED,
+        failures.REGISTRY_STALE,
         failures.ROUTER_STALLED,
         failures.TABLE_CHANGED,
     )

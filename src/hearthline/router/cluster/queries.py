@@ -5,7 +5,7 @@ import enum
 import msgspec
 
 from hearthline.journal.records import Outcome, Receipt, RequestInfo
-from hearthline.router.requests.interfaces import Cursor
+from hearthline.router.requests.interfaces import Cursor, PartialOutput
 
 
 class Operation(enum.IntEnum):
@@ -35,9 +35,12 @@ class Query(msgspec.Struct):
     """Of a client's new call. The metro that holds the request checks the API key again."""
     receipt: Receipt | None = None
     """For `DESCRIBE` and `ABANDON`. The answer then has no outcome."""
+    needs_output: bool = False
+    """For `DESCRIBE`: an unfinished request's answer has `output`."""
 
 
 class Answer(msgspec.Struct, frozen=True):
     info: RequestInfo
     outcome: Outcome | None
     """None only for `DESCRIBE` of an unfinished request."""
+    output: PartialOutput | None = None

@@ -271,7 +271,7 @@ async def _query_owned_request(request: OwnedRequest, query: Query, sink: Sink |
     if query.operation is Operation.DESCRIBE:
         if query.cursor:
             request.check_cursor(query.cursor)
-        return Answer(request.info, None)
+        return Answer(request.info, None, request.get_output() if query.needs_output else None)
     if request.info.mode is Mode.BACKGROUND:
         request.record_receipt(Receipt())  # Only a client that has the ID makes such a call.
     if query.operation in _CANCEL_OPERATIONS:

@@ -54,7 +54,7 @@ class Demand:
 
     def get_context_tokens(self, pool: Pool) -> int:
         """Return the least context to try. The estimate may be too high, so the largest will do."""
-        return min(max(self.prompt.token_count, self.min_context_tokens), pool.max_context_tokens)
+        return max(min(self.prompt.token_count, pool.max_context_tokens), self.min_context_tokens)
 
     def is_eligible(self, gpu: Gpu, context_tokens: int) -> bool:
         """`context_tokens` is the result of `get_context_tokens`."""

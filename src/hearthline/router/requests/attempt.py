@@ -128,9 +128,11 @@ class Attempt:
         gpu_s = max(0.0, self.ended_at - self.started_at - self.node.health.rtt_s)
         if gpu_s > _MAX_REPLAY_S:  # Otherwise it may have ended long before its adoption.
             gpu_s += self.age_at_adoption_s
-        return Progress(
-            self.token_count, self._relayed_token_count, self._output_bytes, math.ceil(1000 * gpu_s)
-        )
+        counts = self.token_count, self._relayed_token_count, self._output_bytes
+        return Progress(*counts, math.ceil(1000 * gpu_s), self.list_relayed_events())
+
+    def list_relayed_events(self) -> list[Event]:
+        return self.events[: self._relayed_event_count]
 
     def handle_reply(self, reply: NodeReply) -> None:
         if type(reply) is Events:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import Record, RequestInfo, Work
+from hearthline.journal.records import Record, Work
 from hearthline.protocol.messages import StopReason
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.fleet.fleet import Fleet
@@ -54,14 +54,14 @@ class Blame:
         self,
         loss: AttemptLost,
         attempt: Attempt,
-        info: RequestInfo,
+        work: Work,
         demand: Demand,
         now: float,
     ) -> AttemptLost:
         """Update the node's reputation, and return `loss` with the evidence for judging it."""
-        node, reputation = attempt.node, attempt.node.reputation
+        node, reputation, info = attempt.node, attempt.node.reputation, work.info
         if is_refusal(loss):
-            return self._record_refusal(loss, node, demand, now)
+            return self._record_refusal(loss, node, work, demand, now)
         if loss.stop_reason is StopReason.PREEMPTED and not info.is_flex:
             loss = replace(loss, cause="engine_failed", stop_reason=StopReason.ENGINE_FAILED)
         if loss.cause in _NODE_FAULTS:
@@ -131,7 +131,7 @@ class Blame:
         )
 
     def _record_refusal(
-        self, loss: AttemptLost, node: NodeLink, demand: Demand, now: float
+        self, loss: AttemptLost, node: NodeLink, work: Work, demand: Demand, now: float
     ) -> AttemptLost:
         """A trusted node loses no rank, or invalid requests could push the best nodes away."""
         if is_distrusted := node.node_id in self._distrusted_node_ids:
@@ -141,6 +141,7 @@ class Blame:
         context_tokens = max(gpu.info.context_tokens for gpu in node.gpus)
         pool = self._fleet.get_pool(demand.model)
         is_overflow = loss.stop_reason is StopReason.CONTEXT_OVERFLOW
-        if is_overflow and pool and context_tokens < pool.max_context_tokens:
+        max_context_tokens = max(work.context_tokens, pool.max_context_tokens if pool else 0)
+        if is_overflow and context_tokens < max_context_tokens:
             return replace(loss, larger_context_tokens=context_tokens + 1)
         return loss

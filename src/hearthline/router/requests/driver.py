@@ -33,7 +33,7 @@ from hearthline.router.requests.first_grant import (
     get_refusal_time,
     plan_first_grant,
 )
-from hearthline.router.requests.interfaces import Cursor
+from hearthline.router.requests.interfaces import Cursor, PartialOutput
 from hearthline.router.requests.outcomes import (
     Progress,
     measure_first_token,
@@ -173,6 +173,10 @@ class OwnedRequest:
         self.early_receipt.add_receipt(receipt)
         return True
 
+    def get_output(self) -> PartialOutput:
+        events = self._attempt.list_relayed_events() if self._attempt else []
+        return PartialOutput(self.info, self._attempt.number if self._attempt else 1, events)
+
     def abandon(self) -> None:
         """Note that the submitter left without learning the ID."""
         self.is_submitter_expected = False
@@ -263,7 +267,7 @@ class OwnedRequest:
                 has_large_output=attempt.has_large_output,
             )
             demand = self.build_demand()
-            result = dependencies.blame.record_loss(result, attempt, self.info, demand, now)
+            result = dependencies.blame.record_loss(result, attempt, self._work, demand, now)
         else:
             refusing_ids = retries.refusing_node_ids if retries else ()
             dependencies.blame.record_completion(attempt, self._work, result, refusing_ids)

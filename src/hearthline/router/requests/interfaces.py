@@ -61,6 +61,14 @@ class Cursor(msgspec.Struct):
     """The attempt's tokens before `next_sequence`, if a running attempt has advanced it."""
 
 
+class PartialOutput(msgspec.Struct, frozen=True):
+    """The events of an unfinished request that have been relayed to a reader."""
+
+    info: RequestInfo
+    attempt: int
+    events: list[Event]
+
+
 def get_info(state: RequestInfo | Outcome) -> RequestInfo:
     return state if isinstance(state, RequestInfo) else state.info
 
@@ -152,6 +160,11 @@ class RequestService(Protocol):
         With a `cursor`, a failed request raises its stored failure. Here and below, another metro
         that holds the request checks `key_hash`, that of the client's API key.
         """
+
+    async def read_output(
+        self, tenant: str, request_id: str, key_hash: str = ""
+    ) -> PartialOutput | Outcome:
+        """Return at once what a later turn of the conversation can refer to."""
 
     async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
         """Write one attempt's events from `cursor` to `sink`, and return the committed outcome.

@@ -4,6 +4,8 @@ A tenant pays for the prompt and the tokens that it received or ordered for late
 that we broke. Only a `Receipt` shows either, so the rest of the usage waits in the outcome.
 """
 
+from collections.abc import Sequence
+
 import msgspec
 
 from hearthline.journal.deliveries import reduce_usage
@@ -17,7 +19,7 @@ from hearthline.journal.records import (
     Work,
 )
 from hearthline.protocol.errors import Failure
-from hearthline.protocol.events import TokenCounts, encode_usage
+from hearthline.protocol.events import Event, TokenCounts, encode_usage
 from hearthline.router import failures
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.events import Completed
@@ -41,6 +43,7 @@ class Progress(msgspec.Struct, frozen=True, gc=False):
     """Sent toward a client, which need not have received them."""
     output_bytes: int = 0
     gpu_ms: int = 0
+    relayed_events: Sequence[Event] = ()
 
 
 class Settlement(msgspec.Struct, frozen=True, gc=False):
@@ -102,6 +105,8 @@ def settle_request(
         )
         outcome = Outcome(
             *common,
+            # A later turn may refer to the part of a stopped answer that its user saw.
+            events=list(progress.relayed_events) if work.history else [],
             failure=failure,
             abandoned_attempts=abandoned,
             history=b"" if failure.code == failures.NEVER_ACKNOWLEDGED.code else work.history,

@@ -102,7 +102,8 @@ class RequestTable:
         state = self._create_state(
             info, record, 0, needs_confirmation=submission.needs_confirmation
         )
-        work = Work(info, submission.prompt, history)
+        pool = dependencies.fleet.get_pool(submission.model)
+        work = Work(info, submission.prompt, history, pool.max_context_tokens if pool else 0)
         request = OwnedRequest(
             dependencies, self.by_id, work, state, ticket, submission.body_hash, conditions
         )

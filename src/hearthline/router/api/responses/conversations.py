@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, TypeAlias
 
 import msgspec
 
-from hearthline.journal.records import Outcome, RequestInfo
+from hearthline.journal.records import Outcome
 from hearthline.protocol.engine_request import MAX_MESSAGE_COUNT
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.request_ids import parse_metro
@@ -20,16 +20,16 @@ from hearthline.protocol.validation import create_invalid_request_error, validat
 from hearthline.router.api.inputs import MAX_BODY_BYTES
 from hearthline.router.api.parsing import Label
 from hearthline.router.api.responses.items import build_empty_item, parse_item_id
-from hearthline.router.api.responses.rendering import render_outcome
+from hearthline.router.api.responses.rendering import render_outcome, render_partial_items
 from hearthline.router.api.responses.tools import JsonObject
-from hearthline.router.requests.interfaces import get_info
+from hearthline.router.requests.interfaces import PartialOutput
 
 MAX_SOURCE_COUNT = 8
 """A turn that needs more responses than this is stored as a snapshot."""
 MAX_READ_COUNT = 64
 """Limit on the unrelated responses of one request. Each is read together with its sources."""
 
-ReadState: TypeAlias = Callable[[str], Awaitable[RequestInfo | Outcome]]
+ReadState: TypeAlias = Callable[[str], Awaitable[PartialOutput | Outcome]]
 
 _MISSING_CAUSES = {
     "request_deleted": "was deleted, or was created with `store: false`",
@@ -144,7 +144,7 @@ class Conversation:
                 raise _create_missing_item_error(item_id, "is not an output item of a response")
             turn = await self._load_turn(response_id)
             if item_id not in self._items_by_id:
-                # After a stop button or a restart, a chatbot refers to text that was never stored.
+                # After a restart, a chatbot refers to the text of an abandoned attempt.
                 if turn.output is None or not (empty_item := build_empty_item(item_id)):
                     cause = turn.cause if turn.output is None else "has no such item"
                     raise _create_missing_item_error(item_id, f"belongs to a response that {cause}")
@@ -181,14 +181,16 @@ class Conversation:
             if error.failure.status not in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
                 raise
             return _Turn(None, _MISSING_CAUSES.get(error.failure.code, "does not exist"))
-        info = get_info(state)
+        info = state.info
         if not info.is_stored:
             return _Turn(None, _MISSING_CAUSES["request_deleted"])
-        if isinstance(state, RequestInfo):
-            return _Turn(None, "is still in progress", (), info.created_at, is_running=True)
+        if isinstance(state, PartialOutput):
+            output = list(map(_encode_item, await render_partial_items(state)))
+            return _Turn(None, "is still in progress", output, info.created_at, is_running=True)
         history = msgspec.json.decode(state.history, type=_History) if state.history else None
         if state.failure:
-            return _Turn(history, f"ended with `{state.failure.code}`", (), info.created_at)
+            output = list(map(_encode_item, await render_partial_items(state)))
+            return _Turn(history, f"ended with `{state.failure.code}`", output, info.created_at)
         output = list(map(_encode_item, (await render_outcome(state))["output"]))
         return _Turn(
             history, "" if history else "was stored without its input", output, info.created_at

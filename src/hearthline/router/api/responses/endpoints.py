@@ -30,7 +30,7 @@ from hearthline.router.api.responses.translation import (
     parse_options,
     translate_request,
 )
-from hearthline.router.requests.interfaces import Cursor
+from hearthline.router.requests.interfaces import Cursor, PartialOutput
 
 
 class ResponsesEndpoints(Endpoints):
@@ -40,13 +40,9 @@ class ResponsesEndpoints(Endpoints):
     async def _parse_request(
         self, request: Request, tenant: str, build: BuildSubmission
     ) -> ParseResult:
-        async def read_state(response_id: str) -> RequestInfo | Outcome:
-            hold_state(
-                request,
-                state := await self._service.describe(
-                    tenant, response_id, key_hash=hash_api_key(request)
-                ),
-            )
+        async def read_state(response_id: str) -> PartialOutput | Outcome:
+            state = await self._service.read_output(tenant, response_id, hash_api_key(request))
+            hold_state(request, state)
             return state
 
         def parse_body(body: bytes) -> tuple[Conversation, bytes | dict[str, Any]]:

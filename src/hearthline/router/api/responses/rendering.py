@@ -14,6 +14,7 @@ from hearthline.router.api.endpoints import get_failure_status
 from hearthline.router.api.errors import render_error
 from hearthline.router.api.responses.items import OutputBuilder, StreamEvent
 from hearthline.router.api.responses.translation import Context, Settings
+from hearthline.router.requests.interfaces import PartialOutput
 
 _INCOMPLETE_REASONS = {"length": "max_output_tokens", "content_filter": "content_filter"}
 _END_COMMENT = b": end\n\n"
@@ -110,10 +111,21 @@ def render_response(info: RequestInfo, status: str = "in_progress") -> dict[str,
 async def render_outcome(outcome: Outcome) -> dict[str, Any]:
     if outcome.failure is not None:
         return _render_failed(outcome.info, outcome.failure)
-    builder = _create_builder(outcome.info, outcome.attempt)
-    async for batch in iterate_batches(outcome.events):
+    return _finish_response(outcome, await _build_output(outcome))[1]
+
+
+async def render_partial_items(output: PartialOutput | Outcome) -> list[dict[str, Any]]:
+    """Return the text of an answer that has not completed. Its calls may be truncated."""
+    builder = await _build_output(output)
+    builder.close_items("incomplete")
+    return [item for item in builder.render_items() if "call_id" not in item]
+
+
+async def _build_output(output: PartialOutput | Outcome) -> OutputBuilder:
+    builder = _create_builder(output.info, output.attempt)
+    async for batch in iterate_batches(output.events):
         builder.add_events(batch)
-    return _finish_response(outcome, builder)[1]
+    return builder
 
 
 def _decode_context(info: RequestInfo) -> Context:
