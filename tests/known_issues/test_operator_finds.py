@@ -14,12 +14,10 @@ from hearthline.config import ConfigError, load_config
 from hearthline.journal.records import UsageRecord
 from hearthline.node.config import NodeConfig
 from hearthline.node.kinds import create_adapter
-from hearthline.node.watchdog.launcher import WatchdogLauncher
 from hearthline.router.admin.schema import UsagePage
 from hearthline.router.config import TenantConfig
-from hearthline.runtime import Runtime
 from tests.node.test_watchdog import WatchedHome
-from tests.support.node import IDLE_WATTS, SLOT_WATTS, build_node_config, run_in_virtual_time
+from tests.support.node import IDLE_WATTS, SLOT_WATTS, run_in_virtual_time
 from tests.support.operations import invoke_command
 
 NODE_TABLE = {
@@ -68,21 +66,6 @@ def test_infinite_rate_limit_is_refused_or_not_stored():
     with contextlib.suppress(ConfigError):
         table = {"name": "acme", "key_hashes": [], "requests_per_s": math.inf}
         assert math.isfinite(load_config(None, TenantConfig, table).requests_per_s or 0)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K237: `python -m` without `-P`")
-async def test_watchdog_imports_nothing_from_the_working_directory(tmp_path, monkeypatch):
-    marker_path = tmp_path / "marker"
-    (tmp_path / "click.py").write_text(f"open({str(marker_path)!r}, 'w').close()\n")
-    monkeypatch.chdir(tmp_path)
-    # The engine has no `pid_path`, so the watchdog exits after its imports.
-    launcher = WatchdogLauncher(build_node_config(state_directory=tmp_path), Runtime())
-    task = asyncio.create_task(launcher.supervise())
-    while not (child := launcher._child):
-        await asyncio.sleep(0.01)
-    task.cancel()
-    child.wait()
-    assert not marker_path.exists()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K242: only `node` resolves symlinks")

@@ -1,5 +1,6 @@
 """`hearthline node` as a homeowner runs it."""
 
+import asyncio
 import contextlib
 import http.server
 import json
@@ -21,6 +22,7 @@ from hearthline.node.config import NodeConfig
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.state_files import WATCHDOG_PID_FILE, find_process
 from hearthline.node.tracked_engine import TrackedEngine
+from hearthline.node.watchdog.launcher import WatchdogLauncher
 from hearthline.node.watchdog.processes import ExternalEngine
 from hearthline.runtime import Runtime, read_lease_clock
 from hearthline.testbed.fake_engine.config import FakeEngineConfig
@@ -151,6 +153,64 @@ def test_engine_is_identified_by_its_port_and_not_by_a_file_time(tmp_path):
         assert ExternalEngine(config, other, Runtime()).find_process_id() is None
 
 
+def test_server_on_another_port_is_not_the_engine(tmp_path):
+    engine = build_engine_config(pid_path=tmp_path / "engine.pid")
+    engine.pid_path.write_text(f"{os.getpid()}\n")
+    config = build_node_config(state_directory=tmp_path, engines=(engine,))
+    with socket.create_server(("127.0.0.1", 0)):
+        assert ExternalEngine(config, engine, Runtime()).find_process_id() is None
+
+
+def test_new_process_with_the_old_id_is_not_taken_for_the_old_one(tmp_path):
+    engine = build_engine_config(pid_path=tmp_path / "engine.pid")
+    config = build_node_config(state_directory=tmp_path, engines=(engine,))
+    watched = ExternalEngine(config, engine, Runtime())
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
+        engine.pid_path.write_text(f"{process.pid}\n")
+        watched.record.process_id, watched.record.process_start_ticks = process.pid, 1
+        assert watched.find_process_id() == process.pid != watched.record.process_id
+
+
+def test_idle_engine_that_the_stop_timer_suspended_needs_a_lease_for_one_slot(tmp_path):
+    engine = build_engine_config(pid_path=tmp_path / "engine.pid")
+    config = build_node_config(state_directory=tmp_path, engines=(engine,))
+    watched = ExternalEngine(config, engine, Runtime(lambda: 1.0))
+    with psutil.Popen(["cat"], stdin=subprocess.PIPE) as process:
+        engine.pid_path.write_text(f"{process.pid}\n")
+        watched.record.process_id = watched.find_process_id()
+        process.suspend()
+        wait_until(watched.is_stopped)
+        watched.find_process_id()
+        process.kill()
+    assert watched.record.suspended_count == 1
+
+
+async def test_watchdog_starts_after_a_failed_write_of_its_configuration(tmp_path):
+    directory, runtime = tmp_path / "missing", Runtime()
+    launcher = WatchdogLauncher(build_node_config(state_directory=directory), runtime)
+    task = runtime.spawn_task(launcher.supervise())
+    await asyncio.sleep(0)
+    directory.mkdir()
+    await wait_for_result(lambda: task.done() or launcher._child, 0.01)
+    assert not task.done()
+    await runtime.cancel_tasks()
+    await launcher.stop()
+
+
+async def test_watchdog_imports_nothing_from_the_working_directory(tmp_path, monkeypatch):
+    marker_path = tmp_path / "marker"
+    (tmp_path / "click.py").write_text(f"open({str(marker_path)!r}, 'w').close()\n")
+    monkeypatch.chdir(tmp_path)
+    # The engine has no `pid_path`, so the watchdog exits after its imports.
+    launcher = WatchdogLauncher(build_node_config(state_directory=tmp_path), Runtime())
+    task = asyncio.create_task(launcher.supervise())
+    while not (child := launcher._child):
+        await asyncio.sleep(0.01)
+    task.cancel()
+    child.wait()
+    assert not marker_path.exists()
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
 def test_engine_of_another_user_is_found_if_it_started_before_the_watchdog(tmp_path):
     """The watchdog's unit has `CAP_KILL`, which does not show another user's descriptors."""
@@ -159,20 +219,27 @@ def test_engine_of_another_user_is_found_if_it_started_before_the_watchdog(tmp_p
         from hearthline.node.watchdog.processes import ExternalEngine
         from hearthline.runtime import Runtime
         from tests.support.node import build_engine_config, build_node_config
-        os.seteuid(65534)
+        engine_user_id = 1_000_000 + os.getpid()  # No other process has this user.
+        os.seteuid(engine_user_id)
         listener = socket.create_server(("127.0.0.1", 0))
         os.seteuid(0)
         url, directory = f"http://127.0.0.1:{listener.getsockname()[1]}", pathlib.Path(sys.argv[1])
         engine = build_engine_config(url=url, pid_path=directory / "engine.pid")
         config = build_node_config(state_directory=directory, engines=(engine,))
-        for user_id in (65534, 65533):
+        for user_id in (engine_user_id, 65533):
             with subprocess.Popen(["/bin/cat"], stdin=subprocess.PIPE, user=user_id) as process:
                 engine.pid_path.write_text(str(process.pid))
                 print(ExternalEngine(config, engine, Runtime()).find_process_id() == process.pid)
+        options = {"stdin": subprocess.PIPE, "user": engine_user_id}
+        with subprocess.Popen(["/bin/cat"], **options), subprocess.Popen(
+            ["/bin/cat"], **options
+        ) as process:
+            engine.pid_path.write_text(str(process.pid))
+            print(ExternalEngine(config, engine, Runtime()).find_process_id() == process.pid)
     """
     capabilities = "--bounding-set=-all,+setuid,+setgid,+kill"
     command = ["setpriv", capabilities, sys.executable, "-c", script, tmp_path]
-    assert subprocess.check_output(command, text=True).split() == ["True", "False"]
+    assert subprocess.check_output(command, text=True).split() == ["True", "False", "False"]
 
 
 class SlowPanelHandler(http.server.BaseHTTPRequestHandler):

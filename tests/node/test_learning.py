@@ -169,3 +169,35 @@ async def test_deferred_announcement_is_flushed_when_its_request_ends(home):
     home.router.start_attempt(prompt_tokens=500, prefixes=[Prefix(7, 500)])
     home.engine.calls[0].finish()
     assert [type(message) for message in home.other_router.received[-2:]] == [Cached, Report]
+
+
+async def serve_short_requests(home, prefill_s, request_count):
+    for _ in range(request_count):
+        home.router.start_attempt(prompt_tokens=30, time_left_ms=60_000)
+        await sleep(prefill_s)
+        for _ in range(20):
+            home.engine.calls[-1].emit_text()
+            await sleep(prefill_s / 5)
+        home.engine.calls[-1].finish()
+
+
+@pytest.mark.parametrize("fast_request_count", [0, 15])
+@with_home()
+async def test_slow_period_is_forgotten_without_traffic(home, fast_request_count):
+    await serve_short_requests(home, 0.04, fast_request_count)
+    (initial_state,) = home.router.get_states()
+    await serve_short_requests(home, 1.5, 30)
+    assert not isinstance(home.router.reserve(30), Pull)
+    await sleep(25)
+    (state,) = home.router.get_states()
+    assert state.prefill_tokens_per_s == pytest.approx(initial_state.prefill_tokens_per_s, rel=0.2)
+    assert state.decode_tokens_per_s == pytest.approx(initial_state.decode_tokens_per_s, rel=0.2)
+    assert isinstance(home.router.reserve(30), Pull)
+
+
+@with_home()
+async def test_stable_rate_below_the_configured_one_is_kept_without_traffic(home):
+    for _ in range(20):
+        await serve_request(home, 1.8)
+    await sleep(600)
+    assert home.router.reserve(1000, time_left_ms=10_000).first_token_ms > 1600

@@ -59,6 +59,7 @@ class Gpu:
     def build_state(self, allowed_slots: int, slot_limit: SlotLimit, now: float) -> GpuState:
         scheduler, (used_slots, flex_slots) = self.scheduler, self.count_slots()
         self.update_averages(used_slots, now)
+        scheduler.expire_slowdowns(now)
         cache_tokens = self.cache.size_tokens
         return GpuState(
             used_slots,

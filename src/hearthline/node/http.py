@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from http import HTTPStatus
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
@@ -85,6 +86,9 @@ class _Response:
         self.body += data
 
     def on_message_complete(self) -> None:
+        if self.status < HTTPStatus.OK:  # An interim reply precedes the answer.
+            self.status = 0
+            return
         self.is_complete = True
         self.is_reusable = self.parser.should_keep_alive()
 

@@ -26,6 +26,8 @@ class _Answer(msgspec.Struct):
     def get_announcement(self) -> Announcement | None:
         """An invalid announcement is ignored, so that it cannot cost the home its lease."""
         match self.next_budget_watts, self.next_budget_in_s:
+            case (bool(), _) | (_, bool()):
+                return None
             case int() | float() as budget_watts, int() | float() as delay_s:
                 return Announcement(min(max(0, budget_watts), 1e12), min(max(0, delay_s), 1e12))
         return None

@@ -3,8 +3,10 @@
 Prompt sizes are the router's estimates, so the weights also absorb the bias of that estimate.
 """
 
+import copy
 import math
 import operator
+import statistics
 from collections.abc import Sequence
 
 from hearthline.node.config import EngineConfig
@@ -23,6 +25,12 @@ _PRIOR_DOUBLING_TOKENS = 20_000
 """Until the curve is learned, a token at about this position costs twice as much as the first."""
 _SUMMARY_TOKENS = (2000, 12_000)
 """The prompt sizes at which the line that routers receive meets the learned curve."""
+_SLOWDOWN_TIMEOUT_S = 20.0
+_MIN_EXPIRING_SLOWDOWN = 1.5
+_MIN_BASELINE_SAMPLE_COUNT = 10
+_MAX_BASELINE_DURATION_S = 0.25
+"""For the smallest prompt or one decode step. A slower GPU would get too few samples."""
+_SHORT_PROMPT_TOKENS = 100
 
 
 class DurationModel:
@@ -32,8 +40,17 @@ class DurationModel:
     a constant part and a part in proportion to its squared duration, and both are learned.
     """
 
-    def __init__(self, weights: list[float], deviations: list[float], noise_s: float) -> None:
-        """`deviations` are the standard deviations of `weights`, beside their common factor's."""
+    def __init__(
+        self,
+        weights: list[float],
+        deviations: list[float],
+        noise_s: float,
+        typical_features: Sequence[Sequence[float]],
+    ) -> None:
+        """`deviations` are the standard deviations of `weights`, beside their common factor's.
+
+        `typical_features`, shortest duration first, are the points at which speeds are compared.
+        """
         self.weights = weights
         self._prior_variances = [deviation**2 for deviation in deviations]
         self._covariance = [[0.0] * len(weights) for _ in weights]
@@ -44,6 +61,40 @@ class DurationModel:
         self._bias = 0.0
         self._noise_s = noise_s
         self._add_factor_variance(_CONFIGURED_RATE_ERROR**2)
+        self._typical_features = typical_features
+        self._initial_state = copy.deepcopy(
+            (self._covariance, self._constant_variance, self._relative_variance)
+        )
+        self._baseline_weights = list(weights)
+        """The fastest stable weights, or the configured ones until there are any."""
+        self._baseline_s = math.inf
+        self._sample_count = self._checked_sample_count = 0
+        self._expires_at = math.inf
+        self._summarize_curve()
+
+    def expire_slowdown(self, now: float) -> bool:
+        """Return to the baseline if no sample has confirmed a slowdown for `_SLOWDOWN_TIMEOUT_S`.
+
+        A slow estimate repels the requests that could correct it. Return whether it was dropped.
+        """
+        if self._sample_count != self._checked_sample_count:
+            self._checked_sample_count = self._sample_count
+            self._expires_at = now + _SLOWDOWN_TIMEOUT_S
+        if now < self._expires_at:
+            return False
+        self._expires_at = math.inf
+        if all(
+            self.predict_s(features)
+            < _MIN_EXPIRING_SLOWDOWN * _compute_dot_product(self._baseline_weights, features)
+            for features in self._typical_features
+        ):
+            return False
+        self.weights, self._bias = list(self._baseline_weights), 0.0
+        initial_state = copy.deepcopy(self._initial_state)
+        self._covariance, self._constant_variance, self._relative_variance = initial_state
+        self._sample_count = self._checked_sample_count = 0
+        self._summarize_curve()
+        return True
 
     def predict_s(self, features: Sequence[float]) -> float:
         return max(_MIN_DURATION_S, _compute_dot_product(self.weights, features))
@@ -79,6 +130,19 @@ class DurationModel:
             _TYPICAL_ERROR,
             ratio=3,
         )
+        self._sample_count += 1
+        self._update_baseline()
+        self._summarize_curve()
+
+    def _summarize_curve(self) -> None:
+        """Derive the values that routers receive from `weights`."""
+
+    def _update_baseline(self) -> None:
+        if self._sample_count >= _MIN_BASELINE_SAMPLE_COUNT and abs(self._bias) < _TYPICAL_ERROR:
+            durations_s = [self.predict_s(features) for features in self._typical_features]
+            mean_s = statistics.geometric_mean(durations_s)
+            if durations_s[0] <= _MAX_BASELINE_DURATION_S and mean_s < self._baseline_s:
+                self._baseline_weights, self._baseline_s = list(self.weights), mean_s
 
     def _add_factor_variance(self, variance: float) -> None:
         for weight, row in zip(self.weights, self._covariance, strict=True):
@@ -113,8 +177,11 @@ class PrefillModel(DurationModel):
             weights=[step_s, 0.0, 0.0, token_s, *increments],
             deviations=[4 * step_s, token_s / 10, token_s / 10, token_s / 10, *increments],
             noise_s=step_s,
+            typical_features=[
+                self.build_features(tokens, 0, False)
+                for tokens in (_SHORT_PROMPT_TOKENS, *_SUMMARY_TOKENS)
+            ],
         )
-        self._summarize_curve()
 
     def build_features(
         self, prompt_tokens: int, cached_tokens: int, has_streams: bool
@@ -126,10 +193,6 @@ class PrefillModel(DurationModel):
                 break  # The remaining features are 0.
             features.append(prompt_tokens - max(knot, cached_tokens))
         return features
-
-    def add_sample(self, features: Sequence[float], duration_s: float) -> None:
-        super().add_sample(features, duration_s)
-        self._summarize_curve()
 
     def _summarize_curve(self) -> None:
         """Set the values of `GpuState.prefill_tokens_per_s` and `prefill_slowdown`."""
@@ -147,15 +210,18 @@ class DecodeModel(DurationModel):
 
     def __init__(self, config: EngineConfig) -> None:
         step_s = 1 / config.decode_tokens_per_s
-        super().__init__([step_s, step_s / 16], [step_s / 10, step_s / 32], noise_s=step_s / 100)
-        self._summarize_curve()
+        super().__init__(
+            weights=[step_s, step_s / 16],
+            deviations=[step_s / 10, step_s / 32],
+            noise_s=step_s / 100,
+            typical_features=[(1, 0), (1, max(0, config.slots - 1))],
+        )
 
     def predict_step_s(self, stream_count: int) -> float:
         return self.predict_s((1, stream_count - 1))
 
     def learn_step(self, stream_count: float, step_s: float) -> None:
         self.add_sample((1, stream_count - 1), step_s)
-        self._summarize_curve()
 
     def _summarize_curve(self) -> None:
         """Set the values of `GpuState.decode_tokens_per_s` and `decode_slowdown`."""

@@ -44,10 +44,20 @@ class PrefillScheduler:
         self._can_cancel_prefill = can_cancel_prefill
         self._started_at = 0.0
         self._clock = Timestamp(0.0)
-        self._cancel_s = _INITIAL_CANCEL_TOKENS / config.prefill_tokens_per_s
+        self._initial_cancel_s = self._cancel_s = (
+            _INITIAL_CANCEL_TOKENS / config.prefill_tokens_per_s
+        )
         """The mean time that the engine needs to drop a cancelled prefill."""
         self._interleaved_token_s = math.inf
         """A stream's time per token during a prefill, if the engine prefills in chunks."""
+
+    def expire_slowdowns(self, now: float) -> None:
+        """Queued jobs keep the estimates with which they were admitted."""
+        if self.queue:
+            return
+        self.decode_model.expire_slowdown(now)
+        if self.prefill_model.expire_slowdown(now):
+            self._cancel_s = min(self._cancel_s, self._initial_cancel_s)
 
     def predict_prefill_s(self, job: Job, done_tokens: int) -> float:
         model, has_streams = self.prefill_model, bool(self.streams)

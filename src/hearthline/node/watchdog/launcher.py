@@ -35,10 +35,9 @@ class WatchdogLauncher:
         """Keep exactly one watchdog running, with this configuration, until cancelled."""
         table = msgspec.to_builtins(self._config, enc_hook=lambda path: str(path.absolute()))
         content = tomli_w.dumps(table).encode()
-        if not self._config_path.exists() or self._config_path.read_bytes() != content:
-            await self.stop()
-            self._config_path.write_bytes(content)
-        command = [sys.executable, "-m", "hearthline", "node", "watchdog", "--config"]
+        while not await self._try_write_config(content):
+            await asyncio.sleep(self._runtime.add_jitter(_CHECK_INTERVAL_S))
+        command = [sys.executable, "-P", "-m", "hearthline", "node", "watchdog", "--config"]
         while True:
             if self._child and self._child.poll() is not None:
                 _logger.error("the watchdog exited", extra={"status": self._child.returncode})
@@ -71,3 +70,13 @@ class WatchdogLauncher:
                 process.kill()
         if child:
             child.wait()
+
+    async def _try_write_config(self, content: bytes) -> bool:
+        try:
+            if not self._config_path.exists() or self._config_path.read_bytes() != content:
+                await self.stop()
+                self._config_path.write_bytes(content)
+        except OSError as error:
+            _logger.error("cannot write the watchdog's configuration", extra={"error": str(error)})
+            return False
+        return True

@@ -101,6 +101,9 @@ class EngineProcess:
 
     def _inspect_process(self, process: psutil.Process) -> None:
         """Called for a new process, and whenever it has become ready and so has its workers."""
+        start_ticks = _read_start_ticks(process.pid)
+        if start_ticks != self.record.process_start_ticks:  # Its ID may be its predecessor's.
+            self.record.process_id, self.record.process_start_ticks = 0, start_ticks
         self._targets, self._user_id = _list_targets(process), process.uids().real
         self._seen_ready_at = self.record.ready_at
 
@@ -112,8 +115,10 @@ class EngineProcess:
         )
         is_known = record.phase == Phase.SUSPENDED and record.process_id == process.pid
         if is_possible and not is_known and self.is_stopped():
+            # The counts say nothing about a process that the record does not know.
+            default_count = 1 if record.process_id == process.pid else self._config.slots or 1
             record.process_id, record.phase = process.pid, Phase.SUSPENDED
-            record.suspended_count = record.charged_count or self._config.slots or 1
+            record.suspended_count = record.charged_count or default_count
             record.has_ignored_cancel = False
             _logger.warning("the stop timer suspended an engine", extra={"url": self._config.url})
 
@@ -121,8 +126,8 @@ class EngineProcess:
 class ExternalEngine(EngineProcess):
     """An engine that the home's owner runs, and names in `pid_path`.
 
-    The ID in a stale file may have been reused. So it counts only if it was written while the
-    watchdog ran, if an earlier watchdog saw that very process, or if the process is a server.
+    The process or a descendant must listen on the port of `url`. While nothing listens there, it
+    counts if its ID was written while the watchdog ran, or if an earlier watchdog saw that process.
     """
 
     def __init__(self, node: NodeConfig, config: EngineConfig, runtime: Runtime) -> None:
@@ -130,7 +135,6 @@ class ExternalEngine(EngineProcess):
         assert config.pid_path is not None
         self._pid_path = config.pid_path
         self._port = parse_endpoint(config.url).port
-        self._engine_ports = {parse_endpoint(engine.url).port for engine in node.engines}
         self._stale_id = self._read_process_id()
 
     def _identify_process(self) -> psutil.Process:
@@ -153,17 +157,16 @@ class ExternalEngine(EngineProcess):
             process.send_signal(0)
         except psutil.AccessDenied as error:
             raise ConfigError(f"{subject} belongs to another user") from error
-        ports = _list_listening_ports(process, self._port)
+        listener_user_ids = _list_listener_user_ids(self._port)
         start_ticks = _read_start_ticks(process.pid)
         is_known = (process.pid, start_ticks) == (record.process_id, record.process_start_ticks)
-        if not (ports or is_known or process.pid != self._stale_id):
-            raise ConfigError(f"{subject} listens on no port")
         is_ready = record.ready_at * os.sysconf("SC_CLK_TCK") > start_ticks
-        if is_ready and not ports and _are_sockets_visible(process):
-            raise ConfigError(f"{subject} listens on no port, although the engine is ready")
-        if self._port not in ports and ports & self._engine_ports:
-            raise ConfigError(f"{subject} is the engine on port {min(ports & self._engine_ports)}")
-        record.process_start_ticks = start_ticks
+        is_current = is_known or process.pid != self._stale_id
+        is_starting = is_current and not is_ready and not listener_user_ids
+        if not (is_starting or _is_listening(process, self._port, listener_user_ids)):
+            raise ConfigError(
+                f"{subject} listens on no port {self._port} that the watchdog can attribute to it"
+            )
         super()._inspect_process(process)
 
     def _read_process_id(self) -> int | None:
@@ -184,33 +187,39 @@ def _read_start_ticks(process_id: int) -> int:
     return int(Path(f"/proc/{process_id}/stat").read_bytes().rpartition(b")")[2].split()[19])
 
 
-def _list_listening_ports(process: psutil.Process, expected_port: int) -> set[int]:
-    """Another user's descriptors are hidden, so then that user's `expected_port` counts."""
-    ports = set()
-    for member in (process, *process.children(recursive=True)):
+def _is_listening(process: psutil.Process, port: int, listener_user_ids: set[int]) -> bool:
+    """Return whether `process` or a descendant listens on `port` in this network namespace.
+
+    Another user's descriptors are hidden. The socket is then attributed by elimination: it belongs
+    to that user, who has no process outside the tree.
+    """
+    members = {process, *process.children(recursive=True)}
+    for member in members:
         with contextlib.suppress(psutil.Error):
             try:
                 connections = member.net_connections("tcp")
-                ports |= {c.laddr.port for c in connections if c.status == psutil.CONN_LISTEN}
             except psutil.AccessDenied:
-                ports |= {expected_port} & _list_user_ports(member)
-    return ports
-
-
-def _list_user_ports(process: psutil.Process) -> set[int]:
-    """Return the ports on which the user of `process` listens. proc_net(5) has the format."""
-    paths = Path(f"/proc/{process.pid}/net").glob("tcp*")
-    rows = [line.split() for path in paths for line in path.read_text().splitlines()[1:]]
-    expected = (_TCP_LISTEN, str(process.uids().effective))
-    return {int(row[1].rpartition(":")[2], 16) for row in rows if (row[3], row[7]) == expected}
-
-
-def _are_sockets_visible(process: psutil.Process) -> bool:
-    """They are not for another user's process, or for one in another network namespace."""
-    with contextlib.suppress(OSError):
-        members = (process, *process.children(recursive=True))
-        return all(Path(f"/proc/{m.pid}/ns/net").samefile("/proc/self/ns/net") for m in members)
+                user_id = member.uids().effective
+                if listener_user_ids == {user_id} and _list_user_processes(user_id) <= members:
+                    return True
+            else:
+                if any(
+                    c.status == psutil.CONN_LISTEN and c.laddr.port == port for c in connections
+                ):
+                    return True
     return False
+
+
+def _list_listener_user_ids(port: int) -> set[int]:
+    """Return the owners of the sockets that listen on `port`. proc_net(5) has the format."""
+    paths = Path("/proc/self/net").glob("tcp*")
+    rows = [line.split() for path in paths for line in path.read_text().splitlines()[1:]]
+    return {int(r[7]) for r in rows if r[3] == _TCP_LISTEN and r[1].endswith(f":{port:04X}")}
+
+
+def _list_user_processes(user_id: int) -> set[psutil.Process]:
+    processes = psutil.process_iter(["uids"])
+    return {p for p in processes if user_id in (p.info["uids"] or ()) and _is_alive(p)}
 
 
 def _list_targets(process: psutil.Process) -> tuple[int, ...]:
