@@ -6,7 +6,6 @@ import pytest
 
 from hearthline.journal import keys
 from hearthline.journal.batches import decode_usage_batch
-from hearthline.protocol.messages import StopReason
 from hearthline.router.admission.tenants import Tenants
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
@@ -58,76 +57,6 @@ def list_usage(cluster):
         if key.startswith(keys.USAGE_BATCH)
         for record in decode_usage_batch(entry).records
     ]
-
-
-@expect_failure("K244: each GPU runs one bystander of a crash at a time")
-def test_requests_of_a_crashed_engine_restart_while_slots_are_free():
-    cluster = create_metro(2, 1)
-    (crashed_id, other_id), (router_id,) = cluster.homes, cluster.routers
-
-    async def crash_engine():
-        await cluster.set_budget(other_id, 0)
-        await cluster.wait_until_ready()
-        for index in range(6):
-            await start_request(cluster, router_id, create_request(index, 0, 900, 50))
-        await cluster.set_budget(other_id, 1000)
-        await asyncio.sleep(3)
-        (engine,) = cluster.homes[crashed_id].engines
-        for output in list(engine.outputs.values()):
-            output.connection.refuse(StopReason.ENGINE_CRASHED, "killed by the test")
-        engine.kill()
-        engine.start()
-        await asyncio.sleep(20)
-
-    cluster.scheduler.run(crash_engine())
-    assert len(cluster.collect_history(0, [], []).engine_runs) == 12
-
-
-@expect_failure("K245: a router that loses its session does not release its attempts")
-def test_cancelled_generation_stops_if_its_owner_misses_the_commit():
-    cluster = create_metro(1, 3)
-    owner_id, other_id, _ = cluster.routers
-    reply_delays_s = cluster.journals[METRO].reply_delay_s_by_host
-    (home,) = cluster.homes.values()
-
-    def isolate_owner_at_outcome(sender, transaction, result):
-        if result.is_applied and any(key.startswith(keys.OUTCOME) for key, _ in transaction.puts):
-            cluster.scheduler.main_process.start_task(isolate_owner())
-
-    async def isolate_owner():
-        cluster.hosts[owner_id].is_partitioned = True
-        await asyncio.sleep(3.5)
-        cluster.hosts[owner_id].is_partitioned = False
-        reply_delays_s.clear()
-
-    async def cancel_request():
-        await cluster.wait_until_ready()
-        request_id = await start_request(cluster, owner_id, create_request(0, 0, 1800, 50))
-        await asyncio.sleep(2)
-        reply_delays_s[owner_id] = 1000
-        await record_call(cluster, cluster.transport.cancel, other_id, "tenant", request_id)
-        await asyncio.sleep(20)
-
-    cluster.journals[METRO].observers.append(isolate_owner_at_outcome)
-    cluster.scheduler.run(cancel_request())
-    assert not home.engines[0].outputs
-
-
-@expect_failure("K247: a cancel bills the prompt only after the first token")
-def test_request_that_is_cancelled_in_its_prefill_pays_for_the_prompt():
-    cluster = create_metro(1, 1)
-    (router_id,) = cluster.routers
-
-    async def cancel_request():
-        await cluster.wait_until_ready()
-        request_id = await start_request(cluster, router_id, create_request(0, 0, 50, 24_000))
-        await asyncio.sleep(2)
-        await record_call(cluster, cluster.transport.cancel, router_id, "tenant", request_id)
-        await asyncio.sleep(40)
-
-    cluster.scheduler.run(cancel_request())
-    (record,) = list_usage(cluster)
-    assert record.prompt_tokens
 
 
 @expect_failure("K248: each router has the whole burst")

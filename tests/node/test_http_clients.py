@@ -180,7 +180,7 @@ async def test_crash_is_charged_to_the_call_that_has_no_token():
         await wait_for_result(lambda: running_call.output, 0.01)
         crashing_call = start_call(engine, BODY.replace(b"Hello", b"crash"))
         await asyncio.gather(running_call.closed.wait(), crashing_call.closed.wait())
-    assert running_call.failure[0] is StopReason.ENGINE_FAILED
+    assert running_call.failure[0] is StopReason.SHARED_CRASH
     assert crashing_call.failure[0] is StopReason.ENGINE_CRASHED
 
 

@@ -347,3 +347,17 @@ async def test_managed_engine_that_hangs_is_restarted(home, field):
     assert not home.engine.signals
     await sleep(120)
     assert (home.engine.start_count, home.engine.signals) == (2, [SIGKILL])
+
+
+@pytest.mark.parametrize("is_agent_alive", [True, False])
+@with_busy_home
+async def test_calls_of_an_agent_that_hangs_are_suspended_after_10_s(home, is_agent_alive):
+    home.is_agent_alive = is_agent_alive
+    home.engine.record.agent_checked_at = home.runtime.get_time()
+    await sleep(9.5)
+    assert not home.engine.signals
+    await sleep(1)
+    assert [engine.signals for engine in home.engines] == [[SIGSTOP] * is_agent_alive, []]
+    home.engine.set_counts(0, 0)
+    await sleep(5)
+    assert home.engine.record.phase == Phase.RUNNING

@@ -46,7 +46,7 @@ def report_crash(engine):
     has_prefill = not all(output.record.token_count for output in outputs)
     for output in outputs:
         has_other_cause = has_prefill and output.record.token_count
-        reason = StopReason.ENGINE_FAILED if has_other_cause else StopReason.ENGINE_CRASHED
+        reason = StopReason.SHARED_CRASH if has_other_cause else StopReason.ENGINE_CRASHED
         output.connection.refuse(reason, "killed by the test")
     engine.kill()
 

@@ -13,6 +13,7 @@ from hearthline.node.attempts import AttemptTable
 from hearthline.node.coalescer import Coalescer
 from hearthline.node.config import NodeConfig
 from hearthline.node.gpu import Gpu
+from hearthline.node.holder_leases import HolderLeases
 from hearthline.node.interfaces import Announcement, Panel
 from hearthline.node.ledger import GrantRejectedError, SlotLedger
 from hearthline.node.links import LinkManager
@@ -78,6 +79,7 @@ class Agent:
         self.ledger = SlotLedger(gpus, self.lease)
         self._stream_lease = PowerLease(STREAM_LEASE_S)
         self.links = LinkManager(config, runtime, network, self)
+        self._holder_leases = HolderLeases(self.links)
         self._attempts = AttemptTable(config.engines)
         self._runtime = runtime
         self._instance_id = runtime.generate_secret(16)
@@ -166,10 +168,14 @@ class Agent:
         now = self._runtime.get_time()
         match message:
             case Ping():
+                if message.is_session_certain is not None:
+                    self._holder_leases.record_session(link, message.is_session_certain, now)
                 self._announcer.prepare_reply(link)
                 link.send(Report(message.ping_id, self._get_ping_states(now)))
             case Reserve():
                 self._handle_reserve(link, message, now)
+            case Release(is_attempt=True):
+                self._attempts.release_route((link, message.handle), now)
             case Release():
                 self.ledger.release_reservation((link, message.handle))
                 self._pull_queued(now)
@@ -187,6 +193,7 @@ class Agent:
     def handle_link_close(self, link: Link, last_heard_at: float) -> None:
         self.ledger.release_link(link)
         self._announcer.remove_link(link)
+        self._holder_leases.remove_link(link)
         self._attempts.release_link(link, last_heard_at)
         self._pull_queued(self._runtime.get_time())
 
@@ -322,6 +329,8 @@ class Agent:
             self.links.close_silent_links(now)
             self.ledger.remove_expired(now)
             self._attempts.enforce_timeouts(now)
+            for link in self._holder_leases.renew_leases(now):
+                self._attempts.stop_held_attempts(link, "its router may have lost the request")
             self._report_unclaimed(now)
             if self.pause_reason and now + _SWEEP_INTERVAL_S >= self._drain_ends_at:
                 self._attempts.stop_attempts(self.pause_reason)

@@ -15,6 +15,7 @@ from hearthline.node.coalescer import NON_STREAMING_DELAY_S, Coalescer, FlushPer
 from hearthline.node.interfaces import EngineCall, JsonObject
 from hearthline.node.ledger import Reservation, Route
 from hearthline.node.output import Output, OutputTooLargeError
+from hearthline.node.suspects import is_suspected
 from hearthline.node.time_budget import NOTICE_S, STOP_TIMEOUT_S
 from hearthline.node.usage import build_usage
 from hearthline.protocol.events import get_event_size
@@ -45,7 +46,9 @@ def send_stop(route: Route, reason: StopReason, message: str = "", token_count: 
     link, handle = route
     if link.version < 2:
         reason = _PROTOCOL_1_REASONS.get(reason, reason)
-    link.send(Stopped(handle, reason, message, token_count))
+    if is_shared_crash := reason is StopReason.SHARED_CRASH:
+        reason = StopReason.ENGINE_FAILED
+    link.send(Stopped(handle, reason, message, token_count, is_shared_crash))
 
 
 class Attempt:
@@ -68,7 +71,7 @@ class Attempt:
         self.gpu = reservation.gpu
         self.job = reservation.job
         if self.job.is_flex:
-            self.job.is_suspect = grant.is_suspect
+            self.job.is_suspect, self.job.crashes = grant.is_suspect, grant.crashes
         self.state = State.WAITING
         self.has_slot = True
         self.route: Route | None = reservation.route
@@ -231,6 +234,10 @@ class Attempt:
         if self.state is State.RUNNING:
             if reason is StopReason.ENGINE_FAILED:
                 self.gpu.record_failure(self.key[0], self._get_time())
+            elif reason in (StopReason.ENGINE_CRASHED, StopReason.SHARED_CRASH):
+                scheduler = self.gpu.scheduler
+                for job in scheduler.queue:
+                    job.was_suspended_at_crash = job.call_count > 0 and job is not scheduler.running
             self.stop(reason, message)
 
     def handle_close(self) -> None:
@@ -270,7 +277,8 @@ class Attempt:
             if due_at > now:
                 self._is_flush_scheduled = True
                 self._coalescer.schedule_flush(self, due_at, is_exact=is_exact)
-                self._call.pause_output()
+                if not is_suspected(self.job):  # Its token count decides which job may start.
+                    self._call.pause_output()
             else:
                 self._seal_text()
                 self.send_updates()

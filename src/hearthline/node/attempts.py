@@ -8,9 +8,18 @@ from typing import NamedTuple, TypeAlias
 from hearthline.node.attempt import Attempt, State, send_stop
 from hearthline.node.config import EngineConfig
 from hearthline.node.gpu import Gpu
+from hearthline.node.ledger import Route
 from hearthline.node.power import compute_spare_watts
+from hearthline.node.suspects import is_isolated
 from hearthline.protocol.link import Link
-from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S, Adopt, Cancel, Stopped, StopReason
+from hearthline.protocol.messages import (
+    LINK_TIMEOUT_S,
+    UNCLAIMED_TIMEOUT_S,
+    Adopt,
+    Cancel,
+    Stopped,
+    StopReason,
+)
 
 RETENTION_S = 120.0
 """How long a finished attempt waits for `Confirm`, and a tombstone lasts."""
@@ -66,6 +75,10 @@ class AttemptTable:
         return {"charged_attempts": len(self._charged), "retained_attempts": len(self._retained)}
 
     def add_attempt(self, attempt: Attempt) -> None:
+        request_id, number = attempt.key
+        for other in self._list_active():
+            if other.key[0] == request_id and other.key[1] < number:
+                other.stop(StopReason.CANCELLED, f"attempt {number} has replaced it")
         self._charged[attempt.key] = attempt
 
     def retire_attempt(self, attempt: Attempt, now: float) -> None:
@@ -110,6 +123,17 @@ class AttemptTable:
             if attempt.is_held_by(link):
                 attempt.route, attempt.unclaimed_since = None, last_heard_at
 
+    def release_route(self, route: Route, now: float) -> None:
+        """Leave other routers as much time to adopt the attempt as after a link's timeout."""
+        for attempt in self._charged.values():
+            if attempt.route == route:
+                attempt.route, attempt.unclaimed_since = None, now - LINK_TIMEOUT_S
+
+    def stop_held_attempts(self, link: Link, message: str) -> None:
+        for attempt in self._list_active():
+            if attempt.is_held_by(link):
+                attempt.stop(StopReason.UNKNOWN, message)
+
     def stop_attempts(self, message: str, *, is_flex_only: bool = False) -> None:
         for attempt in self._list_active():
             if attempt.job.is_flex:
@@ -127,8 +151,11 @@ class AttemptTable:
     def preempt_flex(self, gpu: Gpu, allowed_slots: int) -> None:
         """Stop the newest flex attempts of `gpu` that do not fit beside its interactive work."""
         flex_attempts = [a for a in self._list_active() if a.gpu is gpu and a.job.is_flex]
-        for attempt in flex_attempts[max(0, allowed_slots - gpu.count_slots()[0]) :]:
-            attempt.stop(StopReason.PREEMPTED, "an interactive request needs the slot")
+        interactive_count = gpu.count_slots()[0]
+        for index, attempt in enumerate(flex_attempts):
+            is_disturbed = interactive_count and is_isolated(attempt.job)
+            if is_disturbed or index >= allowed_slots - interactive_count:
+                attempt.stop(StopReason.PREEMPTED, "an interactive request needs the slot")
 
     def reject_late_attempts(self, now: float) -> float:
         """Stop the attempts that have no call by `start_deadline_at`. Return the next such time."""
@@ -144,6 +171,9 @@ class AttemptTable:
     def dispatch_prefill(self, gpu: Gpu, can_start_call: bool, now: float) -> float:
         """Apply the choice of the GPU's scheduler. Return when to call this again, or infinity."""
         scheduler = gpu.scheduler
+        for attempt in self._charged.values():
+            if attempt.state is State.WAITING and attempt.job.was_suspended_at_crash:
+                attempt.stop(StopReason.SHARED_CRASH, "the engine crashed")
         job, start_at = scheduler.select_job(now, allows_flex=not gpu.count_slots()[0])
         if job is scheduler.running:
             return start_at

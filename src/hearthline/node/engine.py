@@ -147,7 +147,7 @@ class _Call:
         if self.is_cancelled:
             self.connection.cancel()
         elif reason is StopReason.ENGINE_CRASHED and has_other_cause:
-            self._listener.handle_failure(StopReason.ENGINE_FAILED, message)
+            self._listener.handle_failure(StopReason.SHARED_CRASH, message)
         else:
             self._listener.handle_failure(reason, message)
 

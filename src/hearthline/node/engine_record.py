@@ -67,6 +67,8 @@ class EngineRecord(ctypes.Structure):
     """Watchdog: the stop timer. Any other timer exits without a signal."""
     armed_process_id: int
     """Stop timer: its own ID, once it is armed."""
+    agent_checked_at: float
+    """Agent: when it last read `phase`, or 0 if it is of release 0.7.0 or earlier."""
 
     _fields_ = (
         ("boot_id", ctypes.c_char * 40),
@@ -92,6 +94,7 @@ class EngineRecord(ctypes.Structure):
         ("stop_at", ctypes.c_double),
         ("timer_process_id", ctypes.c_int64),
         ("armed_process_id", ctypes.c_int64),
+        ("agent_checked_at", ctypes.c_double),
     )
 
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from hearthline.node.cache_model import PrefixMatch
-from hearthline.protocol.messages import Prefix
+from hearthline.protocol.messages import CrashHistory, Prefix
 
 
 @dataclass(slots=True, eq=False)
@@ -20,6 +20,9 @@ class Job:
     """When the engine must have the request, by `Grant.max_overrun_ms`."""
     is_flex: bool = False
     is_suspect: bool = False
+    crashes: CrashHistory | None = None
+    was_suspended_at_crash: bool = False
+    """The engine crashed after it had started this prefill, and before its next call."""
     is_granted: bool = False
     has_call: bool = False
     match: PrefixMatch = PrefixMatch()  # noqa: RUF009 (a tuple is immutable)

@@ -15,6 +15,7 @@ from typing import TypeAlias
 from hearthline.node.gpu import Gpu, convert_to_ms
 from hearthline.node.jobs import Job
 from hearthline.node.power import PowerLease, compute_slot_limit, compute_spare_watts
+from hearthline.node.suspects import can_share_gpu, is_isolated
 from hearthline.protocol import parameters
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.link import Link
@@ -223,10 +224,8 @@ class SlotLedger:
         if job.is_flex and (gpu.scheduler.queue or gpu.count_slots()[0]):
             return False
         holds = [hold for hold in self._holds if hold is not reservation]
-        if job.is_suspect:
-            others = [*gpu.jobs, *(hold.job for hold in holds if hold.gpu is gpu)]
-            if any(other.is_suspect for other in others):
-                return False
+        if not can_share_gpu(job, [*gpu.jobs, *(hold.job for hold in holds if hold.gpu is gpu)]):
+            return False
         if job.is_flex:
             is_held = any(hold.gpu is gpu for hold in holds)
             return not is_held and self._count_free_slots(gpu, holds, now) > len(gpu.jobs)
@@ -316,13 +315,17 @@ def _create_job(message: Reserve, now: float) -> Job:
     target_s = parameters.TARGET_FIRST_TOKEN_S
     if message.target_ms is not None:
         target_s = message.target_ms / 1000
-    return Job(
+    job = Job(
         _clamp_count(message.prompt_tokens),
         message.prefixes,
         target_at=now + target_s,
         deadline_at=now + message.time_left_ms / 1000,
         is_suspect=message.is_suspect,
+        crashes=message.crashes,
     )
+    if is_isolated(job):
+        job.target_at = job.deadline_at  # It follows the queued prefills, and none overtakes it.
+    return job
 
 
 def _check_deadline(

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import ssl
 from collections.abc import Sequence
 from typing import Protocol
@@ -109,6 +110,16 @@ class LinkManager:
     def broadcast_message(self, message: Message) -> None:
         for connection in self.connections.values():
             connection.link.send(message)
+
+    def get_oldest_contact_time(self, metro: str) -> float:
+        """Return the time by which every router of `metro` was last heard from, or -infinity."""
+        heard_times = sorted(
+            (each.last_heard_at for key, each in self.connections.items() if key[0] == metro),
+            reverse=True,
+        )
+        directory = self._directories.get(metro)
+        router_count = max(1, len(directory.groups) if directory else 0)
+        return heard_times[router_count - 1] if len(heard_times) >= router_count else -math.inf
 
     def close_silent_links(self, now: float) -> None:
         """Close the links that have timed out, and the idle ones of former neighbours."""

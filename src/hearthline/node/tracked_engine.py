@@ -46,6 +46,7 @@ class TrackedEngine:
             tasks.create_task(wait_for_orphans())
             interval_s = _FIRST_POLL_INTERVAL_S
             while self._needs_watchdog:
+                self._record.agent_checked_at = self._runtime.get_time()
                 handle_health(self.get_unavailable_reason() is None)
                 if self._is_suspended():
                     self.calls.fail_open_calls(StopReason.RECLAIMED, "stopped by the watchdog")

@@ -39,6 +39,8 @@ IDLE_LINK_TIMEOUT_S = 9.0
 UNCLAIMED_TIMEOUT_S = 10.0
 """A node stops an attempt that no router has held for this long."""
 MAX_UNCLAIMED_COUNT = 64
+CRASH_START_TOKENS = 32
+"""Crashes within this many tokens all count as at the start of the output."""
 
 _SlotCount = Annotated[int, msgspec.Meta(ge=0, le=256)]
 _Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_COUNT)]
@@ -108,6 +110,14 @@ class Prefix(Fields, frozen=True):
     token_count: int
 
 
+class CrashHistory(Fields, frozen=True):
+    """The engine crashes that have ended a request's earlier attempts."""
+
+    count: int
+    token_count: int
+    """The length of the output at the last one."""
+
+
 class Priority(enum.IntEnum):
     """Order in a node's reservation queue, lowest first."""
 
@@ -145,6 +155,8 @@ class StopReason(enum.IntEnum):
     """Protocol 2. Interactive work needed the GPU of this flex attempt."""
     ENGINE_CRASHED = 10
     """Protocol 2. The engine's process ended while it ran the attempt."""
+    SHARED_CRASH = 11
+    """`ENGINE_CRASHED` during another request's prefill. Sent as `Stopped.is_shared_crash`."""
 
 
 class Hello(Fields, frozen=True, tag=1):
@@ -218,6 +230,8 @@ class Ping(Fields, frozen=True, tag=5):
     """In the first `Ping` on a link to another router: the caller's `PROTOCOL_VERSION`."""
     counters: Counters | None = None
     """Only to another router of the same metro."""
+    is_session_certain: bool | None = None
+    """To a node, when it changes. While it is False, the attempts may have another owner."""
 
 
 class Report(Fields, frozen=True, tag=6):
@@ -247,7 +261,7 @@ class Reserve(Fields, frozen=True, tag=7):
     """How long the node may queue the reservation. One that only holds delay is always queued."""
     priority: Priority = Priority.NEW
     is_suspect: bool = False
-    """The request may have crashed an engine. A GPU holds or runs one such request at a time."""
+    """The request may have crashed an engine. Without `crashes`, a GPU runs one at a time."""
     target_ms: int | None = None
     """Like `time_left_ms`, for the earlier due time that the node tries first.
 
@@ -257,6 +271,8 @@ class Reserve(Fields, frozen=True, tag=7):
     """Slots that must remain free beside this request. Those of flex work count as free."""
     max_backlog_ms: int | None = None
     """Limit on the GPU's prefill backlog, including this request."""
+    crashes: CrashHistory | None = None
+    """With `is_suspect`. It decides which work the request may run beside."""
 
 
 class Pull(Fields, frozen=True, tag=8):
@@ -283,6 +299,8 @@ class Release(Fields, frozen=True, tag=10):
     """Router to node: drop this reservation or its hold."""
 
     handle: int
+    is_attempt: bool = False
+    """The router has lost the request of this attempt, which is unclaimed from now on."""
 
 
 class Grant(Fields, frozen=True, tag=11):
@@ -309,6 +327,8 @@ class Grant(Fields, frozen=True, tag=11):
     """Unless 0, the period of the `Events` of a stream that is far enough ahead of its reader."""
     flush_offset_ms: _Count = 0
     """The start of one such period, from the grant's arrival."""
+    crashes: CrashHistory | None = None
+    """Only for `Priority.FLEX`."""
 
 
 class Events(Fields, frozen=True, tag=12):
@@ -339,6 +359,8 @@ class Stopped(Fields, frozen=True, tag=14):
     message: _Text = ""
     token_count: _Count = 0
     """How many tokens the engine had generated."""
+    is_shared_crash: bool = False
+    """With `ENGINE_FAILED`: the true reason is `SHARED_CRASH`."""
 
 
 class Adopt(Fields, frozen=True, tag=15):

@@ -40,6 +40,7 @@ from hearthline.router.config import RouterConfig
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.homes import Homes
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
+from hearthline.router.fleet.session_reports import SessionReports
 from hearthline.router.metrics import Metrics
 from hearthline.router.placement.placer import Placer
 from hearthline.router.requests.blame import Blame
@@ -271,7 +272,7 @@ class Router:
         self.fleet.close_links("the router is stopping")
 
     async def _run_ticks(self) -> None:
-        pinged_at = self.runtime.get_time()
+        pinged_at, session_reports = self.runtime.get_time(), SessionReports()
         while True:
             slept_at = self.runtime.get_time()
             await asyncio.sleep(TICK_INTERVAL_S)
@@ -287,6 +288,8 @@ class Router:
                 continue
             pinged_at = now
             self.fleet.handle_tick(now)
+            is_certain = self.membership.is_session_certain
+            session_reports.publish_state(self.fleet.nodes.values(), is_certain=is_certain)
             self.placer.handle_tick()
             send_counters(self._counters, self.membership, self.peers, now)
             self.peers.handle_tick()

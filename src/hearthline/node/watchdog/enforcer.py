@@ -5,6 +5,8 @@ until the newest lease covers that work. One that had already ignored a cancel i
 without running again. Any other goes -> DRAINING once all of its work is cancelled, and -> RUNNING
 once the work is gone. It is killed if it keeps the work.
 
+An engine is also suspended if the agent hangs while it has calls, whose requests will have moved.
+
 Hidden work counts as one slot: the loading of a model, and a prefill that no gauge would show.
 """
 
@@ -30,6 +32,7 @@ from hearthline.node.time_budget import (
     ORPHAN_TIMEOUT_S,
     START_WINDOW_S,
 )
+from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
 from hearthline.runtime import Runtime
 
 DRAIN_TIMEOUT_S = ORPHAN_TIMEOUT_S + 0.5
@@ -159,6 +162,8 @@ class Enforcer:
                 self._try_end_suspension(state, now)
             elif state.record.phase == Phase.DRAINING:
                 self._check_drain(state, now)
+            elif self._has_unattended_calls(state, now):
+                self._suspend_engine(state)
             elif state.config.is_managed and self._is_hung(state, now):
                 self._change_phase(state, Phase.DRAINING, signal.SIGKILL)
         self._set_stop_deadlines(now)
@@ -223,12 +228,21 @@ class Enforcer:
         for state in sorted(busy_states, key=get_priority, reverse=True):
             if self._fits_running_lease():
                 return
-            state.record.suspended_count = state.count_slots()
-            state.record.has_ignored_cancel = state.has_ignored_cancel
-            self._change_phase(state, Phase.SUSPENDED, signal.SIGSTOP)
-            remaining_s = state.get_hidden_work_end() - self._get_time()
-            state.suspended_hidden_work_s = min(remaining_s, HIDDEN_WORK_TIMEOUT_S)
-            state.call_count, state.has_hidden_work = 0, False
+            self._suspend_engine(state)
+
+    def _suspend_engine(self, state: _EngineState) -> None:
+        state.record.suspended_count = state.count_slots()
+        state.record.has_ignored_cancel = state.has_ignored_cancel
+        self._change_phase(state, Phase.SUSPENDED, signal.SIGSTOP)
+        remaining_s = state.get_hidden_work_end() - self._get_time()
+        state.suspended_hidden_work_s = min(remaining_s, HIDDEN_WORK_TIMEOUT_S)
+        state.call_count, state.has_hidden_work = 0, False
+
+    def _has_unattended_calls(self, state: _EngineState, now: float) -> bool:
+        """A dead agent's calls have closed with its sockets."""
+        record = state.record
+        is_silent = 0 < record.agent_checked_at <= now - UNCLAIMED_TIMEOUT_S
+        return is_silent and record.uncancelled_count > 0 and self._is_agent_alive()
 
     def _try_end_suspension(self, state: _EngineState, now: float) -> None:
         """A resumed engine computes until it reads the cancels, so its old work must fit.

@@ -156,9 +156,9 @@ class Recovery:
         await asyncio.gather(*claims)
         queued.sort(key=lambda each: each.request_id)  # IDs sort by creation time.
         await asyncio.gather(*map(self._runtime.spawn_task, map(self._adopt_request, queued)))
-        # A request that waits for a node makes no write, which would show that it was taken over.
+        # A request that waits or runs makes no write, which would show that it was taken over.
         for request in unseen.values():
-            if request.state.phase is Phase.WAITING:
+            if request.state.phase in (Phase.WAITING, Phase.RUNNING):
                 request.handle_event(events.OwnershipLost())
         return has_orphans
 

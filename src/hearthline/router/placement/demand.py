@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from hearthline.journal.records import Mode, Prompt
 from hearthline.protocol import parameters
-from hearthline.protocol.messages import Priority
+from hearthline.protocol.messages import CrashHistory, Priority
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.fleet.pools import Pool, predict_prefill_s
@@ -49,6 +49,7 @@ class Demand:
     """False if the tenant has a fixed metro: no neighbour's home may get its work."""
     is_suspect: bool = False
     """It may have crashed an engine. See `Reserve.is_suspect`."""
+    crashes: CrashHistory | None = None
     required_gpu: Gpu | None = None
     """The only GPU to ask, even if its home is withheld."""
 

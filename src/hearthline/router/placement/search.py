@@ -239,6 +239,7 @@ class Search:
                 int(1000 * (costs.target_at - now - link_delay_s)),
                 kept_slots,
                 int(1000 * parameters.RESERVED_BACKLOG_S) if is_reserved else None,
+                demand.crashes,
             )
         )
 

@@ -18,6 +18,7 @@ from hearthline.protocol.messages import (
     Cancel,
     Events,
     Finish,
+    Release,
     Stopped,
     StopReason,
 )
@@ -117,6 +118,10 @@ class Attempt:
             if result:
                 listener.handle_attempt_end(self, result)
 
+    def release(self) -> None:
+        """Tell the node that this router holds the attempt no longer. Another may adopt it."""
+        self.node.link.send(Release(self._handle, is_attempt=True))
+
     def relay_events(self) -> None:
         for stream in self.streams:
             self._relayed_event_count = len(self.events)
@@ -140,8 +145,9 @@ class Attempt:
         elif type(reply) is Finish:
             self._finish_attempt(reply)
         elif isinstance(reply, Stopped):
-            cause = reply.reason.name.lower()
-            self.end(AttemptLost(cause, reply.message, reply.reason, token_count=reply.token_count))
+            reason = StopReason.SHARED_CRASH if reply.is_shared_crash else reply.reason
+            cause = reason.name.lower()
+            self.end(AttemptLost(cause, reply.message, reason, token_count=reply.token_count))
         else:
             raise ProtocolError(f"{type(reply).__name__} for an attempt that was already granted")
 

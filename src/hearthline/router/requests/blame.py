@@ -13,7 +13,7 @@ from hearthline.router.fleet.node_link import NodeLink
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.events import AttemptLost, Completed
-from hearthline.router.requests.retries import is_refusal, list_crashes
+from hearthline.router.requests.retries import CRASH_CAUSES, is_refusal, list_crashes
 
 MAX_TENANT_CRASH_COUNT = 2.5
 """The count decays, so the third crashing request within a few minutes exceeds this."""
@@ -23,7 +23,7 @@ _SAME_CRASH_S = 5.0
 _MAX_COUNTED_CRASHES = 4096
 _LATE_CRASH_WEIGHT = 0.25
 """A client has reason to cancel a stream that a crash has cut, so that shows even less."""
-_NODE_FAULTS = frozenset({"engine_failed", "engine_crashed", "stalled", "slow", "cancelled"})
+_NODE_FAULTS = frozenset({"engine_failed", *CRASH_CAUSES, "stalled", "slow", "cancelled"})
 _AVOIDED_CAUSES = _NODE_FAULTS | {"link_closed", "superseded", "unknown"}
 
 
@@ -107,7 +107,7 @@ class Blame:
         use up the attempts or to report both crashes.
         """
         history = record.abandoned_attempts
-        causes = ("engine_crashed",) if has_waited else _AVOIDED_CAUSES
+        causes = CRASH_CAUSES if has_waited else _AVOIDED_CAUSES
         node_ids = tuple(lost.node_id or "" for lost in history if lost.cause in causes)
         is_avoidable = node_ids and self.has_other_node(demand, node_ids, must_be_usable=True)
         return node_ids if is_avoidable else ()

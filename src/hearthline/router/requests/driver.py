@@ -26,6 +26,7 @@ from hearthline.router.placement.reservations import Reservation
 from hearthline.router.placement.search import Cancellable
 from hearthline.router.requests import events
 from hearthline.router.requests.attempt import Attempt, Cancellation
+from hearthline.router.requests.cancels import repeat_cancel
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.early_receipt import EarlyReceipt
 from hearthline.router.requests.first_grant import (
@@ -115,6 +116,8 @@ class OwnedRequest:
         self._max_overrun_ms: int | None = None
         self._grant_timer: asyncio.TimerHandle | None = None
         self._attempt: Attempt | None = None
+        self._dropped_attempt: Attempt | None = None
+        """Until the commit that allows its `Cancel`."""
         self._adoption_timeout_at = math.inf
         self._write: Write[Any] | None = None
         self._has_write = False
@@ -302,6 +305,7 @@ class OwnedRequest:
                 priority=Priority.FLEX if self.info.is_flex else Priority.ACCEPTED,
                 excluded_node_ids=demand.excluded_node_ids + avoided_ids,
                 is_suspect=bool(retries.crash_count),
+                crashes=retries.get_crash_history(),
             )
         self._search = self._dependencies.placer.start_search(demand, self._handle_offer)
 
@@ -349,6 +353,7 @@ class OwnedRequest:
                 is_suspect=bool(self.state.retries and self.state.retries.crash_count),
                 flush_interval_ms=interval_ms,
                 flush_offset_ms=offset_ms,
+                crashes=self.state.retries.get_crash_history() if self.state.retries else None,
             )
         )
         if effect.has_deadline:
@@ -389,14 +394,22 @@ class OwnedRequest:
     def _drop_attempt(self, effect: events.Effect, now: float) -> None:
         if self._attempt:
             self._attempt.end(None)
-        self._attempt = None
+        self._dropped_attempt, self._attempt = self._attempt, None
 
     def _stop_attempt(self, effect: events.StopAttempt, now: float) -> None:
-        if node := self._dependencies.fleet.nodes.get(effect.node_id):
-            revision = self.state.revision
-            Cancellation(node, self.info.request_id, effect.attempt, revision, self.handle_event)
+        fleet, runtime = self._dependencies.fleet, self._dependencies.runtime
+        target = self.info.request_id, effect.attempt, self.state.revision
+        self._dropped_attempt = None
+
+        def handle_stop(stop: events.AttemptStopped) -> None:
+            if stop.is_link_lost:
+                runtime.spawn_task(repeat_cancel(fleet, effect.node_id, *target))
+            self.handle_event(stop)
+
+        if node := fleet.nodes.get(effect.node_id):
+            Cancellation(node, *target, handle_stop)
         else:
-            self.handle_event(events.AttemptStopped(is_link_lost=True))
+            handle_stop(events.AttemptStopped(is_link_lost=True))
 
     def _start_transfer(self, effect: events.Transfer, now: float) -> None:
         self._dependencies.runtime.spawn_task(self._transfer_request())
@@ -516,6 +529,7 @@ class OwnedRequest:
             self._dependencies.hedge_budget.record_acceptance()
 
     def _announce_move(self, effect: events.AnnounceMove, now: float) -> None:
+        self._dropped_attempt = None
         self.readers.fail_streams(self._find_conflict)
         lost = self.state.record.abandoned_attempts[-1]
         self._dependencies.metrics.moves.labels(lost.cause).inc()
@@ -567,7 +581,9 @@ class OwnedRequest:
         self._release_capacity(now)
         if self._bucket_read:
             self._bucket_read.cancel()
-        self._write = self._attempt = None
+        if not self._outcome and (attempt := self._attempt or self._dropped_attempt):
+            attempt.release()
+        self._write = self._attempt = self._dropped_attempt = None
         self._ticket.release(self._progress.token_count)
 
     def _release_capacity(self, now: float) -> None:

@@ -114,7 +114,8 @@ def settle_request(
             timing=timing,
         )
         usage = UsageRecord(*billed, failure.code, key_id=info.key_id)
-        if not (progress.token_count and _is_billed(result, receipt, has_reader=has_reader)):
+        has_started = progress.token_count or progress.gpu_ms
+        if not (has_started and _is_billed(result, receipt, has_reader=has_reader)):
             return Settlement(outcome, usage)
         total = msgspec.structs.replace(
             usage,

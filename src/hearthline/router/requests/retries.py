@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from hearthline.journal.records import AbandonedAttempt, Record, extend_history
 from hearthline.protocol.errors import Failure
-from hearthline.protocol.messages import StopReason
+from hearthline.protocol.messages import CRASH_START_TOKENS, CrashHistory, StopReason
 from hearthline.router import failures
 from hearthline.router.requests.events import AttemptLost
 
@@ -21,9 +21,8 @@ _REFUSAL_REASONS = (
     StopReason.OUTPUT_TOO_LARGE,
 )
 _REFUSAL_CAUSES = tuple(reason.name.lower() for reason in _REFUSAL_REASONS)
-_START_TOKENS = 32
-"""Crashes within this many tokens all count as at the start of the output."""
 _CRASH_CAUSE = StopReason.ENGINE_CRASHED.name.lower()
+CRASH_CAUSES = (_CRASH_CAUSE, StopReason.SHARED_CRASH.name.lower())
 
 
 def is_refusal(loss: AttemptLost) -> bool:
@@ -32,6 +31,7 @@ def is_refusal(loss: AttemptLost) -> bool:
 
 
 def list_crashes(record: Record) -> list[AbandonedAttempt]:
+    """Return those that did not happen during another request's prefill."""
     return [lost for lost in record.abandoned_attempts if lost.cause == _CRASH_CAUSE]
 
 
@@ -62,7 +62,7 @@ class RetryHistory:
     )
 
     def __init__(self, record: Record) -> None:
-        crashes = list_crashes(record)
+        crashes = [lost for lost in record.abandoned_attempts if lost.cause in CRASH_CAUSES]
         self.crash_count = len(crashes)
         self._crash_token_count = crashes[-1].token_count if crashes else None
         self._has_generated = any(
@@ -74,6 +74,10 @@ class RetryHistory:
         """A trusted node's refusal, which awaits a second node's."""
         self.refusing_node_ids: tuple[str, ...] = ()
         self._reclaimed_node_ids: set[str | None] = set()
+
+    def get_crash_history(self) -> CrashHistory | None:
+        count = self.crash_count
+        return CrashHistory(count, self._crash_token_count or 0) if count else None
 
     def judge_loss(
         self, record: Record, loss: AttemptLost, *, is_adopted: bool
@@ -112,15 +116,16 @@ class RetryHistory:
         """Return whether the request is to blame."""
         count, previous = loss.token_count, self._crash_token_count
         is_reproduced = previous is not None and (
-            count == previous or max(count, previous) <= _START_TOKENS
+            count == previous or max(count, previous) <= CRASH_START_TOKENS
         )
         self.crash_count, self._crash_token_count = self.crash_count + 1, loss.token_count
-        return is_reproduced or self.crash_count >= MAX_CRASH_COUNT or loss.is_tenant_blocked
+        is_presumed = loss.is_tenant_blocked and loss.cause == _CRASH_CAUSE
+        return is_reproduced or self.crash_count >= MAX_CRASH_COUNT or is_presumed
 
     def _find_request_fault(self, record: Record, loss: AttemptLost) -> Failure | None:
         if _is_confirmed_overflow(loss):
             return failures.OUTPUT_TOO_LARGE
-        if loss.stop_reason is StopReason.ENGINE_CRASHED and self._record_crash(loss):
+        if loss.cause in CRASH_CAUSES and self._record_crash(loss):
             return failures.ENGINE_CRASHED
         if not is_refusal(loss):
             return None

@@ -1,0 +1,80 @@
+"""A crashing request is found during others' prefills, and the others restart at once."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.testbed.outcomes import get_last_call, get_status
+from hearthline.testbed.scenario import GpuClass, Metro
+from tests.simulator.test_blame import create_bad_request, report_crash, split_records
+from tests.support.simulator import (
+    METRO,
+    create_cluster,
+    create_request,
+    run_requests,
+    submit_request,
+)
+
+GPU_CLASS = GpuClass("test", 1.0, 12, 8000, 30, 0.0, 50, 25)
+
+
+def create_metro(node_count):
+    metro = Metro(METRO, nodes=node_count, routers=1)
+    return create_cluster(metros=(metro,), gpu_classes=(GPU_CLASS,))
+
+
+async def crash_at_tokens(cluster, token_counts):
+    """Crash each run of "bad0" at its count: in another's prefill, or else 15 tokens later."""
+    for token_count in token_counts:
+        for _ in range(3000):
+            await asyncio.sleep(0.01)
+            if engine := find_due_engine(cluster, token_count):
+                report_crash(engine)
+                await asyncio.sleep(0.2)
+                engine.start()
+                break
+
+
+def find_due_engine(cluster, token_count):
+    for engine in (home.engines[0] for home in cluster.homes.values()):
+        runs = [output.record for output in engine.outputs.values()]
+        due_count = token_count + 15 * all(run.token_count for run in runs)
+        if any(run.request_label == "bad0" and run.token_count >= due_count for run in runs):
+            return engine
+    return None
+
+
+@pytest.mark.parametrize(
+    ("token_counts", "max_crash_count"), [([1] * 5, 2), ([40, 80, 120, 160, 200], 3)]
+)
+def test_request_that_crashes_engines_in_others_prefills_is_found(token_counts, max_crash_count):
+    cluster, bad_request = create_metro(6), create_bad_request(0, 1000, "other")
+    requests = [create_request(index, 100 * index, 5, 3000) for index in range(1, 300)]
+    requests.append(replace(bad_request, row=replace(bad_request.row, output_tokens=600)))
+    requests.sort(key=lambda request: request.row.arrival_ms)
+    run = run_requests(cluster, requests, lambda: crash_at_tokens(cluster, token_counts))
+    (bad,), others = split_records(run)
+    assert get_last_call(bad).error_code == "engine_crashed"
+    assert sum(each.request_label == "bad0" for each in run.history.engine_runs) == max_crash_count
+    assert "failed" not in {get_status(record) for record in others}
+
+
+def test_requests_of_a_crashed_engine_restart_while_slots_are_free():
+    cluster = create_metro(2)
+    (crashed_id, other_id), (router_id,) = cluster.homes, cluster.routers
+
+    async def crash_engine():
+        await cluster.set_budget(other_id, 0)
+        await cluster.wait_until_ready()
+        for _ in range(6):
+            await submit_request(cluster, router_id, 900, is_background=True)
+        await cluster.set_budget(other_id, 1000)
+        await asyncio.sleep(3)
+        (engine,) = cluster.homes[crashed_id].engines
+        report_crash(engine)
+        engine.start()
+        await asyncio.sleep(10)
+
+    cluster.scheduler.run(crash_engine())
+    assert len(cluster.collect_history(0, [], []).engine_runs) == 12

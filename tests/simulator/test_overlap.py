@@ -1,0 +1,126 @@
+"""An attempt stops computing once its request has moved or ended, whatever the fault."""
+
+import asyncio
+
+from hearthline.journal import keys
+from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
+from hearthline.testbed.scenario import Metro
+from hearthline.testbed.simulator.journal import SimulatedStore
+from hearthline.testbed.simulator.network import cut_routes
+from tests.support.simulator import METRO, create_cluster, make_call, submit_request
+
+LONG_OUTPUT_TOKENS = 6000
+
+
+def list_busy_homes(cluster):
+    return [home for home in cluster.homes.values() if home.engines[0].outputs]
+
+
+async def start_long_request(cluster, router_id):
+    await cluster.wait_until_ready()
+    record = await submit_request(cluster, router_id, LONG_OUTPUT_TOKENS, is_background=True)
+    await asyncio.sleep(2)
+    (home,) = list_busy_homes(cluster)
+    return record, home
+
+
+async def measure_overlap_s(cluster, duration_s):
+    overlap_s = 0.0
+    for _ in range(10 * duration_s):
+        await asyncio.sleep(0.1)
+        overlap_s += 0.1 * (len(list_busy_homes(cluster)) > 1)
+    return overlap_s
+
+
+def cut_journal_routes(monkeypatch, hosts):
+    send_attempt = SimulatedStore._send_attempt
+
+    def send_unless_cut(store, *arguments, **options):
+        if store._host not in hosts:
+            send_attempt(store, *arguments, **options)
+
+    monkeypatch.setattr(SimulatedStore, "_send_attempt", send_unless_cut)
+
+
+def test_attempt_stops_if_its_home_and_owner_are_cut_off_together(monkeypatch):
+    cluster = create_cluster()
+    owner_id = next(iter(cluster.routers))
+
+    async def partition_network():
+        _, home = await start_long_request(cluster, owner_id)
+        minority = [home.host, cluster.hosts[owner_id]]
+        majority = [host for host in cluster.hosts.values() if host not in minority]
+        cut_journal_routes(monkeypatch, minority)
+        with cut_routes(minority[0], majority), cut_routes(minority[1], majority):
+            assert await measure_overlap_s(cluster, 30) <= UNCLAIMED_TIMEOUT_S
+            (busy_home,) = list_busy_homes(cluster)
+            assert busy_home is not home
+
+    cluster.scheduler.run(partition_network())
+
+
+def test_journal_outage_stops_no_attempt_while_every_router_reaches_the_home(monkeypatch):
+    cluster = create_cluster()
+
+    async def pause_journal():
+        _, home = await start_long_request(cluster, next(iter(cluster.routers)))
+        cut_journal_routes(monkeypatch, list(cluster.hosts.values()))
+        await asyncio.sleep(40)
+        assert list_busy_homes(cluster) == [home]
+
+    cluster.scheduler.run(pause_journal())
+
+
+def test_cancel_is_repeated_when_the_home_links_again():
+    cluster = create_cluster(metros=(Metro(METRO, nodes=1, routers=1),))
+    (router_id,) = cluster.routers
+
+    async def cancel_without_link():
+        record, home = await start_long_request(cluster, router_id)
+        cluster.routers[router_id].router.fleet.close_links("closed by the test")
+        await make_call(cluster, record, "cancel", router_id)
+        await asyncio.sleep(3)
+        assert not home.engines[0].outputs
+
+    cluster.scheduler.run(cancel_without_link())
+
+
+def test_cancelled_generation_stops_if_its_owner_misses_the_commit():
+    cluster = create_cluster(metros=(Metro(METRO, nodes=1, routers=3),))
+    owner_id, other_id, _ = cluster.routers
+    reply_delays_s = cluster.journals[METRO].reply_delay_s_by_host
+
+    def isolate_owner_at_outcome(sender, transaction, result):
+        if result.is_applied and any(key.startswith(keys.OUTCOME) for key, _ in transaction.puts):
+            cluster.scheduler.main_process.start_task(isolate_owner())
+
+    async def isolate_owner():
+        cluster.hosts[owner_id].is_partitioned = True
+        await asyncio.sleep(3.5)
+        cluster.hosts[owner_id].is_partitioned = False
+        reply_delays_s.clear()
+
+    async def cancel_request():
+        record, _ = await start_long_request(cluster, owner_id)
+        reply_delays_s[owner_id] = 1000
+        await make_call(cluster, record, "cancel", other_id)
+        await asyncio.sleep(20)
+        assert not list_busy_homes(cluster)
+
+    cluster.journals[METRO].observers.append(isolate_owner_at_outcome)
+    cluster.scheduler.run(cancel_request())
+
+
+def test_generation_stops_after_a_cancel_that_reaches_neither_owner_nor_home():
+    cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=3),))
+    owner_id, other_id, _ = cluster.routers
+
+    async def cancel_request():
+        record, home = await start_long_request(cluster, owner_id)
+        with cut_routes(cluster.hosts[other_id], [cluster.hosts[owner_id], home.host]):
+            call = await make_call(cluster, record, "cancel", other_id)
+            assert call.error_code == "request_cancelled"
+            await asyncio.sleep(30)
+            assert not list_busy_homes(cluster)
+
+    cluster.scheduler.run(cancel_request())
