@@ -3,41 +3,17 @@
 import asyncio
 import contextlib
 import math
-from pathlib import Path
 
 import pytest
-import tomli_w
 
 from hearthline.cli._usage_file import open_usage_file
 from hearthline.cli._usage_totals import read_rows
 from hearthline.config import ConfigError, load_config
 from hearthline.journal.records import UsageRecord
-from hearthline.node.config import NodeConfig
-from hearthline.node.kinds import create_adapter
 from hearthline.router.admin.schema import UsagePage
 from hearthline.router.config import TenantConfig
 from tests.node.test_watchdog import WatchedHome
 from tests.support.node import IDLE_WATTS, SLOT_WATTS, run_in_virtual_time
-from tests.support.operations import invoke_command
-
-NODE_TABLE = {
-    "node_id": "home",
-    "metro": "denver",
-    "credentials_directory": "credentials",
-    "state_directory": "state",
-    "routers": ["127.0.0.1:1"],
-    "panel_url": "http://127.0.0.1:1",
-    "engines": [
-        {
-            "kind": "llama-server",
-            "model": "model",
-            "model_path": "model.gguf",
-            "program": "./llama-server",
-            "idle_watts": 50,
-            "active_watts": 300,
-        }
-    ],
-}
 
 
 def build_page(metro, indexes, next_cursor=1):
@@ -66,34 +42,6 @@ def test_infinite_rate_limit_is_refused_or_not_stored():
     with contextlib.suppress(ConfigError):
         table = {"name": "acme", "key_hashes": [], "requests_per_s": math.inf}
         assert math.isfinite(load_config(None, TenantConfig, table).requests_per_s or 0)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K242: only `node` resolves symlinks")
-def test_enrolment_and_agent_agree_on_paths_behind_a_symlink(tmp_path, monkeypatch):
-    (tmp_path / "target").mkdir()
-    (tmp_path / "target/node.toml").write_text(tomli_w.dumps(NODE_TABLE))
-    (path := tmp_path / "node.toml").symlink_to("target/node.toml")
-    directories = set()
-
-    def record_directory(config, *arguments, **keywords):
-        directories.add(config.credentials_directory.resolve())
-
-    async def enrol_home(config, *arguments):
-        record_directory(config)
-
-    monkeypatch.setattr("hearthline.cli.home.enrol_home", enrol_home)
-    monkeypatch.setattr("hearthline.cli.node.set_paused", record_directory)
-    invoke_command("home", "enrol", "--config", path, stdin="token")
-    invoke_command("node", "pause", "--config", path)
-    assert len(directories) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K242: `program` starts at /")
-def test_relative_program_starts_at_the_directory_of_the_file(tmp_path):
-    (path := tmp_path / "node.toml").write_text(tomli_w.dumps(NODE_TABLE))
-    (engine,) = load_config(path, NodeConfig).engines
-    program = create_adapter(engine).build_command(1024).arguments[0]
-    assert Path("/", program) == tmp_path / "llama-server"
 
 
 async def create_idle_home(runtime):

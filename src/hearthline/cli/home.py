@@ -23,7 +23,7 @@ from hearthline.deployment.fleet_file import DEFAULT_STATE_DIRECTORY
 from hearthline.deployment.installer import Installer
 from hearthline.journal.models import Quarantine
 from hearthline.journal.registry import AddToken, DrainHome, ReleaseHome, RevokeHome
-from hearthline.node.config import NodeConfig
+from hearthline.node.config import NodeConfig, load_node_config
 from hearthline.node.enrolment import decode_token, enrol_home
 from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.enrolment import Token
@@ -101,7 +101,7 @@ def install_home(root: Path) -> None:
 @click.option("--config", "config_path", type=Path, required=True, help="The home's TOML file.")
 def enrol_with_token(config_path: Path) -> None:
     """On the home: read a token from standard input, and exchange it for a credential."""
-    config = load_config(config_path, NodeConfig)
+    config = load_node_config(config_path)
     asyncio.run(enrol_home(config, _read_token(), Runtime()))
     click.echo(f"{config.node_id} is enrolled. Its credential is in {config.credentials_directory}")
 

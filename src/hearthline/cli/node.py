@@ -7,9 +7,8 @@ from pathlib import Path
 import click
 import msgspec
 
-from hearthline.config import load_config
 from hearthline.node.agent import DRAIN_TIMEOUT_S
-from hearthline.node.config import NodeConfig
+from hearthline.node.config import NodeConfig, load_node_config
 from hearthline.node.main import serve_node
 from hearthline.node.pauses import set_paused
 from hearthline.node.status import format_status, read_status
@@ -27,7 +26,7 @@ def _store_config_path(context: click.Context, _: click.Parameter, path: Path | 
 # The option is valid before and after a subcommand's name.
 _config_option = click.option(
     "--config",
-    type=click.Path(dir_okay=False, resolve_path=True, path_type=Path),
+    type=click.Path(dir_okay=False, path_type=Path),
     callback=_store_config_path,
     expose_value=False,
     help="The home's TOML file (required).",
@@ -93,4 +92,4 @@ def _load_node_config(overrides: dict[str, object]) -> NodeConfig:
     config_path = click.get_current_context().meta.get(_CONFIG_PATH)
     if config_path is None:
         raise click.UsageError("Missing option '--config'.")
-    return load_config(config_path, NodeConfig, overrides)
+    return load_node_config(config_path, overrides)

@@ -1,13 +1,14 @@
 """The configuration file of `hearthline node`."""
 
 import re
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeAlias
 
 import msgspec
 from msgspec.structs import force_setattr, replace
 
-from hearthline.config import Address, Config, Name
+from hearthline.config import Address, Config, Name, load_config
 from hearthline.protocol.addresses import check_addresses
 from hearthline.protocol.messages import MAX_COUNT, MAX_GPU_COUNT
 
@@ -134,3 +135,16 @@ class NodeConfig(Config, frozen=True, omit_defaults=True):
             for index, engine in enumerate(self.engines)
         )
         force_setattr(self, "engines", engines)
+
+
+def load_node_config(path: Path, overrides: Mapping[str, Any] | None = None) -> NodeConfig:
+    """Relative paths start at the directory of the link's target if `path` is a symbolic link."""
+    path = path.resolve()
+    config = load_config(path, NodeConfig, overrides)
+    engines = tuple(
+        replace(engine, program=str(path.parent / engine.program))
+        if engine.program and "/" in engine.program  # A bare name is searched on `PATH`.
+        else engine
+        for engine in config.engines
+    )
+    return replace(config, engines=engines)
