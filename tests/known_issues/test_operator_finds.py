@@ -1,6 +1,5 @@
 """Bugs in the operator's and homeowner's tools. `journal/bugs/` has a file for each ID."""
 
-import asyncio
 import contextlib
 import math
 
@@ -12,8 +11,6 @@ from hearthline.config import ConfigError, load_config
 from hearthline.journal.records import UsageRecord
 from hearthline.router.admin.schema import UsagePage
 from hearthline.router.config import TenantConfig
-from tests.node.test_watchdog import WatchedHome
-from tests.support.node import IDLE_WATTS, SLOT_WATTS, run_in_virtual_time
 
 
 def build_page(metro, indexes, next_cursor=1):
@@ -42,22 +39,3 @@ def test_infinite_rate_limit_is_refused_or_not_stored():
     with contextlib.suppress(ConfigError):
         table = {"name": "acme", "key_hashes": [], "requests_per_s": math.inf}
         assert math.isfinite(load_config(None, TenantConfig, table).requests_per_s or 0)
-
-
-async def create_idle_home(runtime):
-    home = WatchedHome(runtime)
-    home.panel.budget_watts = 2 * IDLE_WATTS + SLOT_WATTS
-    home.start_watchdog()
-    await asyncio.sleep(1)
-    return home
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K257: both count as expendable")
-@run_in_virtual_time(create_idle_home)
-async def test_watchdog_suspends_a_cancelled_prefill_before_a_live_one(home):
-    live, cancelled = home.engines
-    cancelled.record.hidden_work_until = home.runtime.get_time() + 120
-    live.set_counts(1, 1)
-    live.active_count, live.record.hidden_work_until = 0, math.inf
-    await asyncio.sleep(5)
-    assert not live.signals

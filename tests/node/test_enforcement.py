@@ -39,7 +39,7 @@ class Case:
 
 CASES = {
     "clean": Case(),
-    "clean without gauge": Case(has_gauge=False),
+    "clean without gauge": Case(has_gauge=False, is_suspended=True),
     "partial cut": Case(budget_watts=ONE_SLOT_WATTS),
     "silent panel": Case(budget_watts=None),
     "agent killed": Case("kill"),

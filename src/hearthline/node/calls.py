@@ -1,8 +1,9 @@
 """The only count of the work that an engine may be doing.
 
 A call is charged from before it is sent until the engine has closed it. A cancelled call stays
-charged until the engine's gauge agrees. The `EngineRecord` is a copy of these counts for the
-watchdog and for the next agent process.
+charged until the engine's gauge agrees. Without a reading it frees its slot, but the watchdog
+goes on counting it as unverified. The `EngineRecord` is a copy of these counts for the watchdog
+and for the next agent process.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ from hearthline.runtime import Runtime
 
 _GAUGE_POLL_INTERVAL_S = 0.1
 _GAUGE_REQUEST_TIMEOUT_S = 1.0
+_MAX_GAUGE_ERROR_COUNT = 5
 _STOP_SAMPLE_COUNT = 16
 _STOP_TIME_SAFETY_FACTOR = 1.5
 _logger = logging.getLogger(__name__)
@@ -52,10 +54,12 @@ class _ChargedCall:
 
     def handle_text(self, text: str, token_count: int) -> None:
         self.is_decoding = True
+        self._table.record_output()
         self.listener.handle_text(text, token_count)
 
     def handle_chunk(self, chunk: JsonObject) -> None:
         self.is_decoding = True
+        self._table.record_output()
         self.listener.handle_chunk(chunk)
 
     def handle_progress(self) -> None:
@@ -63,6 +67,7 @@ class _ChargedCall:
 
     def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
         self.is_decoding &= self.is_cancelled
+        self._table.record_output()
         self.listener.handle_finish(chunk, usage)
 
     def handle_failure(self, reason: StopReason, message: str) -> None:
@@ -111,17 +116,30 @@ class CallTable:
         """Return whether a call is still charged `STOP_TIMEOUT_S` after its cancel."""
         return bool(self._cancel_times) and now >= self._record.cancelled_at + STOP_TIMEOUT_S
 
+    def has_hidden_work(self, now: float) -> bool:
+        return self._record.has_hidden_work(now)
+
+    def record_repeated_failure(self, now: float) -> None:
+        if self._record.failing_since <= self._record.ready_at:
+            self._record.failing_since = now
+
+    def record_output(self) -> None:
+        self._record.failing_since = 0.0
+
     def fail_open_calls(self, reason: StopReason, message: str) -> None:
         for call in [call for call in self._open_calls if not call.is_cancelled]:
             call.handle_failure(reason, message)
             call.cancel()  # A call that has finished but not closed ignores the failure.
 
     async def wait_for_orphans(self) -> None:
+        started_at, active_count = self._runtime.get_time(), None
         if self.orphan_count and self._gauge:
-            while await _fetch_active_count(self._gauge):
+            while active_count := await _fetch_active_count(self._gauge):
                 await asyncio.sleep(self._runtime.add_jitter(_GAUGE_POLL_INTERVAL_S))
         elif self.orphan_count:
             await asyncio.sleep(ORPHAN_TIMEOUT_S)
+        if self.orphan_count and active_count is None:
+            self._record_unverified_work(started_at)
         self.orphan_count = 0
         self._cancel_times.pop(None, None)
         self._publish_counts()
@@ -139,7 +157,15 @@ class CallTable:
                 self._is_verifying = True
                 self._runtime.spawn_task(self._verify_stops(self._gauge))
         else:
+            if call.is_cancelled:
+                self._record_unverified_work(self._cancel_times[call])
             self._release_call(call)
+
+    def _record_unverified_work(self, cancelled_at: float) -> None:
+        """Call this before the release. A process newer than `cancelled_at` has no such work."""
+        record = self._record
+        record.unverified_count = max(record.get_unverified_count(), self.charged_count)
+        record.unverified_at = max(record.unverified_at, cancelled_at)
 
     def _publish_counts(self) -> None:
         record, open_calls = self._record, self._open_calls
@@ -161,6 +187,9 @@ class CallTable:
         while True:
             asked_count, open_count = len(self._unverified_calls), len(self._open_calls)
             active_count = await _fetch_active_count(gauge)
+            if active_count is None:
+                active_count = 0
+                self._record_unverified_work(max(self._cancel_times.values()))
             # A call that started or ended meanwhile must not hide one that still runs.
             running_count = max(0, active_count - min(open_count, len(self._open_calls)))
             for _ in range(asked_count - running_count):
@@ -172,13 +201,19 @@ class CallTable:
                 await asyncio.sleep(self._runtime.add_jitter(_GAUGE_POLL_INTERVAL_S))
 
 
-async def _fetch_active_count(gauge: Gauge) -> int:
-    """Wait for an engine that hangs. One that is gone, or lacks the gauge, counts as idle."""
-    while True:
+async def _fetch_active_count(gauge: Gauge) -> int | None:
+    """Wait for an engine that hangs. Return 0 if it is gone, and None after repeated errors."""
+    error_count = 0
+    while error_count < _MAX_GAUGE_ERROR_COUNT:
         try:
             return await gauge.fetch_count(_GAUGE_REQUEST_TIMEOUT_S)
         except TimeoutError:
             continue
-        except (OSError, ValueError) as error:
-            _logger.warning("cannot read active_requests_metric", extra={"error": repr(error)})
+        except ConnectionRefusedError:
             return 0
+        except (OSError, ValueError) as error:
+            if not error_count:
+                _logger.warning("cannot read active_requests_metric", extra={"error": repr(error)})
+            error_count += 1
+            await asyncio.sleep(_GAUGE_POLL_INTERVAL_S)
+    return None

@@ -69,6 +69,20 @@ class EngineRecord(ctypes.Structure):
     """Stop timer: its own ID, once it is armed."""
     agent_checked_at: float
     """Agent: when it last read `phase`, or 0 if it is of release 0.7.0 or earlier."""
+    unverified_at: float
+    """Agent: when it last gave up a call without evidence that the engine has stopped it."""
+    unverified_count: int
+    """Agent: the most calls that the engine had at such a time since `verified_at`."""
+    verified_at: float
+    """Watchdog: when the engine's process was new, or its gauge showed no work."""
+    is_load_requested: int
+    """Agent: whether it has asked the engine to load its model, and has not seen the load end."""
+    has_uncharged_work: int
+    """Watchdog: whether the engine loads after its start, or may continue a suspended prefill."""
+    failing_since: float
+    """Agent: since when request after request has failed without any output, or 0."""
+    has_agent_exited: int
+    """Agent: whether it has exited cleanly, which returns an owner's engine to its owner."""
 
     _fields_ = (
         ("boot_id", ctypes.c_char * 40),
@@ -95,7 +109,27 @@ class EngineRecord(ctypes.Structure):
         ("timer_process_id", ctypes.c_int64),
         ("armed_process_id", ctypes.c_int64),
         ("agent_checked_at", ctypes.c_double),
+        ("unverified_at", ctypes.c_double),
+        ("unverified_count", ctypes.c_int64),
+        ("verified_at", ctypes.c_double),
+        ("is_load_requested", ctypes.c_int64),
+        ("has_uncharged_work", ctypes.c_int64),
+        ("failing_since", ctypes.c_double),
+        ("has_agent_exited", ctypes.c_int64),
     )
+
+    def get_unverified_count(self) -> int:
+        """Return the slots that the engine may still use for calls that are no longer charged."""
+        return self.unverified_count if self.unverified_at > self.verified_at else 0
+
+    def has_hidden_work(self, now: float) -> bool:
+        """Return whether the engine may be in a model load or a prefill that no gauge counts."""
+        is_running = not self.process_error and self.phase != Phase.SUSPENDED
+        is_known_to_agent = self.is_load_requested or now < self.hidden_work_until
+        return bool(self.has_uncharged_work or (is_running and is_known_to_agent))
+
+    def may_have_work(self, now: float) -> bool:
+        return bool(self.charged_count or self.get_unverified_count() or self.has_hidden_work(now))
 
 
 def encode_error(message: str) -> bytes:

@@ -131,6 +131,7 @@ class Gpu:
         if len(self._failed_request_ids) >= _MAX_FAILED_REQUESTS:
             self._failed_request_ids.clear()
             self._suspended_until = now + _SUSPENSION_S
+            self.calls.record_repeated_failure(now)
 
     def get_decode_time(self, now: float) -> float:
         """Return a clock that leaves out finished prefills, which pause every other call."""

@@ -80,6 +80,7 @@ class HealthMonitor:
         if type(adapter) is not type(self.adapter):
             self.adapter = adapter
         await self._require_model()
+        record.is_load_requested = False
         record.slots, record.context_tokens = limits = await self.adapter.fetch_limits()
         if limits != self.offered_limits:
             self.has_other_limits.set()
@@ -101,7 +102,12 @@ class HealthMonitor:
             if not self.has_power():
                 raise
             self._next_load_at = self._runtime.get_time() + _LOAD_RETRY_INTERVAL_S
-            await adapter.load_model()
+            self._record.is_load_requested = True
+            try:
+                await adapter.load_model()
+            except ValueError:  # Only the engine's own answer shows that a load has ended.
+                self._record.is_load_requested = False
+                raise
 
     async def _has_gauge(self) -> bool:
         if gauge := self.adapter.gauge:

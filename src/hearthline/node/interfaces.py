@@ -77,6 +77,10 @@ class ChargedCalls(Protocol):
 
     def has_overdue_call(self, now: float) -> bool: ...
 
+    def has_hidden_work(self, now: float) -> bool: ...
+
+    def record_repeated_failure(self, now: float) -> None: ...
+
 
 class Gauge(Protocol):
     async def fetch_count(self, timeout_s: float) -> int:

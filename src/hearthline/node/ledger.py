@@ -86,6 +86,7 @@ class SlotLedger:
     def can_start_call(self, gpu: Gpu, now: float) -> bool:
         """Return whether one more engine call fits the GPU's slots and the newest lease."""
         call_counts = [other.calls.charged_count + (other is gpu) for other in self.gpus]
+        call_counts = self._add_hidden_work(call_counts, now)
         budget_watts = self._lease.get_newest_watts(now)
         has_power = compute_spare_watts(self._engines, call_counts, budget_watts) >= 0
         return has_power and call_counts[gpu.index] <= gpu.config.slots
@@ -243,6 +244,7 @@ class SlotLedger:
         slot_counts = [min(gpu.config.slots, sum(gpu.count_slots())) for gpu in self.gpus]
         for hold in holds:
             slot_counts[hold.gpu.index] += slot_counts[hold.gpu.index] < hold.gpu.config.slots
+        slot_counts = self._add_hidden_work(slot_counts, now)
         budget_watts = min(self._lease.get_newest_watts(now), self.announced_watts)
         spare_watts = compute_spare_watts(self._engines, slot_counts, budget_watts)
         return [
@@ -250,6 +252,13 @@ class SlotLedger:
             if self.is_accepting and gpu.is_available(now)
             else 0
             for gpu in self.gpus
+        ]
+
+    def _add_hidden_work(self, slot_counts: list[int], now: float) -> list[int]:
+        """As for the watchdog, a model load or a hidden prefill makes a GPU draw for one slot."""
+        return [
+            slot_count or int(gpu.calls.has_hidden_work(now))
+            for gpu, slot_count in zip(self.gpus, slot_counts, strict=True)
         ]
 
     def _classify_limit(self, gpu: Gpu, allowed_slots: int, now: float) -> SlotLimit:

@@ -41,6 +41,8 @@ async def serve_node(config: NodeConfig) -> None:
     network = _create_network(config)
     with lock_pid_file(config.state_directory / AGENT_PID_FILE):
         records = [map_engine_record(config.state_directory, engine) for engine in config.engines]
+        for record in records:
+            record.has_agent_exited = False
         runtime = Runtime()
         launcher = WatchdogLauncher(config, runtime) if config.watchdog == "spawn" else None
         if launcher:
@@ -52,6 +54,8 @@ async def serve_node(config: NodeConfig) -> None:
                 _logger.info("restarting the agent to announce an engine's slots and context")
         finally:
             await runtime.cancel_tasks()
+            for record in records:
+                record.has_agent_exited = not record.charged_count
             # Work that an engine has not stopped still needs the watchdog.
             if launcher and not any(record.charged_count for record in records):
                 await launcher.stop()
@@ -90,8 +94,14 @@ def _create_agent(
     network: TlsNetwork,
 ) -> tuple[Agent, list[TrackedEngine]]:
     def has_power(gpu_index: int) -> bool:
-        counts = [max(r.charged_count, index == gpu_index) for index, r in enumerate(records)]
-        budget_watts = agent.lease.get_newest_watts(runtime.get_time())
+        if records[gpu_index].process_error:
+            return False  # The watchdog could not stop the load.
+        now = runtime.get_time()
+        counts = [
+            max(record.charged_count, record.has_hidden_work(now), index == gpu_index)
+            for index, record in enumerate(records)
+        ]
+        budget_watts = agent.lease.get_newest_watts(now)
         return compute_spare_watts(offered_engines, counts, budget_watts) >= 0
 
     engines, offered_engines = [], []

@@ -116,7 +116,8 @@ def _build_status(agent: Agent, engines: Sequence[TrackedEngine], runtime: Runti
             state.decode_tokens_per_s,
             engine.get_unavailable_reason()
             or (None if gpu.is_available(now) else "its calls fail or hang"),
-            has_failed=engine.get_failure() is not None,
+            has_failed=engine.get_failure() is not None
+            or (gpu.is_healthy and not gpu.is_available(now)),
             cache_tokens=state.cache_tokens,
         )
         for gpu, state, engine in zip(agent.ledger.gpus, states, engines, strict=True)

@@ -8,6 +8,7 @@ once the work is gone. It is killed if it keeps the work.
 An engine is also suspended if the agent hangs while it has calls, whose requests will have moved.
 
 Hidden work counts as one slot: the loading of a model, and a prefill that no gauge would show.
+Cancelled calls whose end nothing has verified count until a gauge reads 0 or the process changes.
 """
 
 import asyncio
@@ -38,8 +39,10 @@ from hearthline.runtime import Runtime
 DRAIN_TIMEOUT_S = ORPHAN_TIMEOUT_S + 0.5
 """Outlasts the work that a restarted agent only assumes, which is no reason to kill an engine."""
 HANG_TIMEOUT_S = 60.0
-"""A managed engine is restarted if it fails its health check, or ignores a cancel, for so long."""
+"""A managed engine is restarted if it is unhealthy, fails all calls or ignores a cancel so long."""
 LOAD_TIMEOUT_S = 900.0
+SUSPENSION_TIMEOUT_S = 60.0
+"""A suspended managed engine is then restarted, if the lease covers one slot but not its work."""
 
 _MEASUREMENT_INTERVAL_S = 0.03
 _logger = logging.getLogger(__name__)
@@ -77,17 +80,23 @@ class _EngineState:
     resumed_at: float
     found_at: float = 0.0
     has_process: bool = False
+    suspended_at: float = 0.0
     call_count: int = 0
+    unverified_count: int = 0
     has_hidden_work: bool = False
     has_ignored_cancel: bool = False
     suspended_hidden_work_s: float = 0.0
     """How long hidden work may go on after `resumed_at`."""
 
     def count_slots(self) -> int:
-        return self.call_count or int(self.has_hidden_work)
+        return max(self.call_count, self.unverified_count, int(self.has_hidden_work))
 
     def is_loading(self) -> bool:
         return self.config.is_managed and self.record.ready_at < self.found_at
+
+    def is_restart_due(self, now: float) -> bool:
+        suspended_s = now - max(self.suspended_at, self.resumed_at)
+        return self.config.is_managed and suspended_s > SUSPENSION_TIMEOUT_S
 
     def get_hidden_work_end(self) -> float:
         return max(self.record.hidden_work_until, self.resumed_at + self.suspended_hidden_work_s)
@@ -154,6 +163,7 @@ class Enforcer:
         for state in self._states:
             if not state.has_process:
                 if state.config.is_managed and self._is_covered(state, 1, now):
+                    state.record.has_uncharged_work = True
                     state.engine.start_process()
                     self._read_record(state, now)
             elif state.record.phase == Phase.SUSPENDED:
@@ -172,20 +182,22 @@ class Enforcer:
         record, process_id = state.record, state.engine.find_process_id()
         if process_id is not None and process_id != record.process_id:
             record.process_id, record.phase = process_id, Phase.RUNNING
-            state.found_at = state.resumed_at = now
+            state.found_at = state.resumed_at = record.verified_at = now
             state.suspended_hidden_work_s = 0.0
         record.checked_at = now
         state.has_process = process_id is not None
         is_running = state.has_process and record.phase != Phase.SUSPENDED
         state.call_count = record.charged_count if is_running else 0
-        may_hide_work = state.is_loading() or now < state.get_hidden_work_end()
-        state.has_hidden_work = is_running and may_hide_work
+        state.unverified_count = record.get_unverified_count() if is_running else 0
+        is_resuming = now < state.resumed_at + state.suspended_hidden_work_s
+        record.has_uncharged_work = is_running and (state.is_loading() or is_resuming)
+        state.has_hidden_work = is_running and record.has_hidden_work(now)
         state.has_ignored_cancel = False
 
     async def _measure_engines(self, deadline: float) -> None:
         """The agent's counts are an upper bound, and stale if the agent is dead or paused."""
         while True:
-            busy_states = [state for state in self._states if state.call_count]
+            busy_states = [s for s in self._states if s.call_count or s.unverified_count]
             await asyncio.gather(*(self._measure_calls(state, deadline) for state in busy_states))
             is_last = self._get_time() + 2 * _MEASUREMENT_INTERVAL_S > deadline
             if is_last or self._fits_running_lease():
@@ -197,6 +209,10 @@ class Enforcer:
         is_agent_alive = self._is_agent_alive()
         active_count = await state.engine.fetch_active_count(max(0.001, deadline - asked_at))
         state.call_count = record.charged_count if active_count is None else active_count
+        if active_count is not None:
+            state.unverified_count = 0
+        if active_count == 0:
+            record.verified_at = asked_at
         if is_agent_alive:
             is_overdue = 0 < record.cancelled_at <= asked_at - MIN_STOP_TIME_S
             state.has_ignored_cancel = is_overdue and state.call_count > record.uncancelled_count
@@ -221,7 +237,7 @@ class Enforcer:
         """Engines whose work no client waits for go first."""
 
         def get_priority(state: _EngineState) -> tuple[bool, float]:
-            is_expendable = state.has_ignored_cancel or not state.call_count
+            is_expendable = state.has_ignored_cancel or not state.record.uncancelled_count
             return is_expendable, compute_work_watts(state.config, state.count_slots())
 
         busy_states = [state for state in self._states if state.count_slots()]
@@ -236,7 +252,8 @@ class Enforcer:
         self._change_phase(state, Phase.SUSPENDED, signal.SIGSTOP)
         remaining_s = state.get_hidden_work_end() - self._get_time()
         state.suspended_hidden_work_s = min(remaining_s, HIDDEN_WORK_TIMEOUT_S)
-        state.call_count, state.has_hidden_work = 0, False
+        state.call_count, state.unverified_count, state.has_hidden_work = 0, 0, False
+        state.suspended_at = self._get_time()
 
     def _has_unattended_calls(self, state: _EngineState, now: float) -> bool:
         """A dead agent's calls have closed with its sockets."""
@@ -255,6 +272,9 @@ class Enforcer:
             state.call_count, state.resumed_at = record.suspended_count, now
             number = signal.SIGKILL if record.has_ignored_cancel else signal.SIGCONT
             self._change_phase(state, Phase.DRAINING, number)
+        elif is_cancelled and state.is_restart_due(now) and self._is_covered(state, 1, now):
+            state.resumed_at = now
+            self._change_phase(state, Phase.DRAINING, signal.SIGKILL)
 
     def _check_drain(self, state: _EngineState, now: float) -> None:
         if not state.call_count:
@@ -264,7 +284,9 @@ class Enforcer:
 
     def _is_hung(self, state: _EngineState, now: float) -> bool:
         timeout_s = LOAD_TIMEOUT_S if state.is_loading() else HANG_TIMEOUT_S
-        since = min(state.record.unhealthy_since or now, state.record.cancelled_at or now)
+        record = state.record
+        failing_since = record.failing_since if record.failing_since > record.ready_at else now
+        since = min(record.unhealthy_since or now, record.cancelled_at or now, failing_since)
         return now - max(since, state.resumed_at) > timeout_s and self._is_agent_alive()
 
     def _extend_stop_deadlines(self, now: float) -> None:

@@ -89,8 +89,7 @@ class EngineProcess:
         """Stop watching. The stop timer goes on guarding any work that the engine has."""
         record = self.record
         record.checked_at = 0.0
-        has_work = record.charged_count or self._runtime.get_time() < record.hidden_work_until
-        if has_work and is_record_current:
+        if record.may_have_work(self._runtime.get_time()) and is_record_current:
             self._timer.release()
         else:
             self._timer.cancel()
@@ -118,7 +117,8 @@ class EngineProcess:
             # The counts say nothing about a process that the record does not know.
             default_count = 1 if record.process_id == process.pid else self._config.slots or 1
             record.process_id, record.phase = process.pid, Phase.SUSPENDED
-            record.suspended_count = record.charged_count or default_count
+            slot_count = max(record.charged_count, record.get_unverified_count())
+            record.suspended_count = slot_count or default_count
             record.has_ignored_cancel = False
             _logger.warning("the stop timer suspended an engine", extra={"url": self._config.url})
 
@@ -136,6 +136,14 @@ class ExternalEngine(EngineProcess):
         self._pid_path = config.pid_path
         self._port = parse_endpoint(config.url).port
         self._stale_id = self._read_process_id()
+
+    def close(self, *, is_record_current: bool) -> None:
+        """After the agent's clean exit, nothing would ever continue a suspended engine."""
+        record = self.record
+        super().close(is_record_current=is_record_current and not record.has_agent_exited)
+        if record.has_agent_exited and record.phase == Phase.SUSPENDED and self.process:
+            record.phase = Phase.RUNNING
+            self.send_signal(signal.SIGCONT)
 
     def _identify_process(self) -> psutil.Process:
         process_id = self._read_process_id()

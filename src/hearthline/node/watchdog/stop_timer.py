@@ -78,7 +78,7 @@ def _run_timer(record: EngineRecord, stops_idle_engine: int, user_id: int, *targ
     record.armed_process_id = os.getpid()
     while record.timer_process_id == os.getpid():
         now, deadline = time.clock_gettime(time.CLOCK_BOOTTIME), record.stop_at
-        is_idle = not (stops_idle_engine or record.charged_count or now < record.hidden_work_until)
+        is_idle = not (stops_idle_engine or record.may_have_work(now))
         if is_idle and deadline - now < KILL_TIMER_S - START_WINDOW_S:
             is_released = select.select([sys.stdin], [], [], 0)[0]
             if is_released:

@@ -1,0 +1,201 @@
+"""Work that no open call shows: agent and watchdog count it until there is evidence of its end."""
+
+import asyncio
+import contextlib
+import math
+import subprocess
+from asyncio import sleep
+from signal import SIGCONT, SIGKILL, SIGSTOP
+from unittest.mock import AsyncMock, Mock
+
+import psutil
+import pytest
+
+from hearthline.node.calls import CallTable
+from hearthline.node.engine_record import EngineRecord, Phase
+from hearthline.node.health import HealthMonitor
+from hearthline.node.watchdog.processes import ExternalEngine
+from hearthline.protocol.messages import Pull
+from hearthline.runtime import Runtime, read_lease_clock
+from tests.node.test_watchdog import WatchedHome, create_managed_home
+from tests.support.node import (
+    FULL_WATTS,
+    IDLE_WATTS,
+    SLOT_WATTS,
+    ScriptedEngine,
+    build_engine_config,
+    build_node_config,
+    run_in_virtual_time,
+    with_home,
+)
+from tests.support.waiting import wait_until
+
+ONE_SLOT_WATTS = 2 * IDLE_WATTS + SLOT_WATTS
+
+
+async def create_idle_home(runtime):
+    home = WatchedHome(runtime)
+    home.start_watchdog()
+    await sleep(1)
+    return home
+
+
+with_idle_home = run_in_virtual_time(create_idle_home)
+
+
+def create_calls(home, gauge=None):
+    return CallTable(ScriptedEngine(), home.engine.record, gauge, home.runtime)
+
+
+def create_gauge(*readings):
+    return Mock(fetch_count=AsyncMock(side_effect=readings))
+
+
+@pytest.mark.parametrize("has_failing_gauge", [False, True])
+@with_idle_home
+async def test_closed_call_frees_its_slot_but_a_cut_suspends_the_engine(home, has_failing_gauge):
+    calls = create_calls(home, create_gauge(*[ValueError] * 99) if has_failing_gauge else None)
+    calls.start_call(b"", Mock()).cancel()
+    await sleep(600)
+    assert (calls.charged_count, home.engine.signals) == (0, [])
+    await home.set_budget(0, 2.9)
+    assert home.engine.signals == [SIGSTOP]
+    await home.set_budget(ONE_SLOT_WATTS, 10)
+    assert (home.engine.signals, home.engine.record.phase) == ([SIGSTOP, SIGCONT], Phase.RUNNING)
+
+
+@with_idle_home
+async def test_partial_cut_counts_every_unverified_call(home):
+    calls = create_calls(home)
+    for call in [calls.start_call(b"", Mock()) for _ in range(3)]:
+        call.cancel()
+    await home.set_budget(ONE_SLOT_WATTS, 2.9)
+    assert home.engine.signals == [SIGSTOP]
+
+
+@pytest.mark.parametrize(("field", "value"), [("process_id", 101), ("active_count", 0)])
+@with_idle_home
+async def test_new_process_or_a_gauge_of_0_ends_unverified_work(home, field, value):
+    create_calls(home).start_call(b"", Mock()).cancel()
+    await sleep(1)
+    setattr(home.engine, field, value)
+    await home.set_budget(0, 10)
+    assert not home.engine.signals
+
+
+@with_idle_home
+async def test_one_gauge_error_does_not_release_a_call(home):
+    calls = create_calls(home, create_gauge(ValueError, *[1] * 99))
+    calls.start_call(b"", Mock()).cancel()
+    await sleep(2)
+    assert calls.charged_count == 1
+
+
+@with_idle_home
+async def test_cut_suspends_the_work_of_an_earlier_agent(home):
+    home.engine.set_counts(1, 1)
+    await create_calls(home).wait_for_orphans()
+    await home.set_budget(0, 2.9)
+    assert home.engine.signals == [SIGSTOP]
+
+
+@with_idle_home
+async def test_cut_suspends_a_model_load_that_the_agent_requested(home):
+    monitor = HealthMonitor(build_engine_config(kind="ollama"), home.engine.record, home.runtime)
+    monitor.adapter.fetch_limits, monitor.adapter.load_model = AsyncMock(), asyncio.Event().wait
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("hearthline.node.health.fetch_body", AsyncMock(return_value=b'{"models":[]}'))
+        home.runtime.spawn_task(monitor._require_model())
+        await home.set_budget(FULL_WATTS, 1)
+    await home.set_budget(0, 2.9)
+    assert home.engine.signals == [SIGSTOP]
+
+
+@run_in_virtual_time(create_managed_home)
+async def test_agent_sees_the_load_of_a_managed_engine(home):
+    calls, get_time = create_calls(home), home.runtime.get_time
+    await home.set_budget(FULL_WATTS, 1)
+    assert calls.has_hidden_work(get_time())
+    home.engine.record.ready_at = get_time()
+    await sleep(1)
+    assert not calls.has_hidden_work(get_time())
+
+
+@pytest.mark.parametrize("field", ["has_uncharged_work", "is_load_requested", "hidden_work_until"])
+@with_home(gpu_count=2)
+async def test_no_work_starts_beside_hidden_work_above_the_lease(home, field):
+    record = home.agent.ledger.gpus[1].calls._record
+    home.panel.budget_watts = ONE_SLOT_WATTS
+    setattr(record, field, 1 << 40)
+    await sleep(1)
+    assert not isinstance(home.router.reserve(), Pull)
+    setattr(record, field, 0)
+    assert isinstance(home.router.reserve(), Pull)
+
+
+@with_idle_home
+async def test_watchdog_suspends_a_cancelled_prefill_before_a_live_one(home):
+    await home.set_budget(ONE_SLOT_WATTS, 5)
+    live, cancelled = home.engines
+    cancelled.record.hidden_work_until = home.runtime.get_time() + 120
+    live.set_counts(1, 1)
+    live.active_count, live.record.hidden_work_until = 0, math.inf
+    await sleep(5)
+    assert (live.signals, cancelled.signals) == ([], [SIGSTOP])
+
+
+@with_home()
+async def test_repeated_stalls_are_recorded_until_the_next_output(home):
+    record = home.agent.ledger.gpus[0].calls._record
+    for _ in range(3):
+        home.router.start_attempt()
+        await sleep(15)
+    assert record.failing_since
+    home.router.start_attempt()
+    home.engine.calls[-1].emit_text()
+    assert not record.failing_since
+
+
+@run_in_virtual_time(create_managed_home)
+async def test_managed_engine_that_fails_every_call_is_restarted_once(home):
+    await home.set_budget(FULL_WATTS, 1)
+    record, get_time = home.engine.record, home.runtime.get_time
+    record.ready_at = get_time()
+    create_calls(home).record_repeated_failure(get_time() + 1)
+    await sleep(70)
+    record.ready_at = get_time()
+    await sleep(600)
+    assert (home.engine.start_count, home.engine.signals) == (2, [SIGKILL])
+
+
+@run_in_virtual_time(create_managed_home)
+async def test_managed_engine_returns_under_a_lasting_partial_cut(home):
+    await home.set_budget(FULL_WATTS, 1)
+    home.engine.record.ready_at = home.runtime.get_time()
+    home.engine.set_counts(3, 3)
+    await home.set_budget(ONE_SLOT_WATTS, 5)
+    home.engine.set_counts(0, 0)
+    await sleep(70)
+    assert (home.engine.start_count, home.engine.signals) == (2, [SIGSTOP, SIGKILL])
+
+
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_owners_engine_runs_after_a_clean_exit(tmp_path, is_suspended):
+    engine = build_engine_config(pid_path=tmp_path / "engine.pid")
+    config = build_node_config(state_directory=tmp_path, engines=(engine,))
+    watched = ExternalEngine(config, engine, Runtime(read_lease_clock))
+    record: EngineRecord = watched.record
+    with psutil.Popen(["cat"], stdin=subprocess.PIPE) as process, contextlib.ExitStack() as stack:
+        stack.callback(process.kill)
+        engine.pid_path.write_text(f"{process.pid}\n")
+        record.process_id, record.hidden_work_until = watched.find_process_id(), math.inf
+        watched.set_stop_deadline(read_lease_clock() + 600)
+        timer = watched._timer._child
+        if is_suspended:
+            record.phase = Phase.SUSPENDED
+            process.suspend()
+            wait_until(watched.is_stopped)
+        record.has_agent_exited = True
+        watched.close(is_record_current=True)
+        assert timer.wait(30) == 0
+        assert not watched.is_stopped()
