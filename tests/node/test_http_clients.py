@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from unittest.mock import Mock
 
 import pytest
 
@@ -287,3 +288,13 @@ async def test_only_a_valid_answer_of_the_panel_confirms():
 def test_invalid_url_is_a_configuration_error(url):
     with pytest.raises(ConfigError, match="invalid URL"):
         HttpPoller(url)
+
+
+async def test_silence_beside_another_calls_output_is_no_progress():
+    engine, listener = create_engine("http://127.0.0.1:1"), Mock()
+    engine.send_request = Mock()
+    body = b'{"model": "m", "messages": [{"role": "user", "content": "Hi"}]}'
+    engine.start_call(body, listener).handle_text("a", 1)
+    engine.start_call(body, Mock()).handle_text("a", 1)
+    engine._check_silence()
+    listener.handle_progress.assert_not_called()

@@ -6,9 +6,12 @@ from unittest import mock
 
 import pytest
 
+from hearthline.node.directory_file import load_directories, save_directories
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.messages import Directory, Hello, Welcome
-from tests.support.node import ScriptedRouter, with_home
+from hearthline.runtime import Runtime
+from tests.support.node import ScriptedHome, ScriptedRouter, build_node_config, with_home
+from tests.support.waiting import wait_for_result
 
 
 def count_hellos(router):
@@ -171,3 +174,21 @@ async def test_each_ping_reports_the_current_slots_and_backlog(home):
     assert get_load() == (1, 0)
     home.engine.calls[0].finish()
     assert get_load() == (0, 0)
+
+
+async def test_restarted_agent_dials_its_neighbours_while_its_metro_is_down(tmp_path):
+    runtime = Runtime()
+    home, successor = (ScriptedHome(build_node_config(), runtime) for _ in range(2))
+    await home.start()
+    await wait_for_result(lambda: home.router.handler, 0.01)
+    home.router.deliver(Directory([], {"boulder": ["n:1"]}))
+    runtime.spawn_task(save_directories(tmp_path, home.agent.links.get_directories))
+    await wait_for_result(lambda: load_directories(tmp_path), 0.01)
+    neighbour = ScriptedRouter("n", "boulder")
+    successor.network.routers = {"n:1": neighbour}
+    successor.agent.links.restore_directories(load_directories(tmp_path))
+    await successor.start()
+    await wait_for_result(lambda: count_hellos(neighbour), 0.01)
+    for each in (home, successor):
+        await each.agent.stop()
+    await runtime.cancel_tasks()

@@ -15,7 +15,7 @@ from hearthline.node.calls import CallTable
 from hearthline.node.engine_record import EngineRecord, Phase
 from hearthline.node.health import HealthMonitor
 from hearthline.node.watchdog.processes import ExternalEngine
-from hearthline.protocol.messages import Pull
+from hearthline.protocol.messages import Priority, Pull, StopReason
 from hearthline.runtime import Runtime, read_lease_clock
 from tests.node.test_watchdog import WatchedHome, create_managed_home
 from tests.support.node import (
@@ -199,3 +199,17 @@ def test_owners_engine_runs_after_a_clean_exit(tmp_path, is_suspended):
         watched.close(is_record_current=True)
         assert timer.wait(30) == 0
         assert not watched.is_stopped()
+
+
+@with_home(gpu_count=2)
+async def test_flex_work_is_preempted_for_the_power_of_another_gpu(home):
+    home.panel.budget_watts = ONE_SLOT_WATTS
+    await sleep(5)
+    flex_handle = home.router.start_attempt(gpu_index=1, priority=Priority.FLEX)
+    home.engines[1].calls[0].emit_text()
+    assert not isinstance(home.router.reserve(priority=Priority.FLEX), Pull)
+    home.router.start_attempt()
+    assert not home.engine.calls
+    await sleep(0.1)
+    assert home.router.get_stop_reasons(flex_handle) == [StopReason.PREEMPTED]
+    assert len(home.engine.calls) == 1

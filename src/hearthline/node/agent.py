@@ -231,6 +231,7 @@ class Agent:
                 Attempt(grant, reservation, self._coalescer, self._runtime, self._handle_change)
             )
             self._attempts.preempt_flex(gpu, self.ledger.get_allowed_slots(now)[gpu.index])
+            self._attempts.preempt_flex_for_power(self.lease.get_newest_watts(now))
             self._announcer.announce_job(gpu, reservation.job, link.peer.metro, now)
             self._schedule_timer(now + LEASE_CHECK_INTERVAL_S, now)
         self._publish_changes(now)

@@ -157,6 +157,18 @@ class AttemptTable:
             if is_disturbed or index >= allowed_slots - interactive_count:
                 attempt.stop(StopReason.PREEMPTED, "an interactive request needs the slot")
 
+    def preempt_flex_for_power(self, budget_watts: float) -> None:
+        """Stop the newest flex attempts of any GPU until the active attempts fit `budget_watts`."""
+        attempts, slot_counts = self._list_active(), [0] * len(self._engines)
+        for attempt in attempts:
+            slot_counts[attempt.gpu.index] += 1
+        for attempt in reversed(attempts):
+            if compute_spare_watts(self._engines, slot_counts, budget_watts) >= 0:
+                return
+            if attempt.job.is_flex:
+                slot_counts[attempt.gpu.index] -= 1
+                attempt.stop(StopReason.PREEMPTED, "an interactive request needs the power")
+
     def reject_late_attempts(self, now: float) -> float:
         """Stop the attempts that have no call by `start_deadline_at`. Return the next such time."""
         check_at = math.inf

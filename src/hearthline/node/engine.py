@@ -15,10 +15,8 @@ from hearthline.node.time_budget import HIDDEN_WORK_TIMEOUT_S, STOP_TIMEOUT_S
 from hearthline.protocol.engine_request import compute_logprob_token_limit, decode_granted_request
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.messages import StopReason
+from hearthline.protocol.parameters import MAX_TOOL_SILENCE_S
 from hearthline.runtime import Runtime
-
-MAX_SILENCE_S = 300.0
-"""Limit on a silence that a buffered tool call or a preemption explains."""
 
 _SILENCE_CHECK_INTERVAL_S = 1.0
 _PREFILL_OVERHEAD_S = 1.0
@@ -265,17 +263,16 @@ class HttpEngine:
             self._silence_timer = loop.call_later(_SILENCE_CHECK_INTERVAL_S, self._check_silence)
 
     def _check_silence(self) -> None:
-        """Report progress for a call that is buffering a tool call, or waiting for memory."""
-        self._silence_timer, calls = None, list(self._calls)
-        may_be_preempted = self.health.adapter.may_preempt and any(
-            call.has_output and not call.silent_check_count for call in calls
-        )
-        for call in calls:
+        """Report progress for a call that is buffering a tool call."""
+        self._silence_timer = None
+        for call in list(self._calls):
             if call.is_cancelled and call.has_tools:
                 call.cancel()  # It may have been deferred for a prefill that is now over.
             call.silent_check_count += 1
-            is_explained = (call.has_tools or may_be_preempted) and not call.is_settled
-            is_within_limit = call.silent_check_count * _SILENCE_CHECK_INTERVAL_S < MAX_SILENCE_S
+            is_explained = call.has_tools and not call.is_settled
+            is_within_limit = (
+                call.silent_check_count * _SILENCE_CHECK_INTERVAL_S < MAX_TOOL_SILENCE_S
+            )
             if is_explained and is_within_limit and not self._record.unhealthy_since:
                 call.handle_progress()
         self._schedule_silence_check()

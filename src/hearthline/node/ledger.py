@@ -74,7 +74,7 @@ class SlotLedger:
         self._queue: list[Reservation] = []
 
     def get_allowed_slots(self, now: float) -> list[int]:
-        """Return each GPU's limit, given the work of the other GPUs."""
+        """Return each GPU's limit, given the interactive work of the other GPUs."""
         return self._compute_slot_limits((), now)
 
     def get_states(self, now: float) -> list[GpuState]:
@@ -229,19 +229,28 @@ class SlotLedger:
             return False
         if job.is_flex:
             is_held = any(hold.gpu is gpu for hold in holds)
-            return not is_held and self._count_free_slots(gpu, holds, now) > len(gpu.jobs)
+            free_count = self._count_free_slots(gpu, holds, now, preempts_flex=False)
+            return not is_held and free_count > len(gpu.jobs)
         # Once it has pulled, later and smaller tenants may take the slots that it left free.
         kept_slots = max(0, reservation.message.kept_slots) if reservation.pulled_at is None else 0
         holds = [hold for hold in holds if not hold.job.is_flex]
         return self._count_free_slots(gpu, holds, now) > kept_slots
 
-    def _count_free_slots(self, gpu: Gpu, holds: Sequence[Reservation], now: float) -> int:
+    def _count_free_slots(
+        self, gpu: Gpu, holds: Sequence[Reservation], now: float, *, preempts_flex: bool = True
+    ) -> int:
         """The slots of flex work on `gpu` count as free."""
         taken_count = gpu.count_slots()[0] + sum(hold.gpu is gpu for hold in holds)
-        return self._compute_slot_limits(holds, now)[gpu.index] - taken_count
+        return self._compute_slot_limits(holds, now, preempts_flex)[gpu.index] - taken_count
 
-    def _compute_slot_limits(self, holds: Sequence[Reservation], now: float) -> list[int]:
-        slot_counts = [min(gpu.config.slots, sum(gpu.count_slots())) for gpu in self.gpus]
+    def _compute_slot_limits(
+        self, holds: Sequence[Reservation], now: float, preempts_flex: bool = True
+    ) -> list[int]:
+        """With `preempts_flex`, the power of flex work on any GPU counts as spare."""
+        slot_counts = []
+        for gpu in self.gpus:
+            used_slots, flex_slots = gpu.count_slots()
+            slot_counts.append(min(gpu.config.slots, used_slots + flex_slots * (not preempts_flex)))
         for hold in holds:
             slot_counts[hold.gpu.index] += slot_counts[hold.gpu.index] < hold.gpu.config.slots
         slot_counts = self._add_hidden_work(slot_counts, now)

@@ -93,7 +93,15 @@ class LinkManager:
         self._backoff_reset = asyncio.Event()
 
     def start(self) -> None:
-        self._apply_directory(self._config.metro, Directory([]))
+        metro = self._config.metro
+        self._apply_directory(metro, self._directories.get(metro, Directory([])))
+
+    def get_directories(self) -> dict[str, Directory]:
+        return dict(self._directories)
+
+    def restore_directories(self, directories: dict[str, Directory]) -> None:
+        """Call this before `start`."""
+        self._directories = dict(directories)
 
     def stop(self) -> None:
         self._addresses = {}

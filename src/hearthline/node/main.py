@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hearthline.config import ConfigError
 from hearthline.node.agent import Agent
 from hearthline.node.config import NodeConfig
+from hearthline.node.directory_file import load_directories, save_directories
 from hearthline.node.engine import HttpEngine
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.interfaces import Panel
@@ -67,7 +68,9 @@ async def _run_agent(config: NodeConfig, records: list[EngineRecord], network: T
     clients = [HttpEngine(*pair, runtime) for pair in zip(config.engines, records, strict=True)]
     agent, engines = _create_agent(config, records, clients, runtime, network)
     runtime.spawn_task(watch_pauses(agent, runtime))
+    agent.links.restore_directories(load_directories(config.state_directory))
     agent.start()
+    runtime.spawn_task(save_directories(config.state_directory, agent.links.get_directories))
     runtime.spawn_task(publish_status(agent, engines, runtime))
     if config.enrolment_addresses:
         # Imported here, so that the watchdog does not hold these libraries in memory too.

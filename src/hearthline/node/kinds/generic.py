@@ -96,8 +96,6 @@ class EngineAdapter:
     """Whether a prefill may be running although the gauge does not count it."""
     defers_cancel: ClassVar[bool] = False
     """Whether the engine finishes a cancelled prefill, so that only its output shows the end."""
-    may_preempt: ClassVar[bool] = True
-    """Whether the engine may pause a call until others free their memory."""
 
     def __init__(self, config: EngineConfig) -> None:
         self._config = config

@@ -66,7 +66,6 @@ class _Decoder(OpenAiStreamDecoder):
 
 class LlamaServerAdapter(EngineAdapter):
     default_metric = "llamacpp:requests_processing"
-    may_preempt = False
 
     def __init__(self, config: EngineConfig) -> None:
         super().__init__(config)

@@ -220,7 +220,9 @@ class OwnedRequest:
             self._search.cancel()
             self._start_search(events.StartSearch(), now)
         elif (attempt := self._attempt) and attempt.ended_at == math.inf:
-            status = attempt.stall_detector.check_progress(len(attempt.events), now)
+            status = attempt.stall_detector.check_progress(
+                len(attempt.events), now, self._has_tools
+            )
             if status is ProgressStatus.STALLED:
                 attempt.end(events.AttemptLost("stalled", "the node sent no event in time"))
             elif status is ProgressStatus.SUSPECT and self._take_hedge():
@@ -606,11 +608,14 @@ class OwnedRequest:
             cursor, self.info.request_id, attempt, was_restarted=record.was_restarted
         )
 
+    def _has_tools(self) -> bool:
+        return b'"tools":' in self._work.prompt.body
+
     def _take_hedge(self) -> bool:
         dependencies, history = self._dependencies, self.state.record.abandoned_attempts
         if any(lost.cause == "slow" for lost in history) or len(dependencies.fleet.nodes) < 2:
             return False
-        if self.info.is_flex or b'"tools":' in self._work.prompt.body:
+        if self.info.is_flex or self._has_tools():
             return False  # Flex work may wait at its node, and an engine may buffer a tool call.
         return dependencies.hedge_budget.take_hedge()
 

@@ -2,12 +2,15 @@
 
 import enum
 import math
+from collections.abc import Callable
 
-from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
+from hearthline.protocol.parameters import MAX_TOOL_SILENCE_S, TARGET_FIRST_TOKEN_S
 from hearthline.router.fleet.node_link import NodeLink
 
 STALL_TIMEOUT_S = 120.0
 """The longest wait for an event, beyond the predicted one. A healthy node times out sooner."""
+TOOL_STALL_TIMEOUT_S = MAX_TOOL_SILENCE_S + 15.0
+"""The same for a request with tools."""
 
 _PROBE_LATENESS_S = 0.1
 _SUSPECT_LATENESS_S = 1.5
@@ -57,7 +60,10 @@ class StallDetector:
         if self.affects_reputation:
             self._node.reputation.record_first_token(lateness_s, now)
 
-    def check_progress(self, event_count: int, now: float) -> ProgressStatus:
+    def check_progress(
+        self, event_count: int, now: float, has_tools: Callable[[], bool] = lambda: False
+    ) -> ProgressStatus:
+        """`has_tools` searches the prompt, so it is called only after a long silence."""
         if now > self._window_end_at:
             # A link that does not answer is avoided anyway, and must be free to return.
             is_slow = event_count - self._window_start_count < _MIN_WINDOW_EVENT_COUNT
@@ -67,7 +73,8 @@ class StallDetector:
         if event_count > self._event_count:
             self._event_count, self._progress_at = event_count, now
         elif now - self._progress_at > STALL_TIMEOUT_S:
-            return ProgressStatus.STALLED
+            if now - self._progress_at > TOOL_STALL_TIMEOUT_S or not has_tools():
+                return ProgressStatus.STALLED
         elif not event_count and now - self._due_at > _PROBE_LATENESS_S:
             self._node.send_ping(now)
             if now > self._suspect_at and not self._node.health.is_unresponsive:
