@@ -13,6 +13,6 @@ A fetch, cancel or delete is given 15 s beyond its wait.
 
 **Test:** `tests/api/test_http_clients.py::test_call_without_a_stream_outlasts_silence_only_while_a_router_answers`
 
-**Cost:** A long call sends its body again every 15 s.
+**Cost:** A long call sends its body again every 15 s. Its recovery timeout now also runs while the repeats get 503, so it fails after a journal outage of about 75 s, which the first connection would have outlasted.
 
 **Failed attempts:** None.

@@ -9,7 +9,7 @@
 **Cause:** Keys from before the table were looked for only until the table's first pruning, whichever metro had joined since.
 
 **Fix:** An owner asks every metro of the current routing that has not settled on a routing which the table still has. A metro that the table does not
-name yet looks in its own journal before it forwards a keyed request. `forwarding set` adds a metro only once it answers, so that one which is not up
+name yet looks in its own journal before it forwards a keyed request. `forwarding set` adds a metro to an existing table unasked only once it answers, so that one which is not up
 yet blocks no key.
 
 **Test:** `tests/journal/test_routing.py::test_metro_that_joins_later_is_asked_for_the_keys_that_it_had_before`, and

@@ -375,6 +375,13 @@ async def test_request_for_reasoning_needs_the_capability(http, monkeypatch, fie
     assert (await http.post(RESPONSES, json=REQUEST | fields)).status == status
 
 
+@pytest.mark.parametrize("choice", ["required", {"type": "function", "function": {"name": "f"}}])
+async def test_chat_that_demands_a_call_without_tools_is_refused(http, choice):
+    body = {"model": MODEL, "messages": [{"role": "user", "content": "a"}], "tool_choice": choice}
+    response = await http.post("/v1/chat/completions", json=body)
+    assert (response.status, (await response.json())["error"]["param"]) == (400, "tools")
+
+
 def mutate_value(value, rng):
     if rng.random() < 0.03:
         return rng.choice([None, 0, "", "function", [], {}, [None], [{}], {"type": []}])

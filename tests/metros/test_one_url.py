@@ -3,13 +3,18 @@
 import json
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import openai
 import pytest
 from msgspec.structs import replace
 
+from hearthline.cli.forwarding import _describe_state
+from hearthline.journal.routing import ForwardingTable, Routing
 from hearthline.protocol.request_ids import parse_metro
+from hearthline.router.admin.schema import ForwardingState
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro
 from tests.support.cluster import start_cluster
@@ -94,6 +99,14 @@ def test_repeat_attaches_although_its_parent_is_deleted(client):
         client.responses.create(**request, extra_headers={"Idempotency-Key": "new"})
 
 
+def test_keyed_turn_whose_parent_is_in_an_unknown_metro_gets_a_final_error(client):
+    parent_id = client.responses.create(**build_response_request()).id
+    parent_id = parent_id.replace(f"_{parse_metro(parent_id)}_", "_gone_")
+    request = build_response_request() | {"previous_response_id": parent_id}
+    with expect_error(400, "previous_response_not_found"):
+        client.responses.create(**request, extra_headers={"Idempotency-Key": "gone"})
+
+
 def test_repeat_attaches_although_the_catalogue_now_refuses_it(cluster, client):
     def send_long_chat(key):
         return send_chat(client, "word " * 500, key=key)
@@ -156,6 +169,17 @@ def test_metro_is_not_settled_while_it_stores_requests_or_has_fixed_tenants(tmp_
         administer_cluster(cluster, "forwarding", "set", "--tenant", "acme=")
         wait_until(lambda: "earlier keys" not in get_state())
         assert "has requests" in get_state()
+        time.sleep(4)  # The registry's next pull tells west that east has settled.
+        administer_cluster(cluster, "forwarding", "set", "west=2", "--metro", "west")
+        assert "settled" not in get_state()
+
+
+def test_metro_of_release_0_7_0_is_not_known_to_be_settled():
+    routing = Routing(1, {"east": 0.0, "west": 1.0})
+    table = ForwardingTable({routing.compute_id(): routing})
+    fields = {"has_format_2": True, "table": None, "settled_ids": {"east": table.current_id}}
+    state = msgspec.convert(fields, ForwardingState)
+    assert _describe_state("east", table, state.settled_ids, state) == "needs an upgrade"
 
 
 @pytest.mark.parametrize(

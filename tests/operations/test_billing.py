@@ -97,12 +97,15 @@ def test_each_outcome_is_billed_once_across_a_reclaim_and_a_router_kill(cluster,
     assert call_url(f"{url}/usage/acknowledge", token, {"cursor": 1000})[0] == 409
 
 
-def test_adopted_request_is_billed_when_its_client_asks_for_it(tmp_path):
+def test_adopted_background_request_is_billed_once_whether_or_not_it_is_fetched(tmp_path):
     path = tmp_path / "usage.jsonl"
     with start_cluster(tmp_path / "state", node_count=1) as cluster:
         with cluster.create_client(0) as client:
             request = build_response_request(MOVING_TOKEN_COUNT, background=True)
             request_id = client.responses.create(**request).id
+            # This call's commits follow that of the acknowledgement's receipt.
+            client.chat.completions.create(**build_chat_request(5))
+        export_until(cluster, path, 1)
         cluster.kill_member("router", cluster.description.routers[0].id)
 
         def is_completed():
@@ -111,11 +114,12 @@ def test_adopted_request_is_billed_when_its_client_asks_for_it(tmp_path):
 
         wait_until(is_completed)
         with cluster.create_client(1) as survivor:
-            later_id = survivor.chat.completions.create(**build_chat_request(5)).id
-            assert [row["request_id"] for row in export_until(cluster, path, 1)] == [later_id]
+            export_until(cluster, path, 2)
             assert survivor.responses.retrieve(request_id).status == "completed"
-        _, row = export_until(cluster, path, 2)
-    assert (row["request_id"], row["completion_tokens"]) == (request_id, MOVING_TOKEN_COUNT)
+            later_id = survivor.chat.completions.create(**build_chat_request(5)).id
+        rows = export_until(cluster, path, 3)
+    counts = [row["completion_tokens"] for row in rows if row["request_id"] == request_id]
+    assert (counts, rows[-1]["request_id"]) == ([MOVING_TOKEN_COUNT], later_id)
 
 
 def test_last_registry_applies_during_a_journal_outage(cluster):

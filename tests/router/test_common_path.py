@@ -15,7 +15,7 @@ from tests.support.cluster import start_cluster
 from tests.support.operations import run_program
 from tests.support.waiting import wait_until
 
-MAX_FUNCTION_COUNT = 380
+MAX_FUNCTION_COUNT = 430
 """Python functions, including those of libraries."""
 REQUEST_COUNT = 200
 

@@ -81,6 +81,7 @@ def _build_table(
     table, settled_ids = _merge_states(states)
     current = table.current if table else None
     names = {metro.name for metro in metros}
+    is_whole_fleet = not click.get_current_context().params["names"]
     known_weights = dict.fromkeys(names, 0.0) | (current.weights if current else {})
     if unknown := sorted(changed_weights.keys() - known_weights.keys()):
         raise ConfigError(f"the metros {unknown} are unknown, expected some of {[*known_weights]}")
@@ -88,7 +89,8 @@ def _build_table(
     still_lost = set(current.lost_metros if current else ()) - changed_weights.keys()
     # Owners ask a metro that enters the table for its keys, so one that is not up yet stays out.
     for name in known_weights.keys() - states.keys() - still_lost - {*fixed_metros.values()}:
-        is_removed = table and name not in names and table.is_retired(name, settled_ids)
+        is_unlisted = is_whole_fleet and name not in names
+        is_removed = table and is_unlisted and table.is_retired(name, settled_ids)
         if is_removed or (current and name not in current.weights):
             del known_weights[name]
     fields = {
@@ -146,6 +148,8 @@ def _describe_state(
         return "has fixed tenants"
     if not state:
         return "no answer"
+    if state.has_requests is None:
+        return "needs an upgrade"
     return "has requests" if state.has_requests else "settled"
 
 

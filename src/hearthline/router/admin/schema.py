@@ -190,5 +190,5 @@ class ForwardingState(msgspec.Struct, frozen=True):
     table: ForwardingTable | None
     settled_ids: dict[str, str]
     """By metro: the lowest routing of which it may hold an idempotency key."""
-    has_requests: bool = False
-    """Whether a metro without weight still holds a request or an outcome."""
+    has_requests: bool | None = None
+    """Whether a metro without weight still holds a request or an outcome. None from 0.7.0."""

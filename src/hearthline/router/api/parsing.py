@@ -64,6 +64,8 @@ class ParsedRequest(msgspec.Struct, gc=False):
 def build_engine_request(chat_fields: dict[str, Any], model: Model) -> dict[str, Any]:
     """Return the request for the engine, or raise a 400 that names what no home could serve."""
     request = rebuild_request(chat_fields, model.allowed_fields)
+    if not request.get("tools") and chat_fields.get("tool_choice") not in (None, "auto", "none"):
+        raise create_invalid_request_error("`tool_choice` demands a call without `tools`.", "tools")
     if model.capabilities is not None:
         for capability, param in _list_required_capabilities(request):
             if capability not in model.capabilities:

@@ -175,10 +175,8 @@ def _translate_settings(settings: Settings, tools: ToolList) -> JsonObject:
         translated["tools"] = tools.functions
     if isinstance(settings.tool_choice, dict):
         translated["tool_choice"] = translate_tool_choice(settings.tool_choice)
-    elif settings.tool_choice and tools.functions:
+    elif settings.tool_choice and (tools.functions or settings.tool_choice == "required"):
         translated["tool_choice"] = settings.tool_choice
-    elif settings.tool_choice == "required":
-        raise create_invalid_request_error("`tool_choice` is `required` without `tools`.", "tools")
     text_format = validate_fields(settings.text or {}, _TextOptions, path="text").format
     if text_format and text_format.get("type") != "text":
         translated["response_format"] = _translate_format(text_format)

@@ -81,6 +81,9 @@ class RemoteMetros:
         for metro in addresses_by_metro:
             self._update_routers(metro, ())
 
+    def is_configured(self, metro: str) -> bool:
+        return metro == self._metro or metro in self._configured_addresses
+
     def select_router(
         self, metro: str, model: str | None, excluded: Collection[RemoteRouter]
     ) -> RemoteRouter | None:

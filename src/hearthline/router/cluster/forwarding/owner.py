@@ -130,6 +130,13 @@ class Owner:
         if table := self._replica.table:
             metros = table.list_earlier_owners(tenant, route, self._replica.settled_ids)
             metros.append(table.current.rank_metros(tenant, route)[0])
+            # The client's reference may name any metro.
+            metros = [
+                metro
+                for metro in metros
+                if (self._metros.is_configured(metro) or metro in table.current.weights)
+                and metro not in table.current.lost_metros
+            ]
         return await self._find_earlier_claim(submission, metros)
 
     async def find_own_repeat(self, submission: Submission) -> RequestHandle | None:
