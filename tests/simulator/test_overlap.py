@@ -7,6 +7,7 @@ from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
 from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator.journal import SimulatedStore
 from hearthline.testbed.simulator.network import cut_routes
+from tests.simulator.test_forwarding import ENTRY_ROUTER, create_fleet, create_requests, submit_once
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 
 LONG_OUTPUT_TOKENS = 6000
@@ -120,7 +121,29 @@ def test_generation_stops_after_a_cancel_that_reaches_neither_owner_nor_home():
         with cut_routes(cluster.hosts[other_id], [cluster.hosts[owner_id], home.host]):
             call = await make_call(cluster, record, "cancel", other_id)
             assert call.error_code == "request_cancelled"
-            await asyncio.sleep(30)
+            await asyncio.sleep(UNCLAIMED_TIMEOUT_S)
             assert not list_busy_homes(cluster)
 
     cluster.scheduler.run(cancel_request())
+
+
+def test_forwarded_request_is_not_sent_again_after_its_owner_may_have_granted_it():
+    cluster = create_fleet()
+    owner_ids = [router_id for router_id in cluster.routers if router_id != ENTRY_ROUTER]
+
+    async def kill_owner_after_its_grant():
+        await cluster.wait_until_ready()
+        await submit_once(cluster, create_requests(1, output_tokens=1)[0])
+        await asyncio.sleep(2)
+        for journal in cluster.journals.values():
+            journal.reply_delay_s_by_host.update(dict.fromkeys(owner_ids, 0.2))
+        call = asyncio.create_task(submit_once(cluster, create_requests(2, output_tokens=900)[1]))
+        while not list_busy_homes(cluster):
+            await asyncio.sleep(0.01)
+        (owner_id,) = (each for each in owner_ids if cluster.routers[each].router.requests.by_id)
+        await cluster.kill("router", owner_id)
+        await asyncio.sleep(2)
+        assert sum(len(home.engines[0].outputs) for home in cluster.homes.values()) == 1
+        assert (await call).calls[0].http_status == 503
+
+    cluster.scheduler.run(kill_owner_after_its_grant())

@@ -9,6 +9,9 @@ CLOCK = b"clock"
 GENERATION = b"generation"
 """One key: the `Generation`, which is rewritten after each restore."""
 
+TAKEOVER = b"takeover"
+"""One key: rewritten when a router takes a request from a live owner that it cannot tell."""
+
 RECORD = b"record/"
 """By request ID: the `Record` of an unfinished request."""
 

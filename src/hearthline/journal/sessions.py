@@ -46,7 +46,7 @@ _NON_WATCHER_READ_INTERVAL_S = 3.0
 _NON_WATCHER_HEARTBEAT_INTERVAL_S = 0.5
 _FULL_RATE_MEMBER_COUNT = 20
 _SESSIONS = select_prefix(keys.SESSION, MAX_SESSION_COUNT)
-_HEARTBEAT_KEYS = (keys.CLOCK, keys.REGISTRY_HEAD, keys.GENERATION)
+_HEARTBEAT_KEYS = (keys.CLOCK, keys.REGISTRY_HEAD, keys.GENERATION, keys.TAKEOVER)
 
 _logger = logging.getLogger(__name__)
 
@@ -80,6 +80,9 @@ class Membership:
         self.journal_state = JournalState()
         self.registry_listeners: list[Callable[[Entry | None, float], None]] = []
         """Called with the registry's head and the start time of each heartbeat."""
+        self.takeover_listeners: list[Callable[[], None]] = []
+        """Called after any router's `announce_takeover`."""
+        self._takeover_revision: int | None = None
         self._metro = metro
         self._refusal = ""
         """The last `ForeignJournalError` that was logged."""
@@ -146,6 +149,12 @@ class Membership:
             with contextlib.suppress(StoreUnavailableError):
                 await self._store.transact(Transaction(deletes=[_get_key(session_id)]))
 
+    async def announce_takeover(self) -> None:
+        """Have every router check that it still owns its requests."""
+        puts = [(keys.TAKEOVER, encode_value(self._member))]
+        with contextlib.suppress(StoreUnavailableError):
+            await self._store.transact(Transaction(puts=puts, is_quota_exempt=True))
+
     async def _send_heartbeat(self) -> None:
         started_at = self._runtime.get_time()
         known_id, state = self.session_id, self.journal_state
@@ -195,6 +204,13 @@ class Membership:
             self._update_members(entries)
         for listener in self.registry_listeners:
             listener(result.find_entry(keys.REGISTRY_HEAD), started_at)
+        previous, self._takeover_revision = (
+            self._takeover_revision,
+            result.get_revision(keys.TAKEOVER),
+        )
+        if previous not in (None, self._takeover_revision):
+            for handle_takeover in self.takeover_listeners:
+                handle_takeover()
 
     def _update_members(self, entries: Sequence[Entry]) -> None:
         now = self._observed_s

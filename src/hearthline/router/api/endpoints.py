@@ -322,6 +322,11 @@ class Endpoints(abc.ABC):
         is_broken, receipt = False, None
         try:
             frames, outcome = await self._relay_events(state, cursor, stream, renderer, handle)
+            while frames is None:
+                renderer = self._create_renderer(info, starting_after)
+                stream.replace_renderer(renderer)
+                cursor = Cursor(is_fresh=True)
+                frames, outcome = await self._relay_events(info, cursor, stream, renderer, None)
             is_broken = outcome is None
             await stream.finish(frames)
             receipt = build_receipt(outcome, cursor) if outcome else None
@@ -342,9 +347,13 @@ class Endpoints(abc.ABC):
         stream: EventStream,
         renderer: Renderer,
         handle: RequestHandle | None,
-    ) -> tuple[bytes, Outcome | None]:
-        """Write the attempt's events to `stream`. Return the last frames, and their outcome."""
+    ) -> tuple[bytes | None, Outcome | None]:
+        """Write the attempt's events to `stream`. Return the last frames, and their outcome.
+
+        The frames are None if the attempt was abandoned before the client saw any of it.
+        """
         info, final_outcome = get_info(state), None
+        is_unbound = cursor.is_fresh and cursor.attempt is None
         try:
             if handle:
                 outcome = await handle.stream_events(cursor, stream)
@@ -362,6 +371,8 @@ class Endpoints(abc.ABC):
             _logger.exception("stream failed", extra={"request_id": info.request_id})
             failure = attribute_failure(INTERNAL_ERROR, info.request_id, cursor.attempt)
         await stream.flush()
+        if failure.next_attempt and is_unbound and cursor.attempt and not stream.has_output:
+            return None, None
         return renderer.render_failure(failure, is_final=bool(final_outcome)), final_outcome
 
     async def _create_outcome_response(self, outcome: Outcome) -> Response:

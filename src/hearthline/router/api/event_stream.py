@@ -57,6 +57,7 @@ class EventStream:
         "_runtime",
         "_transport",
         "_writer",
+        "has_output",
         "written_sequence",
     )
 
@@ -71,6 +72,8 @@ class EventStream:
         self._runtime = runtime
         self._backlog: deque[tuple[int, int, Sequence[Event]]] = deque()
         self._backlog_task: asyncio.Task[None] | None = None
+        self.has_output = False
+        """Whether an event has rendered a frame. A renderer may hold events back."""
         self.written_sequence = 0
         """The number of the first event that has not been written to the transport."""
         self._write(renderer.render_start())
@@ -89,6 +92,11 @@ class EventStream:
             self._backlog.append((attempt, sequence + start, batch))
         if self._backlog_task is None:
             self._backlog_task = self._runtime.spawn_task(self._write_backlog())
+
+    def replace_renderer(self, renderer: Renderer) -> None:
+        """Continue with another attempt. Call this after `flush`, and only without `has_output`."""
+        renderer.render_start()
+        self._renderer, self.written_sequence = renderer, 0
 
     async def flush(self) -> None:
         """Wait until every event is rendered, or the client is disconnected."""
@@ -109,7 +117,9 @@ class EventStream:
 
     def _write_batch(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
         try:
-            self._write(self._renderer.render_events(attempt, sequence, events))
+            frames = self._renderer.render_events(attempt, sequence, events)
+            self.has_output |= bool(frames)
+            self._write(frames)
             if not self._transport.is_closing():
                 self.written_sequence = sequence + len(events)
         except Exception:

@@ -45,6 +45,10 @@ class PeerUnavailableError(Exception):
     """The peer did not answer, or does not own the request. The query may be asked again."""
 
 
+class PeerReplyLostError(PeerUnavailableError):
+    """An invocation was sent, so the peer may have executed it."""
+
+
 class PeerVersionError(PeerUnavailableError):
     """The peer runs release 0.6.0, whose protocol has no `Invoke`."""
 
@@ -281,7 +285,7 @@ class Peers:
         compressed = compress_payload(payload)
         reply = await caller.call(Invoke(0, method, compressed or payload, bool(compressed)))
         if not reply.answer:
-            raise PeerUnavailableError
+            raise PeerReplyLostError
         return reply.answer
 
     def is_silent(self, address: str) -> bool:

@@ -53,6 +53,7 @@ class Recovery:
         self._has_flex_memory = dependencies.admission.can_adopt_flex
         self._requests = requests
         self._is_due = asyncio.Event()
+        self._membership.takeover_listeners.append(self._handle_takeover)
         self._running_claims = ByteLimiter(_MAX_CLAIM_BYTES)
         self._queued_claims = ByteLimiter(_MAX_CLAIM_BYTES)
         self._claiming_ids: set[str] = set()
@@ -62,6 +63,10 @@ class Recovery:
 
     def request_sweep(self) -> None:
         if self._membership.session_id in self._membership.list_watchers():
+            self._is_due.set()
+
+    def _handle_takeover(self) -> None:
+        if any(each.state.phase is Phase.RUNNING for each in self._requests.by_id.values()):
             self._is_due.set()
 
     def handle_unclaimed(self, node_id: str, request_ids: Sequence[str]) -> None:
@@ -96,7 +101,10 @@ class Recovery:
             return False
         # A committed claim must be adopted even if the caller is cancelled.
         task = self._runtime.spawn_task(self._adopt_request(current, is_forced=True))
-        return await asyncio.shield(task)
+        is_taken = await asyncio.shield(task)
+        if is_taken and node_id and not needs_node:  # The node may never tell the previous owner.
+            self._runtime.spawn_task(self._membership.announce_takeover())
+        return is_taken
 
     async def probe_node(self, node_id: str) -> bool:
         """The link to a dead home may not have timed out yet."""

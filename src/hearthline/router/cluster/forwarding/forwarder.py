@@ -21,7 +21,7 @@ from hearthline.router.cluster.forwarding.owner import (
     Owner,
 )
 from hearthline.router.cluster.forwarding.table import TableReplica
-from hearthline.router.cluster.peers import PeerUnavailableError
+from hearthline.router.cluster.peers import PeerReplyLostError, PeerUnavailableError
 from hearthline.router.cluster.queries import Answer, Operation, Query
 from hearthline.router.cluster.resolver import Resolver
 from hearthline.router.requests.dependencies import Dependencies
@@ -51,6 +51,10 @@ _REFUSAL_STATUSES = (
     HTTPStatus.TOO_MANY_REQUESTS,
     HTTPStatus.SERVICE_UNAVAILABLE,
 )
+
+
+class _MayBeRunningError(RequestError):
+    """The owner got the submission, or may have, and then stopped answering."""
 
 
 class Forwarder:
@@ -105,6 +109,8 @@ class Forwarder:
                 return await self.owner.submit_request(submission)
             except RequestError as error:
                 failure = error.failure
+                if isinstance(error, _MayBeRunningError) and submission.idempotency_key is None:
+                    break  # Another owner would compute it at the same time.
             if failure is failures.DRAINING and router:
                 break  # This router's own refusal.
             if router and failure.code in _ROUTER_FAILURE_CODES:
@@ -198,7 +204,9 @@ class Forwarder:
                     raise RequestError(failures.FLEET_BUSY)
                 async with asyncio.timeout(None if submission.is_flex else time_left_s):
                     response = await self._metros.submit(router, submission)
-        except (PeerUnavailableError, TimeoutError):
+        except (PeerReplyLostError, TimeoutError):
+            raise _MayBeRunningError(failures.describe_unavailable_metro(router.metro)) from None
+        except PeerUnavailableError:
             raise RequestError(failures.describe_unavailable_metro(router.metro)) from None
         self._throttle.record_reply(router.metro, submission, response.failure, get_time())
         if not response.info:
@@ -218,7 +226,7 @@ class Forwarder:
         if submission.idempotency_key is None and submission.mode is not Mode.BLOCKING:
             time_left_s = submission.received_at + ANSWER_TIMEOUT_S - get_time()
             if not await handle.confirm(max(time_left_s, _MIN_CONFIRMATION_TIMEOUT_S)):
-                raise RequestError(failures.describe_unavailable_metro(router.metro))
+                raise _MayBeRunningError(failures.describe_unavailable_metro(router.metro))
         return handle
 
 
