@@ -1,0 +1,44 @@
+"""Bugs of the agent and the watchdog. `journal/bugs/` has a file for each ID."""
+
+from asyncio import sleep
+from signal import SIGCONT
+from unittest.mock import Mock
+
+import pytest
+
+from hearthline.node.engine import HttpEngine
+from hearthline.node.engine_record import EngineRecord
+from hearthline.protocol.messages import Pull
+from tests.node.test_learning import serve_short_requests
+from tests.node.test_watchdog import with_busy_home
+from tests.support.node import IDLE_WATTS, SLOT_WATTS, build_engine_config, with_home
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K179: tenants share one estimate")
+@with_home()
+async def test_requests_that_are_slow_by_themselves_do_not_repel_others(home):
+    await serve_short_requests(home, 1.5, 30)
+    assert isinstance(home.router.reserve(30), Pull)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K31: it waits for the full budget")
+@with_busy_home
+async def test_owners_engine_returns_under_a_lasting_partial_cut(home):
+    await home.set_budget(2 * IDLE_WATTS + SLOT_WATTS, 5)
+    home.engine.set_counts(0, 0)
+    await sleep(600)
+    assert SIGCONT in home.engine.signals
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K30: it is taken for a tool call")
+@with_home()
+async def test_hung_request_with_tools_is_noticed_within_a_minute(home):
+    engine, listener = HttpEngine(build_engine_config(), EngineRecord(), home.runtime), Mock()
+    engine.send_request = Mock()
+    tools = b'"tools": [{"type": "function", "function": {"name": "f"}}]'
+    body = b'{"model": "m", "messages": [{"role": "user", "content": "Hi"}], %b}' % tools
+    engine.start_call(body, listener)
+    await sleep(60)
+    listener.reset_mock()
+    await sleep(5)
+    assert not listener.handle_progress.called
