@@ -115,13 +115,13 @@ async def test_cut_suspends_a_model_load_that_the_agent_requested(home):
 async def test_agent_sees_the_load_of_a_managed_engine(home):
     calls, get_time = create_calls(home), home.runtime.get_time
     await home.set_budget(FULL_WATTS, 1)
-    assert calls.has_hidden_work(get_time())
+    assert calls.count_hidden_slots(get_time(), includes_abandoned=False)
     home.engine.record.ready_at = get_time()
     await sleep(1)
-    assert not calls.has_hidden_work(get_time())
+    assert not calls.count_hidden_slots(get_time(), includes_abandoned=True)
 
 
-@pytest.mark.parametrize("field", ["has_uncharged_work", "is_load_requested", "hidden_work_until"])
+@pytest.mark.parametrize("field", ["is_loading", "is_load_requested", "hidden_work_until"])
 @with_home(gpu_count=2)
 async def test_no_work_starts_beside_hidden_work_above_the_lease(home, field):
     record = home.agent.ledger.gpus[1].calls._record
@@ -213,3 +213,27 @@ async def test_flex_work_is_preempted_for_the_power_of_another_gpu(home):
     await sleep(0.1)
     assert home.router.get_stop_reasons(flex_handle) == [StopReason.PREEMPTED]
     assert len(home.engine.calls) == 1
+
+
+@pytest.mark.parametrize("is_prefill", [False, True])
+@with_home(gpu_count=2)
+async def test_call_starts_only_after_abandoned_work_is_suspended(home, is_prefill):
+    watched = WatchedHome(home.runtime)
+    for process, gpu in zip(watched.engines, home.agent.ledger.gpus, strict=True):
+        process.record = gpu.calls._record
+    watched.panel.budget_watts = home.panel.budget_watts = ONE_SLOT_WATTS
+    watched.start_watchdog()
+    await sleep(5.1)
+    other, now = watched.engines[1], home.runtime.get_time()
+    if is_prefill:
+        other.record.hidden_work_until = now + 120
+    else:
+        other.record.unverified_at, other.record.unverified_count = now, 1
+    home.router.start_attempt()
+    for _ in range(70):
+        assert other.signals or not home.engine.calls
+        await sleep(0.01)
+    assert (len(home.engine.calls), watched.engine.signals, other.signals) == (1, [], [SIGSTOP])
+    home.engine.calls[0].finish()
+    await sleep(3)
+    assert other.signals == [SIGSTOP, SIGCONT]

@@ -78,7 +78,7 @@ def disable_watchdog(monkeypatch):
 
 
 def pull_without_free_slot(monkeypatch):
-    monkeypatch.setattr(SlotLedger, "_count_free_slots", lambda *arguments: 1)
+    monkeypatch.setattr(SlotLedger, "_count_free_slots", lambda *arguments, **keywords: 1)
     monkeypatch.setattr(SlotLedger, "can_start_call", lambda *arguments: True, raising=False)
 
 

@@ -8,6 +8,7 @@ and for the next agent process.
 
 import asyncio
 import logging
+import math
 from collections import deque
 from collections.abc import Callable
 
@@ -26,6 +27,7 @@ from hearthline.runtime import Runtime
 _GAUGE_POLL_INTERVAL_S = 0.1
 _GAUGE_REQUEST_TIMEOUT_S = 1.0
 _MAX_GAUGE_ERROR_COUNT = 5
+_POWER_REQUEST_TIMEOUT_S = 1.0
 _STOP_SAMPLE_COUNT = 16
 _STOP_TIME_SAFETY_FACTOR = 1.5
 _logger = logging.getLogger(__name__)
@@ -116,8 +118,22 @@ class CallTable:
         """Return whether a call is still charged `STOP_TIMEOUT_S` after its cancel."""
         return bool(self._cancel_times) and now >= self._record.cancelled_at + STOP_TIMEOUT_S
 
-    def has_hidden_work(self, now: float) -> bool:
-        return self._record.has_hidden_work(now)
+    def count_hidden_slots(self, now: float, *, includes_abandoned: bool) -> int:
+        """Abandoned work is what remains of cancelled calls, if a watchdog can suspend it."""
+        record = self._record
+        is_needed = record.is_loading or record.is_load_requested
+        is_needed |= record.hidden_work_until == math.inf
+        slot_count = int(record.has_hidden_work(now))
+        if not record.checked_at:
+            return slot_count
+        if includes_abandoned:
+            return max(slot_count, record.get_unverified_count() * record.is_running())
+        return slot_count if is_needed else 0
+
+    def request_power(self, slot_count: int, now: float) -> None:
+        """Have the watchdog suspend other engines' abandoned work until `slot_count` fit."""
+        self._record.requested_count = slot_count
+        self._record.requested_until = now + _POWER_REQUEST_TIMEOUT_S
 
     def record_repeated_failure(self, now: float) -> None:
         if self._record.failing_since <= self._record.ready_at:

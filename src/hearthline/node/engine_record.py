@@ -77,8 +77,13 @@ class EngineRecord(ctypes.Structure):
     """Watchdog: when the engine's process was new, or its gauge showed no work."""
     is_load_requested: int
     """Agent: whether it has asked the engine to load its model, and has not seen the load end."""
-    has_uncharged_work: int
-    """Watchdog: whether the engine loads after its start, or may continue a suspended prefill."""
+    is_loading: int
+    """Watchdog: whether a managed engine has not been ready since its start."""
+    is_resuming: int
+    """Watchdog: whether the engine may be continuing a hidden prefill after a suspension."""
+    requested_count: int
+    """Agent: the slots for which it needs the power of another engine's abandoned work."""
+    requested_until: float
     failing_since: float
     """Agent: since when request after request has failed without any output, or 0."""
     has_agent_exited: int
@@ -113,7 +118,10 @@ class EngineRecord(ctypes.Structure):
         ("unverified_count", ctypes.c_int64),
         ("verified_at", ctypes.c_double),
         ("is_load_requested", ctypes.c_int64),
-        ("has_uncharged_work", ctypes.c_int64),
+        ("is_loading", ctypes.c_int64),
+        ("is_resuming", ctypes.c_int64),
+        ("requested_count", ctypes.c_int64),
+        ("requested_until", ctypes.c_double),
         ("failing_since", ctypes.c_double),
         ("has_agent_exited", ctypes.c_int64),
     )
@@ -124,9 +132,11 @@ class EngineRecord(ctypes.Structure):
 
     def has_hidden_work(self, now: float) -> bool:
         """Return whether the engine may be in a model load or a prefill that no gauge counts."""
-        is_running = not self.process_error and self.phase != Phase.SUSPENDED
-        is_known_to_agent = self.is_load_requested or now < self.hidden_work_until
-        return bool(self.has_uncharged_work or (is_running and is_known_to_agent))
+        has_work = self.is_load_requested or self.is_resuming or now < self.hidden_work_until
+        return bool(self.is_loading or (has_work and self.is_running()))
+
+    def is_running(self) -> bool:
+        return not self.process_error and self.phase != Phase.SUSPENDED
 
     def may_have_work(self, now: float) -> bool:
         return bool(self.charged_count or self.get_unverified_count() or self.has_hidden_work(now))

@@ -84,12 +84,24 @@ class SlotLedger:
         ]
 
     def can_start_call(self, gpu: Gpu, now: float) -> bool:
-        """Return whether one more engine call fits the GPU's slots and the newest lease."""
+        """Return whether one more engine call fits the GPU's slots and the newest lease.
+
+        If only abandoned work is in the way, ask the watchdog to suspend it.
+        """
         call_counts = [other.calls.charged_count + (other is gpu) for other in self.gpus]
-        call_counts = self._add_hidden_work(call_counts, now)
         budget_watts = self._lease.get_newest_watts(now)
-        has_power = compute_spare_watts(self._engines, call_counts, budget_watts) >= 0
-        return has_power and call_counts[gpu.index] <= gpu.config.slots
+
+        def has_power(*, includes_abandoned: bool) -> bool:
+            counts = self._add_hidden_work(call_counts, now, includes_abandoned=includes_abandoned)
+            return compute_spare_watts(self._engines, counts, budget_watts) >= 0
+
+        if call_counts[gpu.index] > gpu.config.slots:
+            return False
+        if has_power(includes_abandoned=True):
+            return True
+        if has_power(includes_abandoned=False):
+            gpu.calls.request_power(call_counts[gpu.index], now)
+        return False
 
     def reserve_slot(self, link: Link, message: Reserve, now: float) -> Pull | Decline:
         """Answer a reservation. Call `pull_queued` first, so that it cannot pass the queue."""
@@ -253,7 +265,7 @@ class SlotLedger:
             slot_counts.append(min(gpu.config.slots, used_slots + flex_slots * (not preempts_flex)))
         for hold in holds:
             slot_counts[hold.gpu.index] += slot_counts[hold.gpu.index] < hold.gpu.config.slots
-        slot_counts = self._add_hidden_work(slot_counts, now)
+        slot_counts = self._add_hidden_work(slot_counts, now, includes_abandoned=False)
         budget_watts = min(self._lease.get_newest_watts(now), self.announced_watts)
         spare_watts = compute_spare_watts(self._engines, slot_counts, budget_watts)
         return [
@@ -263,10 +275,14 @@ class SlotLedger:
             for gpu in self.gpus
         ]
 
-    def _add_hidden_work(self, slot_counts: list[int], now: float) -> list[int]:
+    def _add_hidden_work(
+        self, slot_counts: list[int], now: float, *, includes_abandoned: bool
+    ) -> list[int]:
         """As for the watchdog, a model load or a hidden prefill makes a GPU draw for one slot."""
         return [
-            slot_count or int(gpu.calls.has_hidden_work(now))
+            max(
+                slot_count, gpu.calls.count_hidden_slots(now, includes_abandoned=includes_abandoned)
+            )
             for gpu, slot_count in zip(self.gpus, slot_counts, strict=True)
         ]
 

@@ -83,13 +83,16 @@ class _EngineState:
     suspended_at: float = 0.0
     call_count: int = 0
     unverified_count: int = 0
+    requested_count: int = 0
     has_hidden_work: bool = False
     has_ignored_cancel: bool = False
     suspended_hidden_work_s: float = 0.0
     """How long hidden work may go on after `resumed_at`."""
 
     def count_slots(self) -> int:
-        return max(self.call_count, self.unverified_count, int(self.has_hidden_work))
+        return max(
+            self.call_count, self.unverified_count, self.requested_count, int(self.has_hidden_work)
+        )
 
     def is_loading(self) -> bool:
         return self.config.is_managed and self.record.ready_at < self.found_at
@@ -163,7 +166,7 @@ class Enforcer:
         for state in self._states:
             if not state.has_process:
                 if state.config.is_managed and self._is_covered(state, 1, now):
-                    state.record.has_uncharged_work = True
+                    state.record.is_loading = True
                     state.engine.start_process()
                     self._read_record(state, now)
             elif state.record.phase == Phase.SUSPENDED:
@@ -189,8 +192,10 @@ class Enforcer:
         is_running = state.has_process and record.phase != Phase.SUSPENDED
         state.call_count = record.charged_count if is_running else 0
         state.unverified_count = record.get_unverified_count() if is_running else 0
-        is_resuming = now < state.resumed_at + state.suspended_hidden_work_s
-        record.has_uncharged_work = is_running and (state.is_loading() or is_resuming)
+        is_requested = is_running and now < record.requested_until
+        state.requested_count = record.requested_count if is_requested else 0
+        record.is_resuming = now < state.resumed_at + state.suspended_hidden_work_s
+        record.is_loading = is_running and state.is_loading()
         state.has_hidden_work = is_running and record.has_hidden_work(now)
         state.has_ignored_cancel = False
 
@@ -234,11 +239,17 @@ class Enforcer:
         return compute_spare_watts(self._config.engines, counts, budget_watts) >= 0
 
     def _suspend_excess(self) -> None:
-        """Engines whose work no client waits for go first."""
+        """Engines whose work no client waits for go first, and model loads last among them."""
 
-        def get_priority(state: _EngineState) -> tuple[bool, float]:
-            is_expendable = state.has_ignored_cancel or not state.record.uncancelled_count
-            return is_expendable, compute_work_watts(state.config, state.count_slots())
+        def get_priority(state: _EngineState) -> tuple[bool, bool, float]:
+            is_awaited = state.record.uncancelled_count or state.requested_count
+            is_load = state.record.is_loading or state.record.is_load_requested
+            is_expendable = state.has_ignored_cancel or not is_awaited
+            return (
+                is_expendable,
+                not (is_load and is_expendable),
+                compute_work_watts(state.config, state.count_slots()),
+            )
 
         busy_states = [state for state in self._states if state.count_slots()]
         for state in sorted(busy_states, key=get_priority, reverse=True):
@@ -252,8 +263,8 @@ class Enforcer:
         self._change_phase(state, Phase.SUSPENDED, signal.SIGSTOP)
         remaining_s = state.get_hidden_work_end() - self._get_time()
         state.suspended_hidden_work_s = min(remaining_s, HIDDEN_WORK_TIMEOUT_S)
-        state.call_count, state.unverified_count, state.has_hidden_work = 0, 0, False
-        state.suspended_at = self._get_time()
+        state.call_count = state.unverified_count = state.requested_count = 0
+        state.has_hidden_work, state.suspended_at = False, self._get_time()
 
     def _has_unattended_calls(self, state: _EngineState, now: float) -> bool:
         """A dead agent's calls have closed with its sockets."""
