@@ -1,12 +1,17 @@
-# K228: A panel's interim reply extends the lease
+# K228: A panel's interim reply extended the lease
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** The panel sent `102 Processing`, answered after 0.9 s and fell silent. A stream ran for 3.25 s after that request, instead of under 3 s.
+**Symptom:** A stream ran for over 3 s after the last answered request.
 
-**Cause:** `_Response` in `node/http.py` takes a 1xx reply as complete and keeps the connection, so a later poll reads the answer and counts the lease
-from its own start.
+**Cause:** A 1xx reply ended the poll, so the answer counted for the next one.
 
-**Test:** `tests/known_issues/test_client_finds.py::test_answer_after_an_interim_reply_is_not_taken_for_the_next_polls`
+**Fix:** The poller reads on to the final reply.
+
+**Test:** `tests/node/test_panel_answers.py`
+
+**Cost:** None.
+
+**Failed attempts:** None.

@@ -1,14 +1,17 @@
-# K242: Some relative paths of `node.toml` do not start at the file's directory
+# K242: Relative paths of `node.toml` started in different directories
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** If `node.toml` is a symbolic link, `home enrol` uses the token and writes the credential where the agent does not look. `program =
-"./engine.sh"` is not found.
+**Symptom:** Behind a symbolic link, `home enrol` wrote the credential where the agent did not look. A relative `program` was not found.
 
-**Cause:** `cli/node.py` resolves the path of `--config`, and `cli/home.py` does not. `EngineConfig.program` (`node/config.py`) is a string, and the
-engine starts in `/`.
+**Cause:** Only `node` resolved the link, and `program` was a plain string.
 
-**Test:** `tests/known_issues/test_operator_finds.py::test_enrolment_and_agent_agree_on_paths_behind_a_symlink` and
-`test_relative_program_starts_at_the_directory_of_the_file`.
+**Fix:** Both commands use one loader, which also resolves a `program` that has a slash.
+
+**Test:** `tests/node/test_config_paths.py`
+
+**Cost:** None.
+
+**Failed attempts:** None.

@@ -1,13 +1,17 @@
-# K257: The watchdog suspends a live prefill in favour of a cancelled one
+# K257: The watchdog suspended a live prefill in favour of a cancelled one
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** Two vLLM mocks shared a constant budget for one working GPU. A client cancelled a prefill on GPU 1. The watchdog then suspended GPU 0 in
-another request's prefill, whose first token took 119 s instead of 1.5 s.
+**Symptom:** A first token took two minutes under a budget that covered it.
 
-**Cause:** The gauge hides the live prefill, so `_measure_calls` sets its `call_count` to 0. `get_priority` (`node/watchdog/enforcer.py`) then takes
-both engines for expendable, and GPU 1 keeps the budget for `HIDDEN_WORK_TIMEOUT_S`.
+**Cause:** The gauge hid the live prefill, so both engines looked expendable. The agent also started the call before the other engine was stopped.
 
-**Test:** `tests/known_issues/test_operator_finds.py::test_watchdog_suspends_a_cancelled_prefill_before_a_live_one`.
+**Fix:** An engine is expendable only if no client waits for it. The agent asks for the power of abandoned work, and starts its call once the watchdog has suspended that work.
+
+**Test:** `tests/node/test_unseen_work.py`
+
+**Cost:** Up to 0.5 s more to that first token, which the prediction does not include.
+
+**Failed attempts:** Counting the cancelled prefill as fixed draw kept the lease, but the reproduction then got no answer from the other GPU.

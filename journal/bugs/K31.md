@@ -1,0 +1,17 @@
+# K31: The watchdog withholds capacity that the lease allows
+
+**Status:** partly fixed
+
+**Found by:** the project's records
+
+**Symptom:** An engine that is suspended in a partial cut stays idle until the cut ends.
+
+**Cause:** A continued engine computes its old work until it reads the cancels, so the lease must cover all of it.
+
+**Fix:** A managed engine is restarted after 60 s if the lease covers one slot. Still open: the owner's engine waits for the old budget; of two engines with unverified work ([K54](K54.md)) under a budget for one, one stays suspended; and an engine that needs over 0.1 s for a cancel can be killed.
+
+**Test:** `tests/node/test_unseen_work.py`; the open part is in `tests/known_issues/test_homes.py`.
+
+**Cost:** A model load.
+
+**Failed attempts:** None.
