@@ -93,6 +93,9 @@ class ScriptedService:
     def __post_init__(self) -> None:
         self.is_finished.set()
 
+    def get_retention_s(self, metro: str | None) -> float:
+        return self.retention_s
+
     def authenticate(self, api_key: str) -> str:
         if api_key not in (API_KEY, OTHER_API_KEY):
             raise RequestError(failures.INVALID_API_KEY)

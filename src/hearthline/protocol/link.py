@@ -61,6 +61,10 @@ class Link(Protocol):
     @property
     def peer(self) -> Identity: ...
 
+    @property
+    def unsent_byte_count(self) -> int:
+        """The size of the write buffer, or 0 if the link is closed."""
+
     def send(self, message: Message) -> None:
         """Send `message`, or drop it if the link is closed."""
 

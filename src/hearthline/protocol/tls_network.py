@@ -123,6 +123,10 @@ class _TlsLink(asyncio.Protocol):
         # A handler may outlive its link, and must not keep the TLS buffers.
         del self._transport
 
+    @property
+    def unsent_byte_count(self) -> int:
+        return self._transport.get_write_buffer_size() if self._is_open else 0
+
     def send(self, message: Message) -> None:
         if self._is_open and not self._transport.is_closing():
             frames, self._deferred = self._deferred + encode_frame(message), b""

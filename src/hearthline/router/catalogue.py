@@ -1,6 +1,6 @@
 """The models that this router serves."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import msgspec
 
@@ -33,6 +33,8 @@ class Catalogue:
         self.entries: dict[str, Model] = {}
         """Without the removed models."""
         self.has_entries = False
+        self.list_remote_models: Callable[[], set[str]] = set
+        """Returns the claims of homes in the metros to which this router forwards."""
         self._fleet = fleet
         self._journal_state = journal_state
 
@@ -42,7 +44,9 @@ class Catalogue:
         self._fleet.add_known_models(self.entries)
 
     def list_names(self) -> list[str]:
-        return sorted(self.entries) if self.has_entries else self._fleet.list_models()
+        if self.has_entries:
+            return sorted(self.entries)
+        return sorted(self.list_remote_models().union(self._fleet.list_models()))
 
     def list_models(self) -> ModelList:
         models = {name: self.entries.get(name, _CLAIMED_MODEL) for name in self.list_names()}

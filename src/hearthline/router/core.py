@@ -134,9 +134,6 @@ class Router:
         self._recovery = recovery = Recovery(config.metro, dependencies, requests)
         self._transfers: Transfers = Transfers(dependencies, requests, self.peers, recovery)
         fleet.unclaimed_listeners.append(recovery.handle_unclaimed)
-        self._resolver = Resolver(
-            config.metro, dependencies, requests, self.peers, recovery, config.journal.retention_s
-        )
         # Twice the usual lifetime, for a flex request's wait and for a late expiry.
         key_lifetime_s = 2 * (REQUEST_TIMEOUT_S + config.journal.retention_s)
         self.forwarding = TableReplica(
@@ -148,6 +145,16 @@ class Router:
             config.forwarding_weights,
         )
         self._metros = RemoteMetros(config.metro, runtime, self.peers, self.forwarding)
+        self.catalogue.list_remote_models = self._metros.list_models
+        self._resolver = Resolver(
+            config.metro,
+            dependencies,
+            requests,
+            self.peers,
+            self._metros,
+            recovery,
+            config.journal.retention_s,
+        )
         self.service = RouterService(
             config.metro,
             dependencies,
@@ -158,7 +165,7 @@ class Router:
             self._metros,
         )
         self._replication = RegistryReplication(
-            self.registry, self.forwarding, membership, self.peers, runtime
+            self.registry, self.forwarding, membership, self.peers, self._metros, runtime
         )
         self.verification: RegistryVerification = RegistryVerification(
             config, store, self.registry, self._replication, membership, fleet, runtime.get_time
@@ -182,9 +189,8 @@ class Router:
         )
         self.registry.add_seeds(config.tenants)
         self._update_catalogue()
-        self._resolver.metro_addresses = {m.name: m.link_addresses for m in config.metros}
-        self._metros.set_addresses(self._resolver.metro_addresses)
-        self._replication.metro_addresses = self._resolver.metro_addresses
+        self._replication.metro_addresses = {m.name: m.link_addresses for m in config.metros}
+        self._metros.set_addresses(self._replication.metro_addresses)
         self._publish_directory()
 
     def start(self, *process_loops: Coroutine[Any, Any, None]) -> None:

@@ -48,7 +48,6 @@ class RouterService:
     ) -> None:
         self.submitted_at = -math.inf
         """When the latest request arrived."""
-        self.retention_s = resolver.retention_s
         self._runtime = dependencies.runtime
         self._readiness = dependencies.readiness
         self._membership = dependencies.membership
@@ -87,6 +86,9 @@ class RouterService:
     @property
     def is_forwarding(self) -> bool:
         return self.forwarder.is_active
+
+    def get_retention_s(self, metro: str | None) -> float:
+        return self._resolver.get_retention_s(metro)
 
     def authenticate(self, api_key: str) -> str:
         try:

@@ -16,6 +16,7 @@ from hearthline.protocol.grants import compress_payload, decompress_payload
 from hearthline.protocol.link import Link, Message, Network
 from hearthline.protocol.messages import PROTOCOL_VERSION, Counters, Ping, Report, Welcome
 from hearthline.protocol.peer_messages import Abort, Call, Invoke, Method, Relay, Reply
+from hearthline.router.cluster.pacing import Pacer
 from hearthline.router.cluster.queries import Answer, Query
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
 from hearthline.router.requests.interfaces import Cursor, Sink
@@ -32,6 +33,8 @@ _KEEP_ALIVE_TICK_COUNT = round(2.0 / TICK_INTERVAL_S)
 _CALLEE_TIMEOUT_TICK_COUNT = round(5.0 / TICK_INTERVAL_S)
 _IDLE_TICK_COUNT = round(10.0 / TICK_INTERVAL_S)
 _FAILURE_MEMORY_S = 5.0
+_TIMEOUT_MEMORY_S = 2 * _DIAL_TIMEOUT_S
+"""Long enough for the next dial to end."""
 
 QueryHandler: TypeAlias = Callable[[Query, Sink, str], Awaitable[Answer]]
 """Answers a query from a router of the given metro."""
@@ -70,6 +73,7 @@ class _CallerLink:
     def __init__(self, link: Link, record_failure: Callable[[], None]) -> None:
         self.link = link
         self.is_open = True
+        self.pacer = Pacer(link)
         self.unsent_counters: Counters | None = None
         self._calls: dict[int, _PendingCall] = {}
         self._record_failure = record_failure
@@ -177,6 +181,7 @@ class _CalleeLink:
         self.link = link
         self.is_open = True
         self._runtime = runtime
+        self._pacer = Pacer(link)
         self._answer_query = answer_query
         self._record_counts = record_counts
         self._handlers = handlers
@@ -221,6 +226,7 @@ class _CalleeLink:
                 answer = await handler(
                     decompress_payload(payload) if invoke.is_compressed else payload
                 )
+                await self._pacer.wait_for_buffer(len(answer))
         finally:
             if self._tasks.pop(invoke.handle, None):
                 self.link.send(Reply(invoke.handle, answer, None))
@@ -234,6 +240,7 @@ class _CalleeLink:
             answer = msgspec.msgpack.encode(
                 await self._answer_query(query, sink, self.link.peer.metro)
             )
+            await self._pacer.wait_for_buffer(len(answer))
         except RequestError as error:
             failure = error.failure
         except OwnershipLostError:
@@ -253,6 +260,7 @@ class Peers:
         self._callers: dict[str, _CallerLink] = {}
         self._dials: dict[str, asyncio.Task[None]] = {}
         self._failed_at: dict[str, float] = {}
+        self._timed_out_at: dict[str, float] = {}
         self._waiting_counters: dict[str, Counters] = {}
         """By address, until its dial ends."""
         self._links: list[_CallerLink | _CalleeLink] = []
@@ -283,6 +291,9 @@ class Peers:
         if caller.link.version < 2:
             raise PeerVersionError
         compressed = compress_payload(payload)
+        await caller.pacer.wait_for_buffer(len(compressed or payload))
+        if not caller.is_open:
+            raise PeerUnavailableError
         reply = await caller.call(Invoke(0, method, compressed or payload, bool(compressed)))
         if not reply.answer:
             raise PeerReplyLostError
@@ -296,6 +307,16 @@ class Peers:
         """Return whether `address` is silent, or its latest link or dial has just failed."""
         failed_at = self._failed_at.get(address, -math.inf)
         return self.is_silent(address) or self._runtime.get_time() < failed_at + _FAILURE_MEMORY_S
+
+    def has_dial_timed_out(self, address: str) -> bool:
+        """Return whether the latest dial has just timed out, so that a call would probably wait."""
+        timed_out_at = self._timed_out_at.get(address, -math.inf)
+        return self._runtime.get_time() < timed_out_at + _TIMEOUT_MEMORY_S
+
+    def start_dials(self, addresses: Sequence[str]) -> None:
+        for address in addresses:
+            if not self._get_open_caller(address):
+                self._start_dial(address)
 
     def send_counters(self, address: str, counters: Counters) -> None:
         """Add `counters` to this tick's ping, or to the first one on a new link."""
@@ -335,6 +356,7 @@ class Peers:
 
         def create_caller(link: Link) -> _CallerLink:
             self._failed_at.pop(address, None)
+            self._timed_out_at.pop(address, None)
             caller = self._callers[address] = _CallerLink(link, record_failure)
             caller.unsent_counters = self._waiting_counters.pop(address, None)
             self._links.append(caller)
@@ -343,8 +365,12 @@ class Peers:
         try:
             async with asyncio.timeout(_DIAL_TIMEOUT_S):
                 await self._network.dial(address, create_caller)
+        except TimeoutError:
+            record_failure()
+            self._timed_out_at[address] = self._runtime.get_time()
         except OSError:
             record_failure()
+            self._timed_out_at.pop(address, None)
         finally:
             del self._dials[address]
             self._waiting_counters.pop(address, None)

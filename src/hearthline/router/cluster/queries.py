@@ -44,3 +44,5 @@ class Answer(msgspec.Struct, frozen=True):
     outcome: Outcome | None
     """None only for `DESCRIBE` of an unfinished request."""
     output: PartialOutput | None = None
+    retention_s: float | None = None
+    """Of the request's metro, for a caller in another one. Release 0.7.0 omits it."""

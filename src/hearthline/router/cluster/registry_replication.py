@@ -20,6 +20,7 @@ from hearthline.journal.routing import ForwardingTable
 from hearthline.journal.sessions import Membership
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.peer_messages import Method
+from hearthline.router.cluster.forwarding.metros import RemoteMetros
 from hearthline.router.cluster.forwarding.table import TableReplica
 from hearthline.router.cluster.peers import Peers, PeerUnavailableError
 from hearthline.runtime import Runtime
@@ -57,6 +58,7 @@ class RegistryReplication:
         replica: TableReplica,
         membership: Membership,
         peers: Peers,
+        metros: RemoteMetros,
         runtime: Runtime,
     ) -> None:
         self.metro_addresses: Mapping[str, Sequence[str]] = {}
@@ -64,6 +66,7 @@ class RegistryReplication:
         self._replica = replica
         self._membership = membership
         self._peers = peers
+        self._metros = metros
         self._runtime = runtime
 
     async def run(self) -> None:
@@ -74,7 +77,7 @@ class RegistryReplication:
             if metros and membership.is_first_member and membership.journal_state.has_format_2:
                 metro = metros[index % len(metros)]
                 with contextlib.suppress(PeerUnavailableError):
-                    await self.pull_entries(metro, rng.choice(self.metro_addresses[metro]))
+                    await self.pull_entries(metro, rng.choice(self._metros.list_addresses(metro)))
 
     async def answer_pull(self, payload: bytes) -> bytes:
         if not self._membership.journal_state.has_format_2:

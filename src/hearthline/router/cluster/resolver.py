@@ -5,10 +5,10 @@ that is connected to a live router reads on through the owner's death.
 """
 
 import asyncio
+import collections
 import contextlib
 import functools
 import math
-from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -20,6 +20,7 @@ from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_request_id
 from hearthline.router import failures
+from hearthline.router.cluster.forwarding.metros import RemoteMetros
 from hearthline.router.cluster.peers import Peers, PeerUnavailableError
 from hearthline.router.cluster.queries import Answer, Operation, Query
 from hearthline.router.cluster.receipts import ReceiptSender
@@ -38,6 +39,8 @@ _TARGET_RETRIES_PER_S = 400
 _MAX_METRO_TRIES = 3
 """How many routers of another metro may fail in a row before the metro counts as unavailable."""
 _ESTABLISHED_CALL_S = 5.0
+_UNREADY_CODES = (failures.JOURNAL_UNAVAILABLE.code, failures.REGISTRY_STALE.code)
+"""After these, another router of the same metro may have the answer."""
 _READ_OPERATIONS = (Operation.FOLLOW, Operation.FETCH)
 _CANCEL_OPERATIONS = (Operation.CANCEL, Operation.DELETE)
 _TAKEOVER_DELAY_S = SESSION_TIMEOUT_S + 1.0
@@ -53,10 +56,10 @@ class Resolver:
         dependencies: Dependencies,
         requests: RequestTable,
         peers: Peers,
+        metros: RemoteMetros,
         recovery: Recovery,
         retention_s: float,
     ) -> None:
-        self.metro_addresses: Mapping[str, Sequence[str]] = {}
         self.active_count = 0
         self._waiting_count = 0
         self._metro = metro
@@ -66,8 +69,10 @@ class Resolver:
         self._readiness = dependencies.readiness
         self._requests = requests
         self._peers = peers
+        self._metros = metros
         self._recovery = recovery
         self.retention_s = retention_s
+        self._retention_s_by_metro: dict[str, float] = {}
         resolve_receipt = functools.partial(self.resolve_query, is_new_call=False)
         self.receipts = ReceiptSender(metro, dependencies, requests, resolve_receipt)
 
@@ -100,6 +105,9 @@ class Resolver:
         finally:
             self.active_count -= 1
 
+    def get_retention_s(self, metro: str | None) -> float:
+        return self._retention_s_by_metro.get(metro or self._metro, self.retention_s)
+
     async def query_accepting_router(
         self, address: str, query: Query, sink: Sink | None
     ) -> Answer | None:
@@ -116,7 +124,8 @@ class Resolver:
         """A router of this metro has read the journal already, and needs only the owner."""
         if peer_metro != self._metro and not query.is_from_submitter:
             try:
-                return await self.resolve_query(query, sink, is_new_call=False)
+                answer = await self.resolve_query(query, sink, is_new_call=False)
+                return replace(answer, retention_s=self.retention_s)
             except RequestError:
                 if not self._readiness.is_stopping:
                     raise
@@ -227,26 +236,42 @@ class Resolver:
             self._waiting_count -= 1
 
     async def _query_other_metro(self, metro: str, query: Query, sink: Sink | None) -> Answer:
-        addresses = self.metro_addresses.get(metro)
-        if not addresses:
+        runtime, peers = self._runtime, self._peers
+        if not (addresses := self._metros.list_addresses(metro)):
             raise RequestError(failures.NOT_FOUND)
-        runtime = self._runtime
-        timeout_at = self._get_timeout_at(query)
-        index, is_unreachable = 0, self._peers.is_unreachable
-        addresses = sorted(runtime.rng.sample(addresses, len(addresses)), key=is_unreachable)
+        self._metros.used_at = runtime.get_time()
+        # A client's new call would wait in one of its tenant's few query slots.
+        if query.key_hash and all(map(peers.has_dial_timed_out, addresses)):
+            peers.start_dials(addresses)
+            raise RequestError(failures.METRO_UNAVAILABLE)
+        timeout_at, failure = self._get_timeout_at(query), failures.METRO_UNAVAILABLE
+        is_ready = functools.partial(self._metros.is_router_ready, metro)
+        runtime.rng.shuffle(addresses)
+        addresses.sort(key=lambda each: (peers.is_unreachable(each), not is_ready(each)))
+        candidates = collections.deque(addresses)
         tries_left = max(_MAX_METRO_TRIES, len(addresses))
-        while tries_left and not self._readiness.is_stopping:
-            started_at = runtime.get_time()
-            with contextlib.suppress(PeerUnavailableError):
-                forwarded = self._shorten_wait(query, timeout_at)
-                if query.operation is Operation.FOLLOW:
-                    lost_addresses = tuple(filter(is_unreachable, addresses))
-                    forwarded = replace(forwarded, unreachable_addresses=lost_addresses)
-                return await self._peers.call(addresses[index], forwarded, sink)
-            index = (index + 1) % len(addresses)
-            tries_left -= runtime.get_time() - started_at < _ESTABLISHED_CALL_S
-        is_stopping = self._readiness.is_stopping
-        raise RequestError(failures.DRAINING if is_stopping else failures.METRO_UNAVAILABLE)
+        while tries_left and candidates and not self._readiness.is_stopping:
+            started_at, forwarded = runtime.get_time(), self._shorten_wait(query, timeout_at)
+            if query.operation is Operation.FOLLOW:
+                lost_addresses = tuple(filter(peers.is_unreachable, addresses))
+                forwarded = replace(forwarded, unreachable_addresses=lost_addresses)
+            try:
+                answer = await peers.call(candidates[0], forwarded, sink)
+            except PeerUnavailableError:
+                candidates.rotate(-1)
+                tries_left -= runtime.get_time() - started_at < _ESTABLISHED_CALL_S
+            except RequestError as error:
+                if error.failure.code not in _UNREADY_CODES:
+                    raise
+                failure = error.failure
+                candidates.popleft()
+                if runtime.get_time() - started_at > _MAX_RETRY_DELAY_S:
+                    # If the whole metro has lost its journal, further tries only delay the 503.
+                    candidates = collections.deque(filter(is_ready, candidates))
+            else:
+                self._retention_s_by_metro[metro] = answer.retention_s or self.retention_s
+                return answer
+        raise RequestError(failures.DRAINING if self._readiness.is_stopping else failure)
 
     def _get_timeout_at(self, query: Query) -> float:
         now = self._runtime.get_time()

@@ -109,8 +109,8 @@ class RequestService(Protocol):
     def is_ready(self) -> bool:
         """Whether the router has a journal session and a node, and is not draining."""
 
-    @property
-    def retention_s(self) -> float: ...
+    def get_retention_s(self, metro: str | None) -> float:
+        """Return the retention that `metro` stated in its latest answer, or else this metro's."""
 
     @property
     def has_format_1(self) -> bool:

@@ -146,6 +146,8 @@ MessageObserver = Callable[["SimulatedLink", Message], None]
 class SimulatedLink:
     """One end of a link. It implements `protocol.link.Link`."""
 
+    unsent_byte_count = 0
+    """A `Channel` has no write buffer."""
     remote: "SimulatedLink"
     _handler: LinkHandler
 

@@ -7,6 +7,7 @@ import msgspec
 from hearthline.journal.records import HISTORY_MARGIN_FRACTION, Outcome, RequestInfo
 from hearthline.journal.routing import Route
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.request_ids import parse_metro
 from hearthline.router import failures
 from hearthline.router.api.connection import Request
 from hearthline.router.api.endpoints import (
@@ -70,7 +71,9 @@ class ResponsesEndpoints(Endpoints):
             parsed = translate_request(fields, options, items, has_sequential_items=is_sequential)
             parsed.metro = conversation.metro
             if options.store is not False:
-                margin_s = HISTORY_MARGIN_FRACTION * self._service.retention_s
+                metros = map(parse_metro, conversation.source_ids)
+                retention_s = min(map(self._service.get_retention_s, metros), default=0.0)
+                margin_s = HISTORY_MARGIN_FRACTION * retention_s
                 wall_time = self._runtime.get_wall_time()
                 parsed.history = conversation.encode_history(wall_time, margin_s)
             return build(fields, parsed)

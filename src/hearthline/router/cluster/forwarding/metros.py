@@ -65,10 +65,11 @@ class RemoteMetros:
         self._peers = peers
         self._replica = replica
         self._configured_addresses: Mapping[str, Sequence[str]] = {}
+        self._reported_addresses: dict[str, Sequence[str]] = {}
         self._routers: dict[str, dict[str, RemoteRouter]] = {}
         """By metro and address."""
         self.used_at = -math.inf
-        """When this router last got a client's request, or asked another metro for a key."""
+        """When this router last got a client's request, or queried another metro."""
 
     @property
     def has_ready_router(self) -> bool:
@@ -79,7 +80,20 @@ class RemoteMetros:
         self._configured_addresses = addresses_by_metro
         self._routers = {metro: self._routers.get(metro, {}) for metro in addresses_by_metro}
         for metro in addresses_by_metro:
-            self._update_routers(metro, ())
+            self._update_routers(metro, self._reported_addresses.get(metro, ()))
+
+    def list_addresses(self, metro: str) -> list[str]:
+        """Return the configured addresses, and those that a router of `metro` has reported."""
+        return list(self._routers.get(metro, ()))
+
+    def is_router_ready(self, metro: str, address: str) -> bool:
+        router = self._routers.get(metro, {}).get(address)
+        return router is not None and router.is_ready
+
+    def list_models(self) -> set[str]:
+        """Return the models that the latest polls found in the other metros."""
+        routers = (router for each in self._routers.values() for router in each.values())
+        return {name for router in routers if router.status for name in router.status.models}
 
     def is_configured(self, metro: str) -> bool:
         return metro == self._metro or metro in self._configured_addresses
@@ -187,5 +201,6 @@ class RemoteMetros:
 
     def _update_routers(self, metro: str, reported_addresses: Sequence[str]) -> None:
         if (known := self._routers.get(metro)) is not None:
+            self._reported_addresses[metro] = reported_addresses
             addresses = (*self._configured_addresses[metro], *reported_addresses)
             self._routers[metro] = {a: known.get(a) or RemoteRouter(metro, a) for a in addresses}

@@ -1,0 +1,18 @@
+# K187: Large replies closed the link that all tenants share
+
+**Status:** fixed
+
+**Found by:** an independent model-run test
+
+**Symptom:** A burst of 100 turns that continued a response with a 900 KB image ended another tenant's 20 streams with `metro_unavailable`.
+
+**Cause:** Replies were written without backpressure, and a link closes at 24 MiB of unsent data.
+
+**Fix:** A reply or a forwarded submission above 16 KiB waits in order until the link has at most 1 MiB unsent. Smaller messages and a stream's events
+never wait.
+
+**Test:** `tests/router/test_pacing.py`
+
+**Cost:** A large message polls the buffer every 5 ms while it waits. Replays of streams are not paced.
+
+**Failed attempts:** None.

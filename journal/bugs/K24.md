@@ -1,0 +1,14 @@
+# K24: Waiting prompts are outside a router's bound of 1 GiB
+
+**Status:** open
+
+**Found by:** the project's records
+
+**Symptom:** Several tenants together can make a router hold 1.4 times 1,000 MiB of flex prompts, and as much of background ones. This is reasoned: no
+router has run out of memory in a test.
+
+**Cause:** The two budgets are constants, separate from `api_memory_limit_mib`. The output of running requests has no common budget.
+
+**Test:** `tests/known_issues/test_time_limits.py::test_admitted_prompts_fit_in_1_gib` shows what admission accepts. It does not measure memory.
+
+**Failed attempts:** No fix was tried, for lack of time.

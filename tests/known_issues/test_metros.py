@@ -1,0 +1,68 @@
+"""Open bugs of idempotency keys in a fleet of several metros."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from hearthline.journal.routing import ForwardingTable, Routing
+from hearthline.protocol.request_ids import parse_metro
+from hearthline.router.failures import ROUTER_BUSY
+from tests.known_issues.test_core_finds import expect_failure
+from tests.simulator.test_forwarding import (
+    ENTRY_ROUTER,
+    create_fleet,
+    create_requests,
+    submit_keyed,
+)
+
+
+async def start_keyed_requests(cluster, requests):
+    """A refusal is a failure of the test's setup, so it is no `AssertionError`."""
+    await cluster.wait_until_ready()
+    records = await submit_keyed(cluster, requests)
+    if not all(record.request_id for record in records):
+        raise RuntimeError("a first request was refused")
+    return records
+
+
+@expect_failure("K12: no metro is asked for the keys of a lost one")
+def test_key_of_a_lost_metro_does_not_run_again():
+    cluster, requests = create_fleet(), create_requests(8, output_tokens=2)
+    routing = Routing(2, {"entry": 0.0, "east": 0.0, "west": 1.0}, lost_metros=("east",))
+
+    async def repeat_requests():
+        first = await start_keyed_requests(cluster, requests)
+        table = ForwardingTable({routing.compute_id(): routing})
+        cluster.routers[ENTRY_ROUTER].router.forwarding.merge_table(table)
+        await asyncio.sleep(5)
+        return first, await submit_keyed(cluster, requests)
+
+    first, repeats = cluster.scheduler.run(repeat_requests())
+    assert {each.request_id for each in repeats} <= {None, *(each.request_id for each in first)}
+
+
+@expect_failure("K13: the first message decides which metro is asked for the key")
+def test_key_that_is_reused_with_another_first_message_is_refused():
+    cluster, requests = create_fleet(), create_requests(8, output_tokens=2)
+
+    async def reuse_keys():
+        await start_keyed_requests(cluster, requests)
+        return await submit_keyed(cluster, [replace(r, text_key=r.label) for r in requests])
+
+    assert {each.calls[0].http_status for each in cluster.scheduler.run(reuse_keys())} == {422}
+
+
+@expect_failure("K60: an overloaded router refuses a repeat without waiting for its key's lookup")
+def test_repeat_attaches_in_an_overload():
+    cluster, (request, *others) = create_fleet(), create_requests(61)
+    others = [replace(each, row=replace(each.row, tenant="other")) for each in others]
+
+    async def repeat_request():
+        (first,) = await start_keyed_requests(cluster, [request])
+        for simulated in cluster.routers.values():
+            simulated.router.requests.submit_request = lambda *_: ROUTER_BUSY
+        await submit_keyed(cluster, others)
+        cluster.hosts[await cluster.find_leader(parse_metro(first.request_id))].rtt_s = 0.09
+        return await submit_keyed(cluster, [request])
+
+    assert cluster.scheduler.run(repeat_request())[0].calls[0].http_status == 200

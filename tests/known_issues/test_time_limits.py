@@ -1,0 +1,122 @@
+"""Open bugs of deadlines, refusals and the isolation of tenants, in virtual time."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from hearthline.journal.records import Mode
+from hearthline.protocol.errors import Failure
+from hearthline.router.placement.prompts import build_prompt
+from hearthline.testbed.fake_engine.config import MODEL
+from hearthline.testbed.outcomes import get_ttft_ms
+from hearthline.testbed.scenario import Event, Links, Metro, Tenant
+from tests.known_issues.test_core_finds import expect_failure
+from tests.simulator.test_fairness import LIGHT, simulate_tenants
+from tests.support.simulator import (
+    METRO,
+    create_cluster,
+    create_request,
+    make_call,
+    run_requests,
+    submit_request,
+)
+
+ROUTER_ID = f"{METRO}-router-0"
+
+
+def list_late_starts_ms(records):
+    accepted = [each for each in records if each.calls[0].first_token_at]
+    return [get_ttft_ms(each) for each in accepted if get_ttft_ms(each) > each.deadline_ms]
+
+
+@expect_failure("K43: the 200 does not wait until the engine has taken the call")
+def test_request_behind_a_stalled_engine_is_refused_or_starts_in_time():
+    cluster = create_cluster(metros=(Metro(METRO, nodes=1, routers=1),))
+    (home,) = cluster.homes.values()
+
+    async def submit_during_stall():
+        await cluster.wait_until_ready()
+        for engine in home.engines:
+            engine.pause()
+            asyncio.get_running_loop().call_later(1.5, engine.resume)
+        return await submit_request(cluster, ROUTER_ID, 2)
+
+    record = cluster.scheduler.run(submit_during_stall())
+    (call,) = record.calls
+    assert call.http_status != 200 or call.first_token_at - call.started_at <= 0.8
+
+
+@expect_failure("K58: a lost segment delays the grant of an accepted request")
+def test_accepted_requests_start_in_time_on_lossy_links():
+    event = Event(0, "degrade_link", share=1, rtt_ms=30, loss=0.2)
+    cluster = create_cluster(links=Links(rtt_ms=30), events=(event,))
+    run = run_requests(cluster, [create_request(i, 200 * i, 2) for i in range(40)])
+    assert list_late_starts_ms(run.history.requests) == []
+
+
+@expect_failure("K63: a search ends before the pulls of gray links arrive")
+def test_idle_fleet_refuses_nothing_when_every_link_turns_gray():
+    event = Event(1, "degrade_link", share=1, for_s=5)
+    cluster = create_cluster(metros=(Metro(METRO, nodes=20, routers=2),), events=(event,))
+    run = run_requests(cluster, [create_request(i, 1000 + 100 * i, 2, 1500) for i in range(30)])
+    assert 429 not in {each.calls[0].http_status for each in run.history.requests}
+
+
+@expect_failure("K49: a refusal waits for the timeout of the record's commit")
+def test_refusal_without_a_journal_takes_at_most_800_ms():
+    cluster = create_cluster()
+
+    async def submit_without_journal():
+        await cluster.wait_until_ready()
+        for replica_id in cluster.plan.metros[METRO].replica_ids:
+            await cluster.pause("journal", replica_id)
+        return await submit_request(cluster, ROUTER_ID, 2)
+
+    (call,) = cluster.scheduler.run(submit_without_journal()).calls
+    assert call.ended_at - call.started_at <= 0.8
+
+
+@expect_failure("K129: a query waits for the link to a silent owner, whatever its `wait_s`")
+def test_fetch_returns_within_its_wait_while_the_owner_is_silent():
+    cluster, wait_s = create_cluster(), 0.2
+
+    async def fetch_from_silent_owner():
+        await cluster.wait_until_ready()
+        record = await submit_request(cluster, ROUTER_ID, 300, is_background=True)
+        if not record.request_id:
+            raise RuntimeError("the request was refused")
+        cluster.hosts[ROUTER_ID].is_partitioned = True
+        return await make_call(cluster, record, "fetch", f"{METRO}-router-1", wait_s)
+
+    call = cluster.scheduler.run(fetch_from_silent_owner())
+    assert call.ended_at - call.started_at <= wait_s + 0.1
+
+
+@expect_failure("K51: long prompts take the fast GPUs that are not reserved")
+def test_flood_of_long_prompts_leaves_a_fast_gpu_of_a_small_fleet():
+    light = replace(LIGHT, prompt_tokens=(300, 4000))
+    heavy = Tenant("heavy", requests_per_s=25, prompt_tokens=4000, output_tokens=20)
+    if simulate_tenants(light)["light"]["refused_share"]:
+        raise RuntimeError("the light tenant is refused without the flood")
+    assert simulate_tenants(light, heavy)["light"]["refused_share"] == 0
+
+
+@expect_failure("K24: the budgets for waiting prompts are outside the router's bound")
+def test_admitted_prompts_fit_in_1_gib():
+    """Only the sizes are submitted, so that the test needs no such memory."""
+    cluster, byte_count = create_cluster(), 4 << 20
+    admission = cluster.routers[ROUTER_ID].router.service._admission
+    prompt = build_prompt("tenant", {"messages": [{"role": "user", "content": "a"}]}, b"{}")
+
+    async def admit_requests():
+        await cluster.wait_until_ready()
+        now = cluster.routers[ROUTER_ID].router.runtime.get_time()
+        options = {"byte_count": byte_count, "deadline_ms": None, "waited_s": 0, "is_flex": True}
+        return [
+            admission.admit_request(f"t{index % 8}", MODEL, prompt, Mode.BACKGROUND, now, **options)
+            for index in range(300)
+        ]
+
+    results = cluster.scheduler.run(admit_requests())
+    admitted_count = sum(not isinstance(result, Failure) for result in results)
+    assert 1.4 * admitted_count * byte_count < 1 << 30
