@@ -13,6 +13,7 @@ never wait.
 
 **Test:** `tests/router/test_pacing.py`
 
-**Cost:** A large message polls the buffer every 5 ms while it waits. Replays of streams are not paced.
+**Cost:** A large message polls the buffer every 5 ms while it waits. Replays of streams are not paced. In the original scenario the 20 streams now
+complete, and 84 of the burst's own 100 turns get 503, because the link needs 3.6 s for their bodies.
 
 **Failed attempts:** None.

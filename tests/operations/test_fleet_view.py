@@ -148,6 +148,34 @@ def test_crashed_router_is_a_problem_until_forgotten_and_a_stopped_one_is_not(cl
     assert None not in history[:2], "the restarted router did not get its peer's history"
 
 
+def test_crashed_router_is_still_a_problem_after_all_others_restart(cluster):
+    dead_id, other_id = (cluster.description.routers[i].id for i in (EAST_INDEX, SECOND_EAST_INDEX))
+    wait_until_healthy(cluster)
+    cluster.kill_member("router", dead_id)
+    wait_until(lambda: fetch_view(cluster, "/status", SECOND_EAST_INDEX)["router_count"] == 1)
+    cluster.kill_member("router", other_id)
+    cluster.restart_member("router", other_id)
+    try:
+        wait_until(lambda: list_problems(cluster) == [f"east: router {dead_id}: no answer"])
+    finally:
+        cluster.restart_member("router", dead_id)
+    wait_until_healthy(cluster)
+
+
+def test_drained_home_has_no_allowed_slots(cluster):
+    node_id = cluster.description.nodes[0].id
+
+    def get_allowed_slots():
+        return fetch_view(cluster, f"/homes?search={node_id}")["homes"][0]["allowed_slots"]
+
+    administer_cluster(cluster, "home", "drain", node_id)
+    try:
+        wait_until(lambda: get_allowed_slots() == 0)
+    finally:
+        administer_cluster(cluster, "home", "undrain", node_id)
+    wait_until(get_allowed_slots)
+
+
 def test_homes_come_from_enrolment_and_name_their_reason(cluster):
     nodes, west_router = cluster.description.nodes, cluster.description.routers[WEST_INDEX]
     administer_cluster(cluster, "home", "token", "cabin", "--metro", "west")
@@ -190,8 +218,10 @@ async def test_dashboard_follows_the_fleet_on_a_phone(cluster, tmp_path):
     async with open_page(tmp_path) as page:
         metrics = {"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": True}
         await page.call_method("Emulation.setDeviceMetricsOverride", **metrics)
-        await page.call_method("Page.navigate", url=f"{router.admin_url}/#token=wrong")
-        await page.wait_for_text("does not accept that token")
+        for wrong_token in ("wrong", "abc%E2%80%A6"):
+            await page.call_method("Page.navigate", url="data:,")
+            await page.call_method("Page.navigate", url=f"{router.admin_url}/#token={wrong_token}")
+            await page.wait_for_text("does not accept that token")
         await page.evaluate_script(f"token.value = '{token}'; document.forms[0].requestSubmit()")
         for text in ("Healthy", "1 idle", "2 capped", "1 gone", "3 of 3 replicas"):
             await page.wait_for_text(text)

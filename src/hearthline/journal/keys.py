@@ -3,6 +3,9 @@
 SESSION = b"session/"
 """By session ID: a `Member`, rewritten by every heartbeat."""
 
+ROSTER = b"roster"
+"""Format 2, one key: the `RosterEntry` of each router that the metro should have, by its ID."""
+
 CLOCK = b"clock"
 """One key: the `ClockReading` that defines journal time."""
 

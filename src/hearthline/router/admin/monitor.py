@@ -230,6 +230,8 @@ class Monitor(Collector):
         elif home.allowed_slots < home.slots:
             limits = {g.state.slot_limit for g in node.gpus if g.state.allowed_slots < g.info.slots}
             home.reason = ", ".join(_REASON_BY_LIMIT[limit] for limit in sorted(limits))
+        if state in (HomeState.DRAINED, HomeState.QUARANTINED):
+            home.allowed_slots = 0
         return home
 
 

@@ -30,6 +30,7 @@ from hearthline.router.admin.schema import (
     RequestHistory,
     RouterView,
 )
+from hearthline.router.admin.stored_roster import StoredRoster
 from hearthline.router.admin.summaries import RouterReport
 from hearthline.router.admin.traffic import INTERVAL_S, TrafficHistory
 from hearthline.router.cluster.peers import PeerUnavailableError
@@ -90,6 +91,7 @@ class Views:
         self._witness = get_witness(router.store)
         address = config.advertised_link_address or config.link_address
         self._roster = Roster(config.router_id, address)
+        self._stored_roster = StoredRoster(router.store, self._roster)
         self._history = TrafficHistory(self._started_at)
         router.peers.handlers[Method.ADMIN] = self._answer_peer
 
@@ -108,19 +110,20 @@ class Views:
                 # In its own task, an error is logged and does not end the router.
                 poll = self._router.runtime.spawn_task(self._poll_routers(has_homes=False))
                 await asyncio.wait([poll])
+                await asyncio.wait([self._router.runtime.spawn_task(self._store_roster())])
             await asyncio.sleep(_MEMBER_CHECK_INTERVAL_S)
 
     async def announce_stop(self) -> None:
         """Tell the other routers that this one's absence will be no failure."""
         self._roster.remove_router(self._router_id)
-        await _try_call(self._poll_routers(has_homes=False), _STOP_TIMEOUT_S)
+        await _try_call(self._publish_roster(), _STOP_TIMEOUT_S)
 
     async def forget_router(self, router_id: str) -> bool:
         """Stop expecting a router, and return whether it was known. A running one returns."""
         if router_id not in self._roster.entries or router_id == self._router_id:
             return False
         self._roster.remove_router(router_id)
-        await self._poll_routers(has_homes=False)
+        await self._publish_roster()
         return True
 
     def list_metros(self) -> list[str]:
@@ -162,6 +165,15 @@ class Views:
         """Raises `PeerUnavailableError`, or for this router's metro `StoreUnavailableError`."""
         histories = await self._ask_metro(_FindRequest(metro, request_id), list[RequestHistory])
         return histories[0] if histories else None
+
+    async def _publish_roster(self) -> None:
+        await asyncio.gather(self._poll_routers(has_homes=False), self._store_roster())
+
+    async def _store_roster(self) -> None:
+        """After a failure, the next poll tries again."""
+        if self._router.membership.journal_state.has_format_2:
+            with contextlib.suppress(StoreUnavailableError):
+                await _try_call(self._stored_roster.merge_copies(), _ROUTER_TIMEOUT_S)
 
     async def _poll_routers(
         self, *, has_homes: bool

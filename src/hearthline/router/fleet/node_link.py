@@ -274,15 +274,19 @@ class NodeLink:
         if len(states) != len(self.gpus):
             raise ProtocolError(f"got {len(states)} GPU states, expected {len(self.gpus)}")
         now = self._get_time()
-        has_changed = is_cut = False
+        has_changed = is_cut = is_overdrawn = False
         for gpu in self.gpus:
             state, previous_slots = states[gpu.index], gpu.state.allowed_slots
             if state.allowed_slots != previous_slots:
                 has_changed = True
                 is_cut |= state.allowed_slots < min(previous_slots, state.used_slots)
+            is_overdrawn |= state.used_slots > state.allowed_slots
             gpu.state, gpu.state_at = state, now
         if handle == self.health.probe_handle:
             self._finish_probe(now)
+        if is_overdrawn:
+            # A home does not report that the work beyond its allowed slots has stopped.
+            self.tick_at = min(self.tick_at, now + _PING_INTERVAL_S)
         if has_changed:
             self._fleet.update_node(self)
             if is_cut or not any(state.allowed_slots for state in states):

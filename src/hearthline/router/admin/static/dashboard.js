@@ -30,8 +30,9 @@ class ResponseError extends Error {}
 
 async function fetchJson(path, parameters = {}) {
   const token = sessionStorage.getItem("token");
+  // `fetch` throws for some characters in a header, and no valid token has them.
   const response = await fetch(`${path}?${new URLSearchParams(parameters)}`, {
-    headers: { Authorization: `Bearer ${token}` },
+    headers: { Authorization: `Bearer ${token?.replace(/[^ -~]/g, "?")}` },
     signal: AbortSignal.timeout(FETCH_TIMEOUT_MS),
   });
   if (response.status === 401 && token === sessionStorage.getItem("token")) {
