@@ -53,7 +53,7 @@ def test_attempt_stops_if_its_home_and_owner_are_cut_off_together(monkeypatch):
         majority = [host for host in cluster.hosts.values() if host not in minority]
         cut_journal_routes(monkeypatch, minority)
         with cut_routes(minority[0], majority), cut_routes(minority[1], majority):
-            assert await measure_overlap_s(cluster, 30) <= UNCLAIMED_TIMEOUT_S
+            assert await measure_overlap_s(cluster, 30) == 0
             (busy_home,) = list_busy_homes(cluster)
             assert busy_home is not home
 
@@ -147,3 +147,38 @@ def test_forwarded_request_is_not_sent_again_after_its_owner_may_have_granted_it
         assert (await call).calls[0].http_status == 503
 
     cluster.scheduler.run(kill_owner_after_its_grant())
+
+
+def test_attempts_never_overlap_if_a_home_is_cut_off():
+    cluster = create_cluster()
+
+    async def cut_off_home():
+        _, home = await start_long_request(cluster, next(iter(cluster.routers)))
+        home.host.is_partitioned = True
+        assert await measure_overlap_s(cluster, 30) == 0
+        (busy_home,) = list_busy_homes(cluster)
+        assert busy_home is not home
+
+    cluster.scheduler.run(cut_off_home())
+
+
+def test_client_gets_no_token_of_an_attempt_after_the_next_has_started(monkeypatch):
+    cluster = create_cluster()
+    owner_id = next(iter(cluster.routers))
+
+    async def partition_network():
+        await cluster.wait_until_ready()
+        stream = asyncio.create_task(submit_request(cluster, owner_id, LONG_OUTPUT_TOKENS))
+        await asyncio.sleep(2)
+        (home,) = list_busy_homes(cluster)
+        minority = [home.host, cluster.hosts[owner_id]]
+        majority = [host for host in cluster.hosts.values() if host not in minority]
+        cut_journal_routes(monkeypatch, minority)
+        with cut_routes(minority[0], majority), cut_routes(minority[1], majority):
+            await asyncio.sleep(40)
+            return (await stream).calls[0]
+
+    call = cluster.scheduler.run(partition_network())
+    runs = cluster.collect_history(0, [], []).engine_runs
+    _, second_started_at = sorted(run.started_at for run in runs)
+    assert call.last_token_at <= second_started_at

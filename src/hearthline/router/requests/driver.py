@@ -26,7 +26,7 @@ from hearthline.router.placement.reservations import Reservation
 from hearthline.router.placement.search import Cancellable
 from hearthline.router.requests import events
 from hearthline.router.requests.attempt import Attempt, Cancellation
-from hearthline.router.requests.cancels import repeat_cancel
+from hearthline.router.requests.cancels import wait_for_stop
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.early_receipt import EarlyReceipt
 from hearthline.router.requests.first_grant import (
@@ -403,10 +403,14 @@ class OwnedRequest:
         target = self.info.request_id, effect.attempt, self.state.revision
         self._dropped_attempt = None
 
+        async def repeat_cancel() -> None:
+            self.handle_event(await wait_for_stop(fleet, effect.node_id, *target))
+
         def handle_stop(stop: events.AttemptStopped) -> None:
             if stop.is_link_lost:
-                runtime.spawn_task(repeat_cancel(fleet, effect.node_id, *target))
-            self.handle_event(stop)
+                runtime.spawn_task(repeat_cancel())
+            else:
+                self.handle_event(stop)
 
         if node := fleet.nodes.get(effect.node_id):
             Cancellation(node, *target, handle_stop)

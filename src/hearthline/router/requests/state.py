@@ -10,7 +10,7 @@ Invariants:
 - An event is relayed only while the committed record names its attempt and node.
 - Readers learn the outcome, and so the finish reason, only after its commit.
 - An acknowledged attempt is stopped at its node only after a commit that replaces it.
-- The next attempt is placed only once the node has stopped the last, or no router can reach it.
+- The next attempt is placed only once the node has stopped the last, or its timeout has passed.
 - A request is acknowledged only if neither the router nor the journal made its first grant late.
 - An unexpected exception ends the request with an explicit failure.
 - A router that loses a write tells the node nothing about an acknowledged attempt.
