@@ -1,12 +1,17 @@
-# K247: A cancel before the first token pays nothing for the prompt
+# K247: A cancel before the first token paid nothing for the prompt
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** A request of 20,000 prompt tokens that was cancelled 4 s into its prefill of 5 s has a usage record with no tokens. A cancelled request
-should pay for its prompt.
+**Symptom:** A request of 20,000 prompt tokens that was cancelled 4 s into its prefill had a usage record with no tokens.
 
-**Cause:** `settle_request` bills a cancel only if `progress.token_count` is above 0.
+**Cause:** `settle_request` billed a cancel only if the attempt had a token.
 
-**Test:** `tests/known_issues/test_core_finds.py::test_request_that_is_cancelled_in_its_prefill_pays_for_the_prompt`
+**Fix:** It bills the prompt of any attempt that had been granted.
+
+**Test:** `tests/simulator/test_prefill_cancels.py`
+
+**Cost:** A request that is cancelled while its prefill waits at the node pays for the prompt too.
+
+**Failed attempts:** None.
