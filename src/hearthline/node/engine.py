@@ -14,8 +14,7 @@ from hearthline.node.kinds.generic import OpenAiStreamDecoder, create_refusal
 from hearthline.node.time_budget import HIDDEN_WORK_TIMEOUT_S, STOP_TIMEOUT_S
 from hearthline.protocol.engine_request import compute_logprob_token_limit, decode_granted_request
 from hearthline.protocol.errors import RequestError
-from hearthline.protocol.messages import StopReason
-from hearthline.protocol.parameters import MAX_TOOL_SILENCE_S
+from hearthline.protocol.messages import MAX_TOOL_SILENCE_S, StopReason
 from hearthline.runtime import Runtime
 
 _SILENCE_CHECK_INTERVAL_S = 1.0

@@ -36,6 +36,8 @@ LINK_TIMEOUT_S = 5.0
 IDLE_PING_INTERVAL_S = 5.0
 IDLE_LINK_TIMEOUT_S = 9.0
 """Replaces `LINK_TIMEOUT_S` on a protocol 2 link that has no reservation or running attempt."""
+MAX_TOOL_SILENCE_S = 300.0
+"""How long a request with tools may be silent, because its engine may buffer a call."""
 UNCLAIMED_TIMEOUT_S = 10.0
 """A node stops an attempt that no router has held for this long."""
 MAX_UNCLAIMED_COUNT = 64

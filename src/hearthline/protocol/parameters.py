@@ -104,5 +104,3 @@ LEARNING_RATE = 0.05
 """Weight of one sample in a GPU's learned errors and delays, and the drift of its learned rates."""
 CACHE_SIZE_DRIFT = 0.02
 """The bounds on a cache's learned size widen by this fraction of the tokens added to it."""
-MAX_TOOL_SILENCE_S = 300.0
-"""How long a request with tools may be silent, because its engine may buffer a call."""

@@ -4,7 +4,8 @@ import enum
 import math
 from collections.abc import Callable
 
-from hearthline.protocol.parameters import MAX_TOOL_SILENCE_S, TARGET_FIRST_TOKEN_S
+from hearthline.protocol.messages import MAX_TOOL_SILENCE_S
+from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router.fleet.node_link import NodeLink
 
 STALL_TIMEOUT_S = 120.0
