@@ -73,7 +73,7 @@ def test_sustained_overload_keeps_goodput_deadlines_and_fair_shares(figures):
     assert figures["recovery_s"] <= 2
 
 
-@pytest.mark.xfail(strict=True, reason="the p99 is 265 ms; see journal/shares-by-cost.md")
+@pytest.mark.xfail(strict=True, reason="K59: the p99 is 265 ms; see journal/shares-by-cost.md")
 def test_onset_of_an_overload_meets_the_busy_reply_target(figures):
     assert figures["onset"]["busy_p99_ms"] <= 150
 
