@@ -12,6 +12,7 @@ FINAL_CODES = frozenset(
         "context_length_exceeded",
         "engine_crashed",
         "output_too_large",
+        "invalid_output",
         "request_cancelled",
         "attempts_exhausted",
         "no_capacity",

@@ -210,7 +210,7 @@ async def test_answer_that_violates_its_schema_is_no_completion(schema, valid_te
         )
 
     recorder = await run_answer(invalid_text)
-    assert (recorder.finish, recorder.failure[0]) == (None, StopReason.INVALID_REQUEST)
+    assert (recorder.finish, recorder.failure[0]) == (None, StopReason.INVALID_OUTPUT)
     assert (await run_answer(valid_text)).finish
     assert (await run_answer(invalid_text, "length")).finish
     assert (await run_answer(invalid_text, strict=False)).finish

@@ -48,7 +48,9 @@ def send_stop(route: Route, reason: StopReason, message: str = "", token_count: 
         reason = _PROTOCOL_1_REASONS.get(reason, reason)
     if is_shared_crash := reason is StopReason.SHARED_CRASH:
         reason = StopReason.ENGINE_FAILED
-    link.send(Stopped(handle, reason, message, token_count, is_shared_crash))
+    if is_invalid_output := reason is StopReason.INVALID_OUTPUT:
+        reason = StopReason.INVALID_REQUEST
+    link.send(Stopped(handle, reason, message, token_count, is_shared_crash, is_invalid_output))
 
 
 class Attempt:

@@ -159,6 +159,8 @@ class StopReason(enum.IntEnum):
     """Protocol 2. The engine's process ended while it ran the attempt."""
     SHARED_CRASH = 11
     """`ENGINE_CRASHED` during another request's prefill. Sent as `Stopped.is_shared_crash`."""
+    INVALID_OUTPUT = 12
+    """The sampled answer violates the request's schema. Sent as `Stopped.is_invalid_output`."""
 
 
 class Hello(Fields, frozen=True, tag=1):
@@ -363,6 +365,8 @@ class Stopped(Fields, frozen=True, tag=14):
     """How many tokens the engine had generated."""
     is_shared_crash: bool = False
     """With `ENGINE_FAILED`: the true reason is `SHARED_CRASH`."""
+    is_invalid_output: bool = False
+    """With `INVALID_REQUEST`: the true reason is `INVALID_OUTPUT`."""
 
 
 class Adopt(Fields, frozen=True, tag=15):

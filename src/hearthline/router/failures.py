@@ -9,6 +9,8 @@ from hearthline.protocol.events import MAX_OUTPUT_BYTES
 
 _RETRY_AFTER_S = 0.8
 
+INVALID_OUTPUT_CODE = "invalid_output"
+
 INVALID_API_KEY = Failure(401, "invalid_api_key", "The API key is unknown or was revoked.")
 NOT_FOUND = Failure(404, "request_not_found", "No request of this tenant has this ID.")
 DELETED = Failure(410, "request_deleted", "The request was deleted.")
@@ -134,6 +136,10 @@ def describe_unknown_model(model: str, known_models: list[str]) -> Failure:
 
 def describe_context_overflow(message: str) -> Failure:
     return Failure(400, "context_length_exceeded", message, "messages")
+
+
+def describe_invalid_output(message: str) -> Failure:
+    return Failure(400, INVALID_OUTPUT_CODE, f"The answer failed its schema check: {message}")
 
 
 def describe_exhausted_attempts(started_count: int, last_cause: str) -> Failure:

@@ -10,10 +10,12 @@ from typing import Any
 
 import msgspec
 
+from hearthline.node.chunks import EngineError
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.generic import ChunkFilter, StreamDecoder, create_refusal
 from hearthline.node.kinds.grammar_schemas import SchemaRewriter
 from hearthline.node.kinds.json_schema import SchemaChecker, SchemaError
+from hearthline.protocol.messages import StopReason
 
 _MAX_FORMAT_GRAMMAR_BYTES = 1_000_000
 _MAX_TOOL_GRAMMAR_BYTES = 8_000_000
@@ -113,7 +115,10 @@ class AnswerChecker(ChunkFilter):
             case {"choices": [dict(choice)]}:
                 self._record_delta(choice.get("delta"))
                 if choice.get("finish_reason") in ("stop", "tool_calls"):
-                    self._check_answer()
+                    try:
+                        self._check_answer()
+                    except EngineError as error:
+                        raise EngineError(str(error), StopReason.INVALID_OUTPUT) from error
         yield chunk
 
     def _record_delta(self, delta: Any) -> None:

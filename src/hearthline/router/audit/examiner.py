@@ -27,7 +27,12 @@ _CHECK_INTERVAL_S = 0.1
 _MAX_CANARY_COUNT = 60
 """An examination that has reached neither score by then is inconclusive."""
 _TOKEN_LIMITS = (evidence.CANARY_TOKENS, 40, 48, 50)
-_REFUSALS = (StopReason.INVALID_REQUEST, StopReason.CONTEXT_OVERFLOW, StopReason.OUTPUT_TOO_LARGE)
+_REFUSALS = (
+    StopReason.INVALID_REQUEST,
+    StopReason.CONTEXT_OVERFLOW,
+    StopReason.OUTPUT_TOO_LARGE,
+    StopReason.INVALID_OUTPUT,
+)
 _QUOTE_LENGTH = 80
 
 

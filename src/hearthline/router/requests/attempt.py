@@ -146,6 +146,8 @@ class Attempt:
             self._finish_attempt(reply)
         elif isinstance(reply, Stopped):
             reason = StopReason.SHARED_CRASH if reply.is_shared_crash else reply.reason
+            if reply.is_invalid_output:
+                reason = StopReason.INVALID_OUTPUT
             cause = reason.name.lower()
             self.end(AttemptLost(cause, reply.message, reason, token_count=reply.token_count))
         else:

@@ -60,6 +60,8 @@ class Blame:
     ) -> AttemptLost:
         """Update the node's reputation, and return `loss` with the evidence for judging it."""
         node, reputation, info = attempt.node, attempt.node.reputation, work.info
+        if loss.stop_reason is StopReason.INVALID_OUTPUT and not _may_violate_schema(attempt, work):
+            loss = replace(loss, cause="invalid_request", stop_reason=StopReason.INVALID_REQUEST)
         if is_refusal(loss):
             return self._record_refusal(loss, node, work, demand, now)
         if loss.stop_reason is StopReason.PREEMPTED and not info.is_flex:
@@ -134,7 +136,8 @@ class Blame:
         self, loss: AttemptLost, node: NodeLink, work: Work, demand: Demand, now: float
     ) -> AttemptLost:
         """A trusted node loses no rank, or invalid requests could push the best nodes away."""
-        if is_distrusted := node.node_id in self._distrusted_node_ids:
+        is_random = loss.stop_reason is StopReason.INVALID_OUTPUT
+        if is_distrusted := not is_random and node.node_id in self._distrusted_node_ids:
             node.reputation.record_fault(now)
         has_other_node = self.has_other_node(demand, (node.node_id,), must_be_usable=False)
         loss = replace(loss, is_node_distrusted=is_distrusted, has_other_node=has_other_node)
@@ -145,3 +148,9 @@ class Blame:
         if is_overflow and context_tokens < max_context_tokens:
             return replace(loss, larger_context_tokens=context_tokens + 1)
         return loss
+
+
+def _may_violate_schema(attempt: Attempt, work: Work) -> bool:
+    """Otherwise a node could refuse any request at no cost. A tool call may have no prior event."""
+    body = work.prompt.body
+    return b'"tools":' in body or (b'"response_format":' in body and bool(attempt.events))

@@ -274,7 +274,7 @@ class OwnedRequest:
             demand = self.build_demand()
             result = dependencies.blame.record_loss(result, attempt, self._work, demand, now)
         else:
-            refusing_ids = retries.refusing_node_ids if retries else ()
+            refusing_ids = retries.blamed_node_ids if retries else ()
             dependencies.blame.record_completion(attempt, self._work, result, refusing_ids)
         self.handle_event(result)
 

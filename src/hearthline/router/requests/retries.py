@@ -19,6 +19,7 @@ _REFUSAL_REASONS = (
     StopReason.INVALID_REQUEST,
     StopReason.CONTEXT_OVERFLOW,
     StopReason.OUTPUT_TOO_LARGE,
+    StopReason.INVALID_OUTPUT,
 )
 _REFUSAL_CAUSES = tuple(reason.name.lower() for reason in _REFUSAL_REASONS)
 _CRASH_CAUSE = StopReason.ENGINE_CRASHED.name.lower()
@@ -55,6 +56,7 @@ class RetryHistory:
         "_crash_token_count",
         "_has_generated",
         "_reclaimed_node_ids",
+        "blamed_node_ids",
         "crash_count",
         "min_context_tokens",
         "refusal",
@@ -73,6 +75,8 @@ class RetryHistory:
         self.refusal: Failure | None = None
         """A trusted node's refusal, which awaits a second node's."""
         self.refusing_node_ids: tuple[str, ...] = ()
+        self.blamed_node_ids: tuple[str, ...] = ()
+        """The refusing nodes that a completion proves wrong. A schema violation is random."""
         self._reclaimed_node_ids: set[str | None] = set()
 
     def get_crash_history(self) -> CrashHistory | None:
@@ -133,9 +137,16 @@ class RetryHistory:
             self.min_context_tokens = loss.larger_context_tokens
             return None
         self.refusing_node_ids += (record.node_id or "",)
-        if self._has_generated and not loss.token_count:
-            return None
-        if loss.stop_reason is StopReason.OUTPUT_TOO_LARGE:
+        is_invalid_output = loss.stop_reason is StopReason.INVALID_OUTPUT
+        if not is_invalid_output:
+            self.blamed_node_ids += (record.node_id or "",)
+            if self._has_generated and not loss.token_count:
+                return None
+        if is_invalid_output:
+            failure = failures.describe_invalid_output(loss.message)
+            if loss.was_relayed:  # Only the last attempt is billed, so a move would make it free.
+                return failure
+        elif loss.stop_reason is StopReason.OUTPUT_TOO_LARGE:
             failure = failures.OUTPUT_TOO_LARGE
         elif loss.stop_reason is StopReason.CONTEXT_OVERFLOW:
             failure = failures.describe_context_overflow(f"The prompt is too long: {loss.message}")

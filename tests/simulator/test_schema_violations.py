@@ -1,0 +1,52 @@
+"""An answer that violates its schema is no fault of its home, and is billed if it was received."""
+
+import pytest
+
+from hearthline.protocol.messages import StopReason
+from hearthline.testbed.scenario import Metro
+from tests.simulator.test_bills import (
+    ENTRY_ROUTER,
+    OWNER_ROUTER,
+    count_received_tokens,
+    create_fleet,
+    run_and_read_bills,
+    submit,
+)
+from tests.support.failed_answers import add_response_format, fail_answers, get_max_penalty_s
+from tests.support.simulator import METRO, create_cluster, run_requests
+
+
+@pytest.mark.parametrize("has_schema", [True, False])
+def test_violations_lower_a_homes_rank_only_if_the_request_has_no_schema(monkeypatch, has_schema):
+    cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=1),))
+    if has_schema:
+        add_response_format(monkeypatch)
+    results = fail_answers(monkeypatch, StopReason.INVALID_OUTPUT, lambda index: index % 2 == 0)
+
+    async def run_script():
+        for index in range(6):
+            record = await submit(cluster, OWNER_ROUTER, index, is_streaming=False, token_count=10)
+            assert record.calls[0].result == "completed"
+        assert len(results) == 12
+        assert (get_max_penalty_s(cluster, OWNER_ROUTER) < 0.1) == has_schema
+
+    assert run_requests(cluster, [], run_script).leaks == {}
+
+
+@pytest.mark.parametrize("router_id", [OWNER_ROUTER, ENTRY_ROUTER])
+@pytest.mark.parametrize("mode", ["stream", "flex stream", "whole"])
+def test_violating_answer_is_billed_as_far_as_it_was_received(monkeypatch, router_id, mode):
+    cluster, records = create_fleet(), []
+    add_response_format(monkeypatch)
+    results = fail_answers(monkeypatch, StopReason.INVALID_OUTPUT, lambda index: True)
+
+    async def run_script():
+        options = {"is_streaming": mode != "whole", "is_flex": mode == "flex stream"}
+        records.append(await submit(cluster, router_id, **options))
+
+    bills, _ = run_and_read_bills(cluster, run_script)
+    (record,), ((prompt_tokens, token_count),) = records, bills.values()
+    assert token_count == count_received_tokens(record)
+    assert bool(prompt_tokens) == bool(token_count) == (mode == "stream")
+    assert record.calls[0].error_code == "invalid_output"
+    assert len(results) == (1 if mode == "stream" else 2)
