@@ -5,8 +5,10 @@ The result enforces the structure and every `pattern`. A `SchemaChecker` must ch
 original schema, such as the bounds of a `number`, on the answer.
 """
 
+import contextlib
 import math
 import re
+from collections.abc import Iterator
 from typing import Any
 
 import msgspec
@@ -19,6 +21,7 @@ from hearthline.node.kinds.json_schema import (
     SchemaError,
     is_unsatisfiable,
     parse_keywords,
+    remove_null_keywords,
     resolve_reference,
 )
 
@@ -42,11 +45,12 @@ _UNSUPPORTED_KEYWORDS = (
     *("$dynamicRef", "$recursiveRef"),
 )
 _UNMERGEABLE_KEYWORDS = ("pattern", "anyOf", "oneOf", "prefixItems", "additionalItems")
+_BOUND_KEYWORDS = ("minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum")
 _TYPE_KEYWORDS = {
     "object": {"properties", "additionalProperties", "required"},
     "array": {"items", "prefixItems", "minItems", "maxItems"},
     "string": {"pattern", "format", "minLength", "maxLength"},
-    "number": {"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum", "multipleOf"},
+    "number": {*_BOUND_KEYWORDS, "multipleOf"},
 }
 _ALL_TYPES = ["object", "array", "string", "number", "boolean", "null"]
 _HOSTNAME = r"([a-z0-9]+(-[a-z0-9]+)*\.)+[a-z]{2,20}"
@@ -107,6 +111,16 @@ class SchemaRewriter:
         self.grammar_bytes += byte_count
         if self.grammar_bytes > self._max_grammar_bytes:
             raise SchemaTooLargeError(f"its grammar may exceed {self._max_grammar_bytes} bytes")
+
+    @contextlib.contextmanager
+    def _skip_on_error(self, skipped_keywords: JsonObject, hints: JsonObject) -> Iterator[None]:
+        """In a schema that is not enforced, an error only adds `skipped_keywords` to `hints`."""
+        try:
+            yield
+        except SchemaError as error:
+            if self._is_enforced or isinstance(error, SchemaTooLargeError):
+                raise
+            hints |= skipped_keywords
 
     def _rewrite_node(
         self, schema: Schema, name_bytes: int, depth: int, *, is_inlined: bool = False
@@ -169,10 +183,24 @@ class SchemaRewriter:
         constraints = {key: schema[key] for key in _CONSTRAINTS if key in schema}
         # A subschema may be inlined many times, and each time it is copied and compared.
         self._add_size(len(msgspec.json.encode(constraints)) // 4)
-        parse_keywords(constraints)
-        return {
-            key: value for key, value in constraints.items() if value is not None or key == "const"
-        }
+        try:
+            parse_keywords(constraints)
+        except SchemaError:
+            if self._is_enforced:
+                raise
+            constraints = self._select_valid_constraints(constraints, hints)
+        return remove_null_keywords(constraints)
+
+    def _select_valid_constraints(self, constraints: JsonObject, hints: JsonObject) -> JsonObject:
+        self._add_size(_RULE_BYTES * len(constraints))
+        valid_constraints = {}
+        for key, value in constraints.items():
+            if key == "properties" and isinstance(value, dict):
+                value = {name: _coerce_schema(member) for name, member in value.items()}
+            with self._skip_on_error({key: value}, hints):
+                parse_keywords({key: value})
+                valid_constraints[key] = value
+        return valid_constraints
 
     def _find_plain_reference(self, constraints: JsonObject) -> str | None:
         """Return the `$ref` to which the other `constraints` add nothing."""
@@ -184,7 +212,10 @@ class SchemaRewriter:
                 del others["allOf"]
             case _:
                 return None
-        target = resolve_reference(self._root, reference)
+        try:
+            target = resolve_reference(self._root, reference)
+        except SchemaError:
+            return None  # `_flatten_constraints` handles the error.
         is_implied = isinstance(target, dict) and others.items() <= target.items()
         return reference if is_implied else None
 
@@ -206,13 +237,16 @@ class SchemaRewriter:
             raise SchemaError("its `$ref` and `allOf` are circular or nested too deeply")
         members = list(constraints.pop("allOf", ()))
         if "$ref" in constraints:
-            members.append(resolve_reference(self._root, constraints.pop("$ref")))
+            reference = constraints.pop("$ref")
+            with self._skip_on_error({"$ref": reference}, hints):
+                members.append(resolve_reference(self._root, reference))
         for member in members:
             other = self._get_constraints(member, hints)
             for key, value in self._flatten_constraints(other, hints, depth + 1).items():
                 own_value = constraints.setdefault(key, value)
                 if own_value is not value:
-                    constraints[key] = _merge_values(key, own_value, value)
+                    with self._skip_on_error({key: value}, hints):
+                        constraints[key] = _merge_values(key, own_value, value)
                     self._add_size(len(own_value) if isinstance(own_value, list | dict) else 0)
         return constraints
 
@@ -226,7 +260,8 @@ class SchemaRewriter:
         keywords = parse_keywords(constraints)
         if choices := {key: constraints[key] for key in ("const", "enum") if key in constraints}:
             if keywords.pattern is not None:
-                raise SchemaError("`pattern` cannot be combined with `enum` or `const`")
+                with self._skip_on_error({"pattern": keywords.pattern}, hints):
+                    raise SchemaError("`pattern` cannot be combined with `enum` or `const`")
             self._add_size(4 * len(msgspec.json.encode(choices)))
             return ({"type": keywords.type} if keywords.type else {}) | choices
         types: list[Any] = keywords.list_types() or [
@@ -237,20 +272,26 @@ class SchemaRewriter:
             return self._build_any_schema()
         rewritten: JsonObject = {"type": types if len(types) > 1 else types[0]}
         if "object" in types:
-            rewritten |= self._rewrite_object(constraints, keywords, name_bytes + 2, depth)
+            rewritten |= self._rewrite_object(constraints, keywords, hints, name_bytes + 2, depth)
         if "array" in types:
             rewritten |= self._rewrite_array(keywords, hints, name_bytes + 2, depth)
         if "string" in types:
             rewritten |= self._rewrite_string(keywords, hints, name_bytes + 2)
         if "integer" in types:
-            rewritten |= self._rewrite_integer(keywords)
+            with self._skip_on_error(_select_keys(constraints, *_BOUND_KEYWORDS), hints):
+                rewritten |= self._rewrite_integer(keywords)
         elif "number" in types:
             rewritten |= _select_keys(constraints, *sorted(_TYPE_KEYWORDS["number"]))
         checked_keys = ("multipleOf", "uniqueItems", "minProperties", "maxProperties")
         return rewritten | _select_keys(constraints, *checked_keys)
 
     def _rewrite_object(
-        self, constraints: JsonObject, keywords: Keywords, name_bytes: int, depth: int
+        self,
+        constraints: JsonObject,
+        keywords: Keywords,
+        hints: JsonObject,
+        name_bytes: int,
+        depth: int,
     ) -> JsonObject:
         additional, required = keywords.additional_properties, set(keywords.required)
         schemas = {
@@ -265,7 +306,9 @@ class SchemaRewriter:
         for name, schema in schemas.items():
             byte_count = name_bytes + len(msgspec.json.encode(name))
             if byte_count > _MAX_RULE_NAME_BYTES:
-                raise SchemaError("its property names are too long")
+                with self._skip_on_error({name: schema}, hints):
+                    raise SchemaError("its property names are too long")
+                continue
             self._add_size(_RULE_BYTES + _PROPERTY_NAME_USE_COUNT * byte_count)
             properties[name] = self._rewrite_node(schema, byte_count, depth)
         rewritten = _select_keys(constraints, "required")
@@ -287,7 +330,8 @@ class SchemaRewriter:
         first_schemas, other_schema = keywords.split_items()
         counts = self._rewrite_counts("Items", keywords.min_items, keywords.max_items, hints)
         if first_schemas or is_unsatisfiable(other_schema):
-            schemas = first_schemas + [other_schema] * (keywords.min_items - len(first_schemas))
+            missing_count = counts.get("minItems", 0) - len(first_schemas)
+            schemas = first_schemas + [other_schema] * missing_count
             items = [
                 self._rewrite_node(schema, name_bytes + 12, depth)
                 for schema in schemas[: keywords.max_items]
@@ -304,10 +348,11 @@ class SchemaRewriter:
             if pattern is None and self._is_enforced:
                 pattern = _FORMAT_PATTERNS.get(keywords.format)
         if pattern is not None:
-            text, repetition_count = self._translate_pattern(pattern)
-            rule_bytes = 2 * (name_bytes + 10) * text.count("{")
-            self._add_size(3 * len(text) + rule_bytes + repetition_count)
-            rewritten["pattern"] = text
+            with self._skip_on_error({"pattern": pattern}, hints):
+                text, repetition_count = self._translate_pattern(pattern)
+                rule_bytes = 2 * (name_bytes + 10) * text.count("{")
+                self._add_size(3 * len(text) + rule_bytes + repetition_count)
+                rewritten["pattern"] = text
         return rewritten
 
     def _translate_pattern(self, pattern: str) -> tuple[str, int]:
@@ -323,7 +368,9 @@ class SchemaRewriter:
         self, noun: str, minimum: int, maximum: int | None, hints: JsonObject
     ) -> JsonObject:
         if minimum > min(MAX_REPETITION_COUNT, minimum if maximum is None else maximum):
-            raise SchemaError(f"`min{noun}` is above `max{noun}` or {MAX_REPETITION_COUNT}")
+            with self._skip_on_error({f"min{noun}": minimum}, hints):
+                raise SchemaError(f"`min{noun}` is above `max{noun}` or {MAX_REPETITION_COUNT}")
+            minimum = 0
         counts = {f"min{noun}": minimum} if minimum else {}
         if maximum is not None:
             (counts if maximum <= MAX_REPETITION_COUNT else hints)[f"max{noun}"] = maximum
@@ -347,6 +394,11 @@ class SchemaRewriter:
         # With any other single bound, the engine's grammar is inexact.
         self._add_size(150 * len(f"{minimum}{maximum}"))
         return {"minimum": minimum, "maximum": maximum}
+
+
+def _coerce_schema(value: Any) -> Schema:
+    """A `value` that is no schema constrains nothing."""
+    return value if isinstance(value, dict | bool) else True
 
 
 def _select_keys(fields: JsonObject, *keys: str) -> JsonObject:

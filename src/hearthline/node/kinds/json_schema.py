@@ -77,9 +77,14 @@ class Keywords(msgspec.Struct, rename="camel", gc=False):
         return self.prefix_items, self.items
 
 
+def remove_null_keywords(schema: JsonObject) -> JsonObject:
+    """Serializers write null for an absent keyword. Only `const` gives it a meaning."""
+    return {key: value for key, value in schema.items() if value is not None or key == "const"}
+
+
 def parse_keywords(schema: JsonObject) -> Keywords:
     try:
-        return msgspec.convert(schema, Keywords)
+        return msgspec.convert(remove_null_keywords(schema), Keywords)
     except msgspec.ValidationError as error:
         raise SchemaError(str(error)) from error
 
