@@ -9,7 +9,7 @@
 **Cause:** The server passes only `chat_template_kwargs` to the template.
 
 **Fix:** The effort becomes the variables `reasoning_effort`, `enable_thinking` and `thinking`. If the template reads none of them and the request asks for what
-the model does not do anyway, it gets 400.
+the model does not do anyway, it gets 400. [K269](K269.md) corrects how that is determined.
 
 **Test:** `tests/node/test_engine_fields.py`, `test_reasoning_settings_reach_llama_servers_template`
 

@@ -108,14 +108,19 @@ def test_reasoning_settings_reach_llama_servers_template(fields, expected):
 
 
 @pytest.mark.parametrize(
-    ("template", "served_effort", "refused_effort"),
-    [("{{ messages }}", "none", "high"), ("{{ messages }}<think>", "high", "none")],
+    ("template", "prompt", "served_effort", "refused_effort"),
+    [
+        ("{{ messages }}", "Hi", "none", "high"),
+        ("{{ messages }}<think>", "Hi<think>", "high", "none"),
+        ("{% if is_replayed %}<think>{% endif %}{{ messages }}", "Hi", "none", "high"),
+        ("{{ messages }}<think></think>\n", "Hi<think></think>\n", "none", "high"),
+    ],
 )
 async def test_reasoning_effort_that_the_template_cannot_apply_is_refused(
-    template, served_effort, refused_effort
+    template, prompt, served_effort, refused_effort
 ):
     reply = {"total_slots": 1, "default_generation_settings": {"n_ctx": 9}}
-    reply |= {"chat_template": template, "data": [{"id": "test-model"}]}
+    reply |= {"chat_template": template, "prompt": prompt, "data": [{"id": "test-model"}]}
 
     async def respond(body, writer):
         writer.write(encode_response(200, json.dumps(reply).encode()))

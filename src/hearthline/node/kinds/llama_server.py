@@ -41,6 +41,10 @@ class _Properties(msgspec.Struct):
     chat_template_caps: _TemplateCapabilities = _TemplateCapabilities()
 
 
+class _RenderedPrompt(msgspec.Struct):
+    prompt: str
+
+
 class _Decoder(OpenAiStreamDecoder):
     """Can empty `top_logprobs`, of which llama-server must compute one to send any logprobs."""
 
@@ -70,7 +74,8 @@ class LlamaServerAdapter(EngineAdapter):
     def __init__(self, config: EngineConfig) -> None:
         super().__init__(config)
         self._supports_tools = True
-        self._chat_template: str | None = None
+        self._fixed_reasoning: bool | None = None
+        """Whether the model always or never reasons. None if its template may have a switch."""
         self._slots = SlotTable(self.configured_limits.slots)
 
     def build_command(self) -> EngineCommand:
@@ -107,13 +112,23 @@ class LlamaServerAdapter(EngineAdapter):
                 raise ValueError("it has no /metrics; start it with `--metrics`")
         self._supports_tools = properties.chat_template_caps.supports_tools
         slots, context_tokens = properties.total_slots, properties.default_generation_settings.n_ctx
-        self._chat_template = properties.chat_template
+        self._fixed_reasoning = await self._fetch_fixed_reasoning(properties.chat_template)
         if slots != self._slots.slot_count:
             self._slots = SlotTable(slots)
         return EngineLimits(
             min(slots, config.slots or slots),
             min(context_tokens, config.context_tokens or context_tokens),
         )
+
+    async def _fetch_fixed_reasoning(self, template: str | None) -> bool | None:
+        if not template or "reasoning_effort" in template or "thinking" in template:
+            return None
+        if "<think>" not in template:
+            return False
+        # The tag may serve only replayed turns, so render a prompt that has none.
+        body = {"messages": [{"role": "user", "content": "Hi"}]}
+        prompt = (await self._fetch_json("/apply-template", _RenderedPrompt, body)).prompt
+        return "<think>" in prompt and not prompt.rstrip().endswith("</think>")
 
     def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
         self._adapt_tools(request)
@@ -152,10 +167,7 @@ class LlamaServerAdapter(EngineAdapter):
         is_enabled = variables.get("enable_thinking", variables.get("thinking", default))
         if is_enabled is None:
             return
-        template = self._chat_template
-        has_switch = not template or "reasoning_effort" in template or "thinking" in template
-        # Without a switch, the model reasons always or never.
-        if not has_switch and is_enabled != ("<think>" in (template or "")):
+        if self._fixed_reasoning not in (None, is_enabled):
             raise create_refusal(
                 "the model's chat template supports neither `reasoning_effort` nor "
                 "`enable_thinking`"
