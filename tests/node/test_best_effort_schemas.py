@@ -64,3 +64,17 @@ def test_strict_schema_may_have_a_null_keyword_but_no_invalid_one():
     assert SchemaChecker({"const": None}).find_violation(1) == "const"
     with pytest.raises(EngineError, match="required"):
         get_tool_schema(RECORD | {"required": True}, strict=True)
+
+
+@pytest.mark.parametrize("kind", ["llama-server", "ollama"])
+@pytest.mark.parametrize("settings", [{}, {"strict": None}], ids=str)
+@pytest.mark.parametrize(
+    ("expected", "extra_keywords"),
+    [(RECORD, {"propertyNames": {"enum": ["unit"]}}), (CODE, {"pattern": "^*$"})],
+    ids=["propertyNames", "pattern"],
+)
+def test_format_without_strict_is_served_despite_an_unsupported_keyword(
+    kind, settings, expected, extra_keywords
+):
+    response_format = build_format(expected | extra_keywords, **settings)
+    assert get_root(get_engine_schema(kind, response_format)) == expected

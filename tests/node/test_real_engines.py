@@ -41,7 +41,7 @@ pytestmark = pytest.mark.skipif(
 
 
 def build_format(schema):
-    return {"type": "json_schema", "json_schema": {"name": "x", "schema": schema}}
+    return {"type": "json_schema", "json_schema": {"name": "x", "schema": schema, "strict": True}}
 
 
 LONG_ANSWER = {

@@ -95,7 +95,7 @@ def test_schema_is_translated(kind, schema, expected):
 )
 def test_schema_that_would_crash_the_engine_or_be_ignored_is_refused(kind, schema, cause):
     with pytest.raises(EngineError, match=cause) as raised:
-        adapt_request(kind, response_format=build_format(schema))
+        adapt_request(kind, response_format=build_format(schema, strict=True))
     assert raised.value.reason is StopReason.INVALID_REQUEST
 
 

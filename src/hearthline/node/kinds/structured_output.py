@@ -4,6 +4,7 @@ A grammar enforces what it can, and `AnswerChecker` fails an answer that violate
 """
 
 import contextlib
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
@@ -36,10 +37,12 @@ class OutputSchemas:
         self._has_stop = bool(request.get("stop"))
         self.format_schema: JsonObject | None = None
         self._is_format_enforced = True
+        self._is_format_strict = False
         match request.get("response_format"):
             case {"type": "json_schema", "json_schema": {"schema": schema} as settings} if schema:
                 self.format_schema = schema
-                self._is_format_enforced = settings.get("strict", True)
+                self._is_format_enforced = settings.get("strict") is not False
+                self._is_format_strict = bool(settings.get("strict"))
             case {"type": "json_object" | "json_schema"}:
                 self.format_schema = {"type": "object"}
         # The grammar of a format allows no tool call.
@@ -54,11 +57,18 @@ class OutputSchemas:
 
     def rewrite_format(self) -> tuple[JsonObject, int]:
         """Return `format_schema` for the engine, and an upper estimate of its grammar's bytes."""
-        rewriter = SchemaRewriter(_MAX_FORMAT_GRAMMAR_BYTES)
         with _refuse_schema_errors(_FORMAT_NAME):
-            schema = rewriter.rewrite_schema(
-                self.format_schema or {}, is_enforced=self._is_format_enforced, is_tool=False
-            )
+            if self._is_format_enforced and not self._is_format_strict:
+                with contextlib.suppress(SchemaError):
+                    return self._rewrite_format_schema()
+                self._is_format_enforced = False  # OpenAI's default for `strict` is false.
+            return self._rewrite_format_schema()
+
+    def _rewrite_format_schema(self) -> tuple[JsonObject, int]:
+        rewriter = SchemaRewriter(_MAX_FORMAT_GRAMMAR_BYTES)
+        schema = rewriter.rewrite_schema(
+            self.format_schema or {}, is_enforced=self._is_format_enforced, is_tool=False
+        )
         return schema, rewriter.grammar_bytes + _BUILT_IN_RULE_BYTES
 
     def rewrite_tools(self) -> list[JsonObject]:
