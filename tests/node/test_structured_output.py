@@ -221,3 +221,39 @@ async def test_ollamas_call_of_a_strict_tool_is_checked(zone, is_served):
     response = encode_chunked_response(read_recording("ollama_buffered_call.jsonl"))
     tool = build_tool({"properties": {"zone": {"enum": [zone]}}}, strict=True)
     assert bool((await run_request("ollama", lambda _: response, tools=[tool])).finish) == is_served
+
+
+@pytest.mark.parametrize(
+    ("prefill", "continuation"),
+    [
+        ("{", '"a": %d}'),
+        ([{"type": "text", "text": '{"a": '}], "%d}"),
+        ('{"a": 1', "%d}"),
+        ("```json\n", '{"a": %d}\n'),
+        ("```json\n{", '"a": %d}\n'),
+        ("<think>Hm.</think>\n{", '"a": %d}'),
+        ("{", '{"a": %d}'),  # A server with `--no-prefill-assistant` starts a new turn.
+    ],
+    ids=str,
+)
+async def test_answer_is_checked_together_with_its_prefill(prefill, continuation):
+    async def run_answer(text):
+        response = encode_stream(
+            build_chunk_fields({"content": text}), build_chunk_fields({}, "stop")
+        )
+        return await run_request(
+            "llama-server",
+            lambda _: response,
+            messages=[{"role": "user", "content": "Go"}, {"role": "assistant", "content": prefill}],
+            response_format=build_format({"properties": {"a": {"multipleOf": 2}}}),
+        )
+
+    assert (await run_answer(continuation % 2)).finish
+    assert "multipleOf" in (await run_answer(continuation % 3)).failure[1]
+
+
+async def test_continuation_that_a_stop_sequence_ended_is_not_checked_alone():
+    response = encode_stream(build_chunk_fields({"content": "1"}), build_chunk_fields({}, "stop"))
+    messages = [{"role": "user", "content": "Go"}, {"role": "assistant", "content": '{"a": '}]
+    fields = {"messages": messages, "stop": "}", "response_format": {"type": "json_object"}}
+    assert (await run_request("llama-server", lambda _: response, **fields)).finish

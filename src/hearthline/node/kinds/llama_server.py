@@ -156,7 +156,7 @@ class LlamaServerAdapter(EngineAdapter):
         if stop_sequences:
             body["timings_per_token"] = True
             decoder = StopFilter(decoder, stop_sequences)
-        return body, schemas.add_checker(decoder)
+        return body, schemas.add_checker(decoder, _get_prefill(request))
 
     def _adapt_reasoning(self, request: JsonObject) -> None:
         """llama-server ignores `reasoning_effort`, except as a variable of the chat template."""
@@ -186,6 +186,16 @@ class LlamaServerAdapter(EngineAdapter):
             if not tools:
                 raise create_refusal(f"`tool_choice` names {name!r}, which is not in `tools`")
             request |= {"tools": tools, "tool_choice": "required"}
+
+
+def _get_prefill(request: JsonObject) -> str:
+    """llama-server continues a last message of the assistant, and sends only the continuation."""
+    match request["messages"]:
+        case [*_, {"role": "assistant", "content": str(text)}]:
+            return text
+        case [*_, {"role": "assistant", "content": list(parts)}]:
+            return "".join(part.get("text", "") for part in parts)
+    return ""
 
 
 def _adapt_schemas(request: JsonObject) -> OutputSchemas:

@@ -22,6 +22,7 @@ _MAX_FORMAT_GRAMMAR_BYTES = 1_000_000
 _MAX_TOOL_GRAMMAR_BYTES = 8_000_000
 _BUILT_IN_RULE_BYTES = 4096
 _FORMAT_NAME = "`response_format`"
+_OPENING_FENCE = re.compile(r"\A\s*```(json)?")
 
 
 class OutputSchemas:
@@ -95,11 +96,12 @@ class OutputSchemas:
                 if rewriter.has_pattern:
                     raise SchemaError("the engine ignores `pattern` in a tool")
 
-    def add_checker(self, decoder: StreamDecoder) -> StreamDecoder:
+    def add_checker(self, decoder: StreamDecoder, prefill: str = "") -> StreamDecoder:
+        """`prefill` is the start of the answer, from which the engine's grammar continues."""
         format_schema = self.format_schema if self._is_format_enforced else None
         if format_schema is None and not self._strict_schemas:
             return decoder
-        return AnswerChecker(decoder, format_schema, self._strict_schemas, self._has_stop)
+        return AnswerChecker(decoder, format_schema, self._strict_schemas, self._has_stop, prefill)
 
 
 class AnswerChecker(ChunkFilter):
@@ -111,11 +113,14 @@ class AnswerChecker(ChunkFilter):
         format_schema: JsonObject | None,
         tool_schemas: dict[str, JsonObject],
         has_stop: bool,
+        prefill: str,
     ) -> None:
         super().__init__(decoder)
         self._format_schema = format_schema
         self._tool_schemas = tool_schemas
         self._has_stop = has_stop
+        # The grammar allows reasoning and a code fence before the JSON.
+        self._json_prefix = _OPENING_FENCE.sub("", _remove_reasoning(prefill))
         self._texts: list[str] = []
         self._names: defaultdict[int, str] = defaultdict(str)
         self._arguments: defaultdict[int, list[str]] = defaultdict(list)
@@ -151,7 +156,11 @@ class AnswerChecker(ChunkFilter):
                 checkers[name] = checker
                 self._check_text("".join(self._arguments[index]) or "{}", checker, _name_tool(name))
         if self._format_schema and not self._names:
-            self._check_text("".join(self._texts), SchemaChecker(self._format_schema), _FORMAT_NAME)
+            text = "".join(self._texts)
+            # A server that does not continue a prefill sends a whole answer.
+            if self._json_prefix and (self._has_stop or _is_json(self._json_prefix + text)):
+                text = self._json_prefix + text
+            self._check_text(text, SchemaChecker(self._format_schema), _FORMAT_NAME)
 
     def _check_text(self, text: str, checker: SchemaChecker, schema_name: str) -> None:
         try:
@@ -167,6 +176,18 @@ class AnswerChecker(ChunkFilter):
                 f"the model's output violates `{keyword}` in the schema of {schema_name}, which "
                 "the engine cannot enforce; state it in the prompt, or set `strict` to false"
             )
+
+
+def _remove_reasoning(text: str) -> str:
+    return text.partition("</think>")[2] if text.lstrip().startswith("<think>") else text
+
+
+def _is_json(text: str) -> bool:
+    try:
+        msgspec.json.decode(text)
+    except (ValueError, RecursionError):
+        return False
+    return True
 
 
 def _name_tool(name: str) -> str:
