@@ -84,11 +84,15 @@ def back_up_journal(load: _ConfigLoader, output_path: Path, sqlite_path: Path | 
 def restore_journal(
     load: _ConfigLoader, backup_path: Path, sqlite_path: Path | None, accept_data_loss: bool
 ) -> None:
-    """Replace the journal with the backup at BACKUP_PATH. Routers may keep running."""
+    """Replace the journal with the backup at BACKUP_PATH.
+
+    Routers may keep running. On SQLite, restart those of release 0.7.0 or earlier afterwards.
+    """
     try:
         if sqlite_path:
             backups.restore_sqlite(backup_path, sqlite_path, accept_data_loss)
             click.echo(f"Restored {sqlite_path}")
+            click.echo("Restart each router of release 0.7.0 or earlier; it answers 503 until then")
         else:
             config = load()
             asyncio.run(operations.restore_group(config, backup_path, accept_data_loss))

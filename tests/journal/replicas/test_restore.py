@@ -125,7 +125,8 @@ async def test_sqlite_journal_is_restored_under_a_running_router(tmp_path):
         result = run_command("restore", tmp_path / "damaged", "--accept-data-loss")
         assert "damaged is not a usable SQLite journal" in str(result.exception)
     assert (await store.transact(Transaction(reads=[b"key"]))).entries[0].value == b"new"
-    assert run_command("restore", backup_path, "--accept-data-loss").exit_code == 0
+    result = run_command("restore", backup_path, "--accept-data-loss")
+    assert result.exit_code == 0 and "Restart each router of release 0.7.0" in result.stdout
     after = await store.transact(Transaction(reads=[b"key"]))
     await store.close()
     assert after.entries[0].value == b"old"
