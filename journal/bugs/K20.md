@@ -9,7 +9,7 @@
 **Cause:** Only the current file was searched. A stale cursor could also match by its six-digit checksum.
 
 **Fix:** The export also searches the other files of the directory whose checkpoints show acknowledged records of that period, and compares
-the journal's ID ([K134](K134.md)). It cannot know files that were moved away, or that only 0.7.0 wrote.
+the journal's ID ([K134](K134.md)). It cannot know files that were moved away. For those that only 0.7.0 wrote, see [K272](K272.md).
 
 **Test:** `tests/journal/test_usage_restores.py`.
 

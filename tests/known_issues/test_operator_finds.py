@@ -1,41 +1,45 @@
-"""Bugs in the operator's and homeowner's tools. `journal/bugs/` has a file for each ID."""
+"""Bugs in the operator's tools. `journal/bugs/` has a file for each ID."""
 
 import contextlib
-import math
 
 import pytest
 
-from hearthline.cli._usage_file import open_usage_file
-from hearthline.cli._usage_totals import read_rows
-from hearthline.config import ConfigError, load_config
-from hearthline.journal.records import UsageRecord
-from hearthline.router.admin.schema import UsagePage
-from hearthline.router.config import TenantConfig
+from hearthline.journal import keys
+from hearthline.journal.generation import ForeignJournalError, register_generation
+from hearthline.journal.store import Transaction, select_prefix
+from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
+from tests.support.records import (
+    batch_usage,
+    build_id,
+    build_work,
+    create_journal,
+    finish_request,
+    open_store_with_sessions,
+    read_usage,
+)
+from tests.support.usage_files import (
+    build_page,
+    export_after_restore,
+    read_indexes,
+    write_legacy_file,
+)
 
 
-def build_page(metro, indexes, next_cursor=1):
-    records = [
-        UsageRecord(f"req_denver_{index:04}", "acme", "model", "home", 1.0, "completed", 5, 5)
-        for index in indexes
-    ]
-    return UsagePage(metro, records, next_cursor, has_more=False, journal_id="1")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K233: 0.7.0 stored no metro name")
+async def test_legacy_backup_of_another_metro_is_refused(tmp_path):
+    async with open_store_with_sessions(tmp_path) as store:
+        await finish_request(create_journal(store), build_work(build_id(0)))
+        await batch_usage(store)
+        await store.transact(Transaction(deletes=[keys.GENERATION]))
+        back_up_sqlite(tmp_path / "journal.db", tmp_path / "backup")
+        restore_sqlite(tmp_path / "backup", tmp_path / "journal.db", True)
+        with contextlib.suppress(ForeignJournalError):
+            await register_generation(store, select_prefix(keys.SESSION, 10), 0, "boulder")
+            assert not await read_usage(store), "boulder accepted the records of denver"
 
 
-def append_page(path, page):
-    with open_usage_file(path) as usage_file:
-        usage_file.append_page(page)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K233: no check of a backup's metro")
-def test_backup_of_another_metro_repeats_no_usage_record(tmp_path):
-    append_page(path := tmp_path / "usage.jsonl", build_page("denver", [1]))
-    with contextlib.suppress(ConfigError), open_usage_file(path) as usage_file:
-        usage_file.reset_cursor("boulder")
-        usage_file.append_page(build_page("boulder", [1]))
-    assert len(list(read_rows(path))) == 1
-
-
-def test_infinite_rate_limit_is_refused_or_not_stored():
-    with contextlib.suppress(ConfigError):
-        table = {"name": "acme", "key_hashes": [], "requests_per_s": math.inf}
-        assert math.isfinite(load_config(None, TenantConfig, table).requests_per_s or 0)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K272: 0.7.0 did not record --keep")
+def test_first_export_after_a_restore_repeats_no_record_of_a_legacy_file(tmp_path):
+    write_legacy_file(tmp_path / "january", [1], 1)
+    export_after_restore(tmp_path / "february", build_page([1], 1, "2"))
+    assert read_indexes(tmp_path / "february") == []

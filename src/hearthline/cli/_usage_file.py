@@ -6,7 +6,8 @@ next export truncates an interrupted append and fetches it again. It truncates n
 because the journal may have deleted it.
 
 The files of one directory whose records were acknowledged form one series, in which a restore of
-the journal repeats no record.
+the journal repeats no record. A checkpoint of release 0.7.0 does not say whether they were, so
+such a file joins the series only if its cursor shows it.
 """
 
 import contextlib
@@ -26,10 +27,20 @@ from hearthline.cli._usage_repeats import remove_repeats
 from hearthline.cli._usage_totals import read_rows
 from hearthline.config import ConfigError
 from hearthline.journal.records import UsageRecord
+from hearthline.journal.usage_export import parse_cursor
 from hearthline.protocol.files import write_private_file
 from hearthline.router.admin.schema import UsagePage
 
 _TAIL_BYTES = 4096
+
+
+class _BilledRange(msgspec.Struct, frozen=True):
+    """The records of `metro` in another file, which a restored journal must not add again."""
+
+    file_name: str
+    metro: str
+    highest_id: str
+    end_offset: int | None
 
 
 class _Checkpoint(msgspec.Struct):
@@ -51,6 +62,14 @@ class _Checkpoint(msgspec.Struct):
     """The length of the append that is in progress."""
     tail_checksum: int | None = None
     """Of the last bytes before `size_bytes`, which any change of the file's layout moves."""
+    has_legacy_records: bool = False
+    """Whether release 0.7.0 wrote a part of the file before this release opened it."""
+    legacy_ranges: list[_BilledRange] = []
+    """Those that `_find_legacy_ranges` has returned, for this file or an earlier one."""
+
+    @property
+    def is_legacy(self) -> bool:
+        return self.has_legacy_records or bool(self.size_bytes and not self.highest_ids)
 
 
 class UsageFile:
@@ -62,11 +81,11 @@ class UsageFile:
         self._lock = threading.Lock()
         self._checkpoint_path = checkpoint_path = path.with_name(f"{path.name}.checkpoint")
         size_bytes = os.fstat(file.fileno()).st_size
-        self._series = _read_series(path)
+        self._siblings = _read_siblings(path)
         if not checkpoint_path.exists():
             if size_bytes:
                 raise ConfigError(f"{path} is not empty, and has no {checkpoint_path.name}")
-            self._save_checkpoint(_continue_series(self._series.values()))
+            self._save_checkpoint(_continue_series(self._siblings.values()))
         self._checkpoint = msgspec.json.decode(checkpoint_path.read_bytes(), type=_Checkpoint)
         expected_bytes = self._checkpoint.size_bytes
         excess_bytes = size_bytes - expected_bytes
@@ -83,6 +102,7 @@ class UsageFile:
             raise ConfigError(f"{path} was edited; restore it, or export to a new file")
         file.truncate(expected_bytes)
         if expected_bytes and not self._checkpoint.highest_ids:  # Release 0.7.0 wrote the file.
+            self._checkpoint.has_legacy_records = True
             highest_ids = self._checkpoint.highest_ids
             for row in read_rows(path):
                 highest_ids[row.metro] = max(highest_ids.get(row.metro, ""), row.request_id)
@@ -94,20 +114,39 @@ class UsageFile:
         return self._checkpoint.journal_ids.get(metro)
 
     def reset_cursor(self, metro: str) -> None:
-        """Start again at the oldest record of `metro`, and skip those that the file has."""
+        """Start again at the oldest record of `metro`, and skip those that the series has."""
+        self.skip_exported_records(metro)
         with self._lock:
             checkpoint = self._checkpoint
-            earlier_ids = (each.acknowledged_ids.get(metro, "") for each in self._series.values())
-            highest_id = max([checkpoint.highest_ids.get(metro, ""), *earlier_ids])
             cursors = {name: cursor for name, cursor in checkpoint.cursors.items() if name != metro}
+            journal_ids = checkpoint.journal_ids | {metro: ""}
+            self._save_checkpoint(replace(checkpoint, cursors=cursors, journal_ids=journal_ids))
+
+    def skip_exported_records(self, metro: str) -> None:
+        """Skip the records of `metro` that the series has, and warn of files it cannot check."""
+        with self._lock:
+            checkpoint = self._checkpoint
+            legacy_ranges = [*checkpoint.legacy_ranges, *self._find_legacy_ranges(metro)]
+            ranges = self._list_billed_ranges(metro, legacy_ranges)
+            earlier_ids = (each.highest_id for each in ranges)
+            highest_id = max([checkpoint.highest_ids.get(metro, ""), *earlier_ids])
+            repeatable_ids = checkpoint.repeatable_ids | {metro: highest_id}
             self._save_checkpoint(
-                replace(
-                    checkpoint,
-                    cursors=cursors,
-                    repeatable_ids=checkpoint.repeatable_ids | {metro: highest_id},
-                    journal_ids=checkpoint.journal_ids | {metro: ""},
-                )
+                replace(checkpoint, repeatable_ids=repeatable_ids, legacy_ranges=legacy_ranges)
             )
+        for path, sibling in self._siblings.items():
+            if metro not in sibling.acknowledged_ids and not sibling.is_legacy:
+                continue
+            end_offsets = {each.end_offset for each in ranges if each.file_name == path.name}
+            if not _is_complete(path, sibling):
+                cause = "which is missing or shorter than its checkpoint"
+            elif not end_offsets and metro in sibling.cursors:
+                cause = "whose checkpoint of release 0.7.0 does not say whether --keep was used"
+            elif end_offsets and not end_offsets & {None, path.stat().st_size}:
+                cause = "whose last append was not committed"
+            else:
+                continue
+            self.add_warning(f"{metro}: this file may repeat records of {path.name}, {cause}")
 
     def append_page(self, page: UsagePage, *, is_acknowledging: bool = True) -> int:
         """Return the number of new records. They are then durable, and may be acknowledged."""
@@ -163,14 +202,52 @@ class UsageFile:
         if not (candidates := {r.request_id for r in page.records if r.request_id <= bound}):
             return page.records
         lowest_id = min(candidates)
-        paths = [
-            path
-            for path, checkpoint in self._series.items()
-            if checkpoint.acknowledged_ids.get(page.metro, "") >= lowest_id
-        ]
-        rows = itertools.chain.from_iterable(map(read_rows, (*paths, self._path)))
+        earlier_rows = (
+            read_rows(self._path.with_name(each.file_name), each.end_offset)
+            for each in self._list_billed_ranges(page.metro, self._checkpoint.legacy_ranges)
+            if each.highest_id >= lowest_id
+        )
+        rows = itertools.chain(*earlier_rows, read_rows(self._path))
         exported = (row for row in rows if row.request_id in candidates)
         return remove_repeats(page.records, exported, excesses)
+
+    def _list_billed_ranges(
+        self, metro: str, legacy_ranges: Iterable[_BilledRange]
+    ) -> list[_BilledRange]:
+        ranges = []
+        for path, sibling in self._siblings.items():
+            if not _is_complete(path, sibling):
+                continue
+            if (highest_id := sibling.acknowledged_ids.get(metro)) is not None:
+                end_offset = sibling.size_bytes if sibling.pending_bytes else None
+                ranges.append(_BilledRange(path.name, metro, highest_id, end_offset))
+            else:
+                ranges += (r for r in legacy_ranges if (r.file_name, r.metro) == (path.name, metro))
+        return ranges
+
+    def _find_legacy_ranges(self, metro: str) -> Iterator[_BilledRange]:
+        """Yield the files of release 0.7.0 whose cursor is not after this file's.
+
+        Each record before this file's cursor is in this file or was acknowledged, whichever file
+        also has it. Cursors are comparable only within one history, so not after another restore.
+        """
+        own = self._checkpoint
+        series = [
+            each for each in self._siblings.values() if each.is_legacy or each.acknowledged_ids
+        ]
+        if not own.journal_ids.get(metro) or any(metro in c.repeatable_ids for c in (own, *series)):
+            return
+        end_number = parse_cursor(own.cursors[metro]).number
+        for path, sibling in self._siblings.items():
+            if (
+                sibling.is_legacy
+                and metro in sibling.cursors.keys() - sibling.acknowledged_ids.keys()
+                and parse_cursor(sibling.cursors[metro]).number <= end_number
+                and _is_complete(path, sibling)
+            ):
+                rows = read_rows(path, sibling.size_bytes)
+                highest_id = max((row.request_id for row in rows if row.metro == metro), default="")
+                yield _BilledRange(path.name, metro, highest_id, sibling.size_bytes)
 
     def _compute_checksum(self, end_offset: int) -> int:
         size_bytes = min(_TAIL_BYTES, end_offset)
@@ -184,25 +261,31 @@ class UsageFile:
         self._checkpoint = checkpoint
 
 
-def _read_series(own_path: Path) -> dict[Path, _Checkpoint]:
-    """Return the other complete files beside `own_path` that have acknowledged records."""
-    series = {}
-    for checkpoint_path in own_path.parent.glob("*.checkpoint"):
+def _read_siblings(own_path: Path) -> dict[Path, _Checkpoint]:
+    """Return the checkpoints of the other files in the directory of `own_path`."""
+    siblings = {}
+    for checkpoint_path in sorted(own_path.parent.glob("*.checkpoint")):
         path = checkpoint_path.with_suffix("")
         with contextlib.suppress(OSError, msgspec.DecodeError):  # It may be another program's.
-            checkpoint = msgspec.json.decode(checkpoint_path.read_bytes(), type=_Checkpoint)
-            is_complete = path.stat().st_size >= checkpoint.size_bytes
-            is_complete &= not checkpoint.pending_bytes
-            if checkpoint.acknowledged_ids and is_complete and not path.samefile(own_path):
-                series[path] = checkpoint
-    return series
+            if not (path.exists() and path.samefile(own_path)):
+                siblings[path] = msgspec.json.decode(checkpoint_path.read_bytes(), type=_Checkpoint)
+    return siblings
+
+
+def _is_complete(path: Path, checkpoint: _Checkpoint) -> bool:
+    return path.exists() and path.stat().st_size >= checkpoint.size_bytes
 
 
 def _continue_series(earlier: Iterable[_Checkpoint]) -> _Checkpoint:
     """Return a new file's checkpoint. A restore can repeat records long after it was reported."""
     checkpoint = _Checkpoint(0, {})
     for each in earlier:
+        if not each.acknowledged_ids:
+            continue
         checkpoint.excesses |= each.excesses
+        checkpoint.legacy_ranges = list(
+            dict.fromkeys(checkpoint.legacy_ranges + each.legacy_ranges)
+        )
         for metro, request_id in each.repeatable_ids.items():
             known_id = checkpoint.repeatable_ids.get(metro, "")
             checkpoint.repeatable_ids[metro] = max(known_id, request_id)

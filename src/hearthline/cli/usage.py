@@ -18,7 +18,8 @@ from hearthline.router.admin.schema import MAX_USAGE_PAGE_RECORDS, Acknowledgeme
 _PAGES_PER_ACKNOWLEDGEMENT = 5
 _RESTORE_WARNING = (
     "its journal was restored or replaced. Records that were neither exported nor in the backup "
-    "are lost. This file repeats no record of its own or of the earlier files in its directory"
+    "are lost. The export skips the records of this file, and of the earlier files whose "
+    "checkpoints in its directory show acknowledged records"
 )
 
 
@@ -83,6 +84,7 @@ def _fetch_page(metro: MetroClient, usage_file: UsageFile) -> UsagePage:
         return page
     usage_file.add_warning(f"{metro.name}: {_RESTORE_WARNING}")
     if page and not page.journal_id:  # A router of release 0.7.0 would say so after a reset too.
+        usage_file.skip_exported_records(metro.name)
         return page
     usage_file.reset_cursor(metro.name)
     return metro.call_any_router(path, UsagePage)

@@ -129,11 +129,15 @@ async def discard_usage(store: Store, cursor: int, journal_id: str = "") -> None
             await store.transact(Transaction(conditions, puts, is_quota_exempt=True))
 
 
+def parse_cursor(cursor: int) -> BatchPosition:
+    if cursor < _FORMAT_2_CURSOR_OFFSET:
+        return BatchPosition(cursor)
+    return BatchPosition(*divmod(cursor - _FORMAT_2_CURSOR_OFFSET, CHECKSUM_MODULUS))
+
+
 async def _validate_cursor(store: Store, cursor: int, journal_id: str) -> tuple[int, Result]:
     """Return the batch number of `cursor`, and the result of `_read_position`."""
-    position = BatchPosition(cursor)
-    if cursor >= _FORMAT_2_CURSOR_OFFSET:
-        position = BatchPosition(*divmod(cursor - _FORMAT_2_CURSOR_OFFSET, CHECKSUM_MODULUS))
+    position = parse_cursor(cursor)
     result = await _read_position(store, position.number, journal_id)
     if _find_checksum(result, position.number) not in (position.checksum, None):
         raise CursorMismatchError(
