@@ -23,12 +23,20 @@ def list_anchors(path):
 
 def test_every_relative_link_has_a_target():
     broken_links = []
-    for path in (*MANUAL_PATHS, REPOSITORY / "CHANGELOG.md", *REPOSITORY.glob("journal/*.md")):
+    for path in (*MANUAL_PATHS, REPOSITORY / "CHANGELOG.md", *REPOSITORY.glob("journal/**/*.md")):
         for name, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", read_prose(path)):
             target = path.parent / name if name else path
             if not target.exists() or (anchor and anchor not in list_anchors(target)):
                 broken_links.append(f"{path.relative_to(REPOSITORY)}: {name}#{anchor}")
     assert broken_links == []
+
+
+def test_readme_lists_every_bug_that_has_an_expected_failure():
+    paths = REPOSITORY.glob("tests/known_issues/*.py")
+    tested_ids = {each for path in paths for each in re.findall(r"\bK\d+", path.read_text())}
+    listed_ids = set(re.findall(r"\bK\d+", (REPOSITORY / "README.md").read_text()))
+    assert tested_ids
+    assert tested_ids - listed_ids == set()
 
 
 @pytest.mark.parametrize("path", MANUAL_PATHS, ids=lambda path: path.name)
