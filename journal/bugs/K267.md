@@ -1,21 +1,19 @@
-# K267: a streamed answer that failed its schema check was free
+# K267: a streamed answer that failed its schema check is free
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent model-run test
 
 **Symptom:** A stream whose schema no answer can meet delivered its JSON text and then an error, and was billed no tokens.
 
-**Cause:** The check that [K139](K139.md) added runs after the output, and failed the request as `invalid_request`, which is never billed. With two homes, the first
+**Cause:** The check that [K139](K139.md) added runs after the output, and a failed request is not billed. With two homes, the first
 answer was also delivered, as an abandoned attempt.
 
-**Fix:** Once an attempt has been relayed, its violation ([K266](K266.md)) ends the request as `invalid_output`, which is billed like a cancel: an estimate of the
-prompt, and the tokens received. An answer that no client saw still moves once, and is free.
+**Fix:** None. The next step is to withhold the output until the check, only for a schema with a keyword that the grammar cannot enforce. That needs the
+long silence that requests with tools have. K139's fix stays meanwhile, because its bug gave wrong answers in plain use.
 
-**Test:** `tests/simulator/test_schema_violations.py`, `test_violating_answer_is_billed_as_far_as_it_was_received`
+**Test:** `tests/known_issues/test_late_refusals.py::test_streamed_text_that_violates_its_schema_is_not_free`
 
-**Cost:** Such a stream gets no second sample, so one home's word fails it; `docs/promises.md` now says so. A move would have ended the stream with
-`attempt_abandoned`, and only a request's last attempt can be billed. A tool call that Ollama sends in one chunk counts as one token, as after a cancel. A router of
-0.7.0 still bills nothing.
-
-**Failed attempts:** None. Withholding the text until the check was rejected, because it ends streaming for every strict schema.
+**Failed attempts:** 7aa64cb ended a relayed stream at its first violation, and billed the text received. The script passed on both engines. We undid it, because it
+needed exceptions in two promises: one untrusted home's word failed a request, and a failed request was billed. Refusing every such keyword beforehand would refuse
+ordinary schemas, such as one with a float between 0 and 1.

@@ -1,4 +1,6 @@
-"""An answer that violates its schema is no fault of its home, and is billed if it was received."""
+"""An answer that violates its schema is no fault of its home."""
+
+import asyncio
 
 import pytest
 
@@ -7,7 +9,6 @@ from hearthline.testbed.scenario import Metro
 from tests.simulator.test_bills import (
     ENTRY_ROUTER,
     OWNER_ROUTER,
-    count_received_tokens,
     create_fleet,
     run_and_read_bills,
     submit,
@@ -35,7 +36,7 @@ def test_violations_lower_a_homes_rank_only_if_the_request_has_no_schema(monkeyp
 
 @pytest.mark.parametrize("router_id", [OWNER_ROUTER, ENTRY_ROUTER])
 @pytest.mark.parametrize("mode", ["stream", "flex stream", "whole"])
-def test_violating_answer_is_billed_as_far_as_it_was_received(monkeypatch, router_id, mode):
+def test_violating_answer_fails_after_a_second_home_and_is_not_billed(monkeypatch, router_id, mode):
     cluster, records = create_fleet(), []
     add_response_format(monkeypatch)
     results = fail_answers(monkeypatch, StopReason.INVALID_OUTPUT, lambda index: True)
@@ -43,10 +44,10 @@ def test_violating_answer_is_billed_as_far_as_it_was_received(monkeypatch, route
     async def run_script():
         options = {"is_streaming": mode != "whole", "is_flex": mode == "flex stream"}
         records.append(await submit(cluster, router_id, **options))
+        await asyncio.sleep(20)
 
     bills, _ = run_and_read_bills(cluster, run_script)
-    (record,), ((prompt_tokens, token_count),) = records, bills.values()
-    assert token_count == count_received_tokens(record)
-    assert bool(prompt_tokens) == bool(token_count) == (mode == "stream")
-    assert record.calls[0].error_code == "invalid_output"
-    assert len(results) == (1 if mode == "stream" else 2)
+    assert [tuple(bill) for bill in bills.values()] == [(0, 0)]
+    expected_code = "attempt_abandoned" if mode == "stream" else "invalid_output"
+    assert records[0].calls[0].error_code == expected_code
+    assert len(results) == 2

@@ -9,8 +9,6 @@ from hearthline.protocol.events import MAX_OUTPUT_BYTES
 
 _RETRY_AFTER_S = 0.8
 
-INVALID_OUTPUT_CODE = "invalid_output"
-
 INVALID_API_KEY = Failure(401, "invalid_api_key", "The API key is unknown or was revoked.")
 NOT_FOUND = Failure(404, "request_not_found", "No request of this tenant has this ID.")
 DELETED = Failure(410, "request_deleted", "The request was deleted.")
@@ -139,7 +137,7 @@ def describe_context_overflow(message: str) -> Failure:
 
 
 def describe_invalid_output(message: str) -> Failure:
-    return Failure(400, INVALID_OUTPUT_CODE, f"The answer failed its schema check: {message}")
+    return Failure(400, "invalid_output", f"The answer failed its schema check: {message}")
 
 
 def describe_exhausted_attempts(started_count: int, last_cause: str) -> Failure:

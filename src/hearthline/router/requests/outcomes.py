@@ -115,7 +115,7 @@ def settle_request(
         )
         usage = UsageRecord(*billed, failure.code, key_id=info.key_id)
         has_started = progress.token_count or progress.gpu_ms
-        if not (has_started and _is_billed(result, progress, receipt, has_reader=has_reader)):
+        if not (has_started and _is_billed(result, receipt, has_reader=has_reader)):
             return Settlement(outcome, usage)
         total = msgspec.structs.replace(
             usage,
@@ -153,11 +153,8 @@ def settle_request(
     return Settlement(outcome, received, None if received == usage else usage)
 
 
-def _is_billed(
-    failure: Failure, progress: Progress, receipt: Receipt | None, *, has_reader: bool
-) -> bool:
-    is_relayed_violation = failure.code == failures.INVALID_OUTPUT_CODE and progress.relayed_events
-    if failure is failures.OUTPUT_TOO_LARGE or is_relayed_violation:
+def _is_billed(failure: Failure, receipt: Receipt | None, *, has_reader: bool) -> bool:
+    if failure is failures.OUTPUT_TOO_LARGE:
         return has_reader or receipt is not None
     return failure is failures.CANCELLED or (failure is failures.CLIENT_GONE and bool(receipt))
 

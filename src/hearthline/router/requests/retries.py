@@ -144,8 +144,6 @@ class RetryHistory:
                 return None
         if is_invalid_output:
             failure = failures.describe_invalid_output(loss.message)
-            if loss.was_relayed:  # Only the last attempt is billed, so a move would make it free.
-                return failure
         elif loss.stop_reason is StopReason.OUTPUT_TOO_LARGE:
             failure = failures.OUTPUT_TOO_LARGE
         elif loss.stop_reason is StopReason.CONTEXT_OVERFLOW:
