@@ -13,7 +13,7 @@ without spaces.
 
 **Test:** `tests/router/test_billed_estimates.py::test_cancelled_prompt_costs_no_more_than_a_completed_one`
 
-**Cost:** A cancelled prompt can be billed at as little as a quarter of its tokens. The model's tokenizer is not used, even where the catalogue has
+**Cost:** A cancelled prompt can be billed at a quarter of its tokens, or far less if it is made for that ([K280](K280.md)). The model's tokenizer is not used, even where the catalogue has
 one.
 
 **Failed attempts:** None.

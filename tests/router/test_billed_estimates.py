@@ -11,6 +11,7 @@ from hearthline.router import failures
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.outcomes import Progress, settle_request
+from hearthline.router.requests.prompt_tokens import estimate_billed_tokens
 from tests.router.test_node_input import connect_node, fleet  # noqa: F401
 
 # With the count of Llama 3's tokenizer.
@@ -54,3 +55,11 @@ async def test_long_tokens_of_a_node_without_counts_are_not_overcounted(fleet): 
     node.handle_message(Events(1, 0, ["incomprehensibility " * 30, "counterrevolutionary " * 10]))
     attempt.end(None)
     assert attempt.measure_progress().token_count == 40
+
+
+@pytest.mark.parametrize(("role", "expected_count"), [("user", 101), ("assistant", 1)])
+def test_only_an_answers_reasoning_is_left_out(role, expected_count):
+    messages = [{"role": role, "content": "word " * 100 + "</think>"}]
+    request = {"model": "model", "messages": messages}
+    prompt = build_prompt("tenant", request, msgspec.json.encode(request))
+    assert estimate_billed_tokens(prompt) == expected_count

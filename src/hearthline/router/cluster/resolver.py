@@ -162,8 +162,10 @@ class Resolver:
             )
             if failure:
                 raise RequestError(failure)
-        is_read = query.operation in _READ_OPERATIONS or query.cursor
-        if query.is_delivery and is_read and not await self._journal.record_delivery(outcome, now):
+        if not (query.is_delivery and (query.operation in _READ_OPERATIONS or query.cursor)):
+            return
+        receipt = replace(_presume_receipt(query), is_complete=True)
+        if not await self._journal.record_delivery(outcome, now, receipt):
             tombstone = await self._journal.read_outcome(query.request_id, query.tenant)
             raise RequestError(failures.DELETED if tombstone else failures.EXPIRED)
 
@@ -292,6 +294,8 @@ async def _query_owned_request(request: OwnedRequest, query: Query, sink: Sink |
         return Answer(request.info, None)
     if not is_recorded:
         raise OwnershipLostError  # The next try finds the outcome.
+    if query.is_delivery and request.info.mode is Mode.BACKGROUND:
+        request.record_receipt(Receipt())
     request.register_client()
     if query.operation is Operation.DESCRIBE:
         if query.cursor:
@@ -307,3 +311,12 @@ async def _query_owned_request(request: OwnedRequest, query: Query, sink: Sink |
             return Answer(request.info, await request.wait_for_outcome(stream))
     except TimeoutError:
         raise RequestError(failures.PENDING) from None
+    except asyncio.CancelledError:
+        if query.is_delivery and stream:
+            request.record_receipt(_presume_receipt(query))
+        raise
+
+
+def _presume_receipt(query: Query) -> Receipt:
+    """For a caller that sends no receipts, the relayed events count as received."""
+    return Receipt(query.cursor.attempt, query.cursor.token_count) if query.cursor else Receipt()

@@ -21,6 +21,7 @@ _PIECE_PATTERN = re.compile(
 
 
 class _Message(msgspec.Struct, gc=False):
+    role: str
     content: str | list[dict[str, Any]] | None = None
 
 
@@ -37,6 +38,7 @@ def estimate_billed_tokens(prompt: Prompt) -> int:
         content = message.content or ""
         if isinstance(content, list):
             content = " ".join(part["text"] for part in content if part["type"] == "text")
-        # A template may drop the reasoning at the start of an earlier answer.
-        token_count += len(_PIECE_PATTERN.findall(content.rpartition("</think>")[2]))
+        if message.role == "assistant":  # A template may drop the reasoning at its start.
+            content = content.rpartition("</think>")[2]
+        token_count += len(_PIECE_PATTERN.findall(content))
     return max(1, min(token_count, prompt.token_count))

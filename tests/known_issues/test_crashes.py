@@ -1,0 +1,31 @@
+"""Open bugs after engine crashes. `journal/bugs/` has a file for each ID."""
+
+import asyncio
+
+import pytest
+
+from tests.simulator.test_blame import report_crash
+from tests.simulator.test_crash_isolation import create_metro
+from tests.support.simulator import submit_request
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K281: each runs alone on its GPU")
+def test_requests_that_two_crashes_hit_restart_while_slots_are_free():
+    cluster = create_metro(2)
+    (crashed_id, other_id), (router_id,) = cluster.homes, cluster.routers
+
+    async def crash_engines():
+        await cluster.set_budget(other_id, 0)
+        await cluster.wait_until_ready()
+        for _ in range(6):
+            await submit_request(cluster, router_id, 900, is_background=True)
+        await cluster.set_budget(other_id, 1000)
+        for home_id, delay_s in ((crashed_id, 3), (other_id, 8)):
+            await asyncio.sleep(delay_s)
+            (engine,) = cluster.homes[home_id].engines
+            report_crash(engine)
+            engine.start()
+        await asyncio.sleep(10)
+        return sum(len(home.engines[0].outputs) for home in cluster.homes.values())
+
+    assert cluster.scheduler.run(crash_engines()) == 6

@@ -1,0 +1,63 @@
+"""A request is billed behind an entering router of release 0.7.0, which sends no receipts."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.journal import keys
+from hearthline.router.cluster.peers import Peers
+from hearthline.router.cluster.receipts import ReceiptSender
+from hearthline.testbed.history import RequestRecord
+from tests.simulator.test_bills import (
+    ENTRY_ROUTER,
+    TOKEN_COUNT,
+    count_received_tokens,
+    create_fleet,
+    run_and_read_bills,
+    submit,
+)
+from tests.support.simulator import METRO, make_call
+
+
+@pytest.fixture
+def cluster(monkeypatch):
+    call_peer = Peers.call
+
+    async def call_without_receipt(self, address, query, sink):
+        return await call_peer(self, address, replace(query, is_delivery=True), sink)
+
+    monkeypatch.setattr(Peers, "call", call_without_receipt)
+    monkeypatch.setattr(ReceiptSender, "send_receipt", lambda self, info, receipt: None)
+    return create_fleet()
+
+
+def test_background_response_is_billed_without_a_fetch(cluster):
+    bills, _ = run_and_read_bills(
+        cluster, lambda: submit(cluster, ENTRY_ROUTER, is_streaming=False, is_background=True)
+    )
+    assert [token_count for _, token_count in bills.values()] == [TOKEN_COUNT]
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_stopped_stream_is_billed_as_far_as_it_was_relayed(cluster, is_cancelled):
+    records = []
+
+    async def cancel_request():
+        await asyncio.sleep(2)
+        entries = cluster.journals[METRO].database.entries
+        (key,) = (each for each in entries if each.startswith(keys.RECORD))
+        record = RequestRecord("cancel", METRO, "tenant", 0, 0, False, 0, 0)
+        record.request_id = key.removeprefix(keys.RECORD).decode()
+        await make_call(cluster, record, "cancel", ENTRY_ROUTER)
+
+    async def run_script():
+        calls = [submit(cluster, ENTRY_ROUTER, timeout_s=None if is_cancelled else 2)]
+        if is_cancelled:
+            calls.append(cancel_request())
+        records.extend(await asyncio.gather(*calls))
+
+    bills, _ = run_and_read_bills(cluster, run_script)
+    received_count = count_received_tokens(records[0])
+    assert 10 < received_count < TOKEN_COUNT
+    assert bills[records[0].request_id][1] == pytest.approx(received_count, abs=5)
