@@ -1,6 +1,6 @@
 # K279: Behind an entering router of 0.7.0, some requests were billed no tokens
 
-**Status:** fixed for an entering router in another metro
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
@@ -12,7 +12,6 @@
 
 **Test:** `tests/simulator/test_bills_of_older_routers.py`
 
-**Cost:** Behind such a router, a stream that its link's failure breaks is billed as far as it was relayed. By reading, one case is left, for the
-duration of an upgrade: a background request that a new router adopts from one of 0.7.0 has no receipt, and is billed only if it is fetched.
+**Cost:** Behind such a router, a stream that its link's failure breaks is billed as far as it was relayed. [K285](K285.md) has the same cause.
 
 **Failed attempts:** None.

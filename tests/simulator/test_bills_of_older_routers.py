@@ -1,4 +1,4 @@
-"""A request is billed behind an entering router of release 0.7.0, which sends no receipts."""
+"""A request is billed beside a router of release 0.7.0, which has no receipts."""
 
 import asyncio
 
@@ -6,15 +6,19 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal import keys
+from hearthline.journal.records import Record
 from hearthline.router.cluster.peers import Peers
 from hearthline.router.cluster.receipts import ReceiptSender
+from hearthline.router.requests import table
 from hearthline.testbed.history import RequestRecord
 from tests.simulator.test_bills import (
     ENTRY_ROUTER,
+    OWNER_ROUTER,
     TOKEN_COUNT,
     count_received_tokens,
     create_fleet,
     run_and_read_bills,
+    stop_router,
     submit,
 )
 from tests.support.simulator import METRO, make_call
@@ -61,3 +65,19 @@ def test_stopped_stream_is_billed_as_far_as_it_was_relayed(cluster, is_cancelled
     received_count = count_received_tokens(records[0])
     assert 10 < received_count < TOKEN_COUNT
     assert bills[records[0].request_id][1] == pytest.approx(received_count, abs=5)
+
+
+def test_adopted_background_response_is_billed_without_a_fetch(monkeypatch):
+    def create_older_record(*arguments, has_receipts=False, **fields):
+        return Record(*arguments, **fields)
+
+    monkeypatch.setattr(table, "Record", create_older_record)
+    monkeypatch.setattr(ReceiptSender, "send_receipt", lambda self, info, receipt: None)
+    cluster = create_fleet()
+
+    async def run_script():
+        await submit(cluster, OWNER_ROUTER, is_streaming=False, is_background=True)
+        await stop_router(cluster.routers[OWNER_ROUTER], "kill")
+
+    bills, _ = run_and_read_bills(cluster, run_script)
+    assert [token_count for _, token_count in bills.values()] == [TOKEN_COUNT]

@@ -127,6 +127,8 @@ class Record(Stored, frozen=True):
     """When `node_id` was chosen, unless that was at the request's creation."""
     large_work_bytes: int = 0
     """The size of a `Work` above `LARGE_WORK_BYTES`, which bounds an adopter's reads."""
+    has_receipts: bool = False
+    """False if release 0.7.0 or earlier wrote the record. Its owner then stored no `Receipt`."""
 
 
 class FirstTokenTiming(msgspec.Struct, frozen=True, array_like=True, gc=False):

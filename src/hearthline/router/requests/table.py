@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 
-from hearthline.journal.records import LARGE_WORK_BYTES, Mode, Record, RequestInfo, Work
+from hearthline.journal.records import LARGE_WORK_BYTES, Mode, Receipt, Record, RequestInfo, Work
 from hearthline.journal.registry import KEY_ID_LENGTH
 from hearthline.journal.requests import VersionedRecord
 from hearthline.protocol.errors import Failure
@@ -98,6 +98,7 @@ class RequestTable:
             None,
             started_count=0,
             large_work_bytes=byte_count if byte_count > LARGE_WORK_BYTES else 0,
+            has_receipts=True,
         )
         state = self._create_state(
             info, record, 0, needs_confirmation=submission.needs_confirmation
@@ -135,9 +136,9 @@ class RequestTable:
             is_flex=info.is_flex,
         )
         state = self._create_state(info, current.record, current.revision, needs_confirmation=False)
-        request = OwnedRequest(
-            dependencies, self.by_id, work, state, ticket, receipt=current.receipt
-        )
+        is_ordered = info.mode is Mode.BACKGROUND and not current.record.has_receipts
+        receipt = Receipt() if is_ordered else current.receipt
+        request = OwnedRequest(dependencies, self.by_id, work, state, ticket, receipt=receipt)
         request.handle_event(events.Adopted())
 
     def disown_requests(self) -> None:

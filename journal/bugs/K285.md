@@ -1,0 +1,17 @@
+# K285: A background request that was adopted from a router of 0.7.0 was not billed
+
+**Status:** fixed
+
+**Found by:** an independent model-run test, by reading; shown in the simulator only
+
+**Symptom:** It completed, and was free unless it was fetched. It was never released.
+
+**Cause:** As in [K279](K279.md): the earlier owner had stored no receipt.
+
+**Fix:** A new router marks its records with `has_receipts`. An adopter takes an unmarked background request as acknowledged, as 0.7.0 does.
+
+**Test:** `tests/simulator/test_bills_of_older_routers.py::test_adopted_background_response_is_billed_without_a_fetch`
+
+**Cost:** One more field in each record, which 0.7.0 ignores. A stream that was closed on such an owner has no count to pass on.
+
+**Failed attempts:** None.
