@@ -1,6 +1,7 @@
 # K90: A replica with a damaged database answered clients
 
 **Status:** partly fixed. Damage that appears while etcd serves is read until the next comparison, and for as long as no majority is up to outvote it.
+Worse, a damaged leader can copy its database to a lagging replica, and the two then replace the intact one, which loses data: [K282](K282.md), open.
 
 **Found by:** an independent model-run test.
 

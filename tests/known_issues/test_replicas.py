@@ -25,6 +25,41 @@ async def running_group(tmp_path):
 
 
 @pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="K282: a damaged leader's Raft snapshot overwrites a lagging replica, and both outvote "
+    "the intact one",
+)
+async def test_one_damaged_database_does_not_overwrite_the_intact_replicas(tmp_path):
+    """There is no race: only `a` can be elected, and its log starts after the end of `c`'s."""
+
+    def list_snapshots():
+        return set((tmp_path / "a/etcd/member/snap").glob("*.snap"))
+
+    async with contextlib.AsyncExitStack() as stack:
+        group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3)))
+        group.wrap_etcd("a", 'set -- "$@" --snapshot-count=50')
+        await group.bootstrap()
+        load = await start_router_load(group, max_delay_s=0)
+        stack.push_async_callback(load.close)
+        value, path = await store_value(group, load, "a")
+        await group.read_replica("c", b"key")
+        group.kill("c")
+        await load.wait_for_writes(100)
+        for _ in range(3):  # The first can be for an old index, and the last not yet in the log.
+            previous_paths = list_snapshots()
+            await wait_for_result(lambda paths=previous_paths: list_snapshots() - paths)
+        group.kill("a", "b")
+        corrupt_value(path, value)
+
+        group.start("a", "c")
+        await group.wait_for_vote_or_reason("c", "differ")
+        group.start("b")
+        await group.wait_for_voters()
+        assert await group.read_replica("b", b"key") == {b"key": value}
+
+
+@pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="K3: nothing shows a loss of a disk's last 0.5 s"
 )
 async def test_disk_that_has_lost_its_last_moments_does_not_vote(running_group):
