@@ -1,6 +1,6 @@
 # K54: Work that went on after its connection closed outlived a cut
 
-**Status:** fixed
+**Status:** partly fixed: [K277](K277.md) remains
 
 **Found by:** the project's records
 
@@ -12,6 +12,6 @@
 
 **Test:** `tests/node/test_unseen_work.py`. The case `clean without gauge` of `test_enforcement.py` asserted that no signal is sent, and now asserts the suspension.
 
-**Cost:** After one cancel, an engine without a gauge, such as Ollama, is suspended at each cut. If two such GPUs share a budget for one, one stays suspended (K31).
+**Cost:** After one cancel, an engine without a gauge, such as Ollama, is suspended at each cut, and loses all of its streams ([K283](K283.md)). If two such GPUs share a budget for one, one stays suspended (K31).
 
 **Failed attempts:** None.

@@ -201,3 +201,32 @@ async def test_stable_rate_below_the_configured_one_is_kept_without_traffic(home
         await serve_request(home, 1.8)
     await sleep(600)
     assert home.router.reserve(1000, time_left_ms=10_000).first_token_ms > 1600
+
+
+async def serve_slow_prefills(home):
+    for _ in range(8):
+        await serve_request(home, 5.0)
+
+
+@with_home()
+async def test_long_prefill_is_no_stall_after_the_slowdown_expires(home):
+    await serve_slow_prefills(home)
+    await sleep(25)
+    handle = home.router.start_attempt(prompt_tokens=8000, time_left_ms=120_000)
+    await sleep(50)
+    assert home.router.get_stop_reasons(handle) == []
+    await sleep(300)
+    assert home.router.get_stop_reasons(handle)
+
+
+@with_home()
+async def test_slowdown_does_not_expire_during_a_prefill_that_gives_no_sample(home):
+    await serve_slow_prefills(home)
+    (initial_state,) = home.router.get_states()
+    home.router.start_attempt(prompt_tokens=5000, time_left_ms=120_000)
+    await sleep(25)
+    home.engine.calls[-1].emit_text()
+    home.engine.calls[-1].finish({"prompt_tokens": 20_000, "completion_tokens": 1})
+    await sleep(2)
+    (state,) = home.router.get_states()
+    assert state.prefill_tokens_per_s == initial_state.prefill_tokens_per_s

@@ -253,7 +253,8 @@ def test_reclaim_stops_the_engine_and_the_request_starts_again(home, paused_coun
         time.sleep(3)
         assert measure_cpu_s(home, 1) < 0.1
         is_stopped = home.list_engine_processes()[0].status() == psutil.STATUS_STOPPED
-        assert is_stopped == bool(paused_count)
+        # Ollama has no gauge that could show the end of the cancelled call.
+        assert is_stopped == (bool(paused_count) or home.config.engines[0].kind == "ollama")
     assert read_until_error(stream)[1].code == "attempt_abandoned"
     home.set_power(is_on=True)
     with resume_chat(home.client, request_id, attempt=2) as second_stream:

@@ -11,6 +11,7 @@ from unittest.mock import AsyncMock, Mock
 import psutil
 import pytest
 
+from hearthline.node import main as node_main
 from hearthline.node.calls import CallTable
 from hearthline.node.engine_record import EngineRecord, Phase
 from hearthline.node.health import HealthMonitor
@@ -237,3 +238,57 @@ async def test_call_starts_only_after_abandoned_work_is_suspended(home, is_prefi
     home.engine.calls[0].finish()
     await sleep(3)
     assert other.signals == [SIGSTOP, SIGCONT]
+
+
+async def start_stream_beside_abandoned_work(home):
+    """Return the watchdog's home. The budget covers two slots on one GPU, or one on each."""
+    watched = WatchedHome(home.runtime)
+    for process, gpu in zip(watched.engines, home.agent.ledger.gpus, strict=True):
+        process.record = gpu.calls._record
+    watched.panel.budget_watts = home.panel.budget_watts = ONE_SLOT_WATTS + SLOT_WATTS
+    watched.start_watchdog()
+    await sleep(5.1)
+    record = watched.engine.record
+    record.unverified_at, record.unverified_count = home.runtime.get_time(), 2
+    home.router.start_attempt()
+    home.engine.calls[0].emit_text()
+    return watched
+
+
+@with_home(gpu_count=2)
+async def test_live_stream_is_not_suspended_for_a_call_on_another_gpu(home):
+    watched = await start_stream_beside_abandoned_work(home)
+    assert not home.agent.ledger.can_start_call(home.agent.ledger.gpus[1], home.runtime.get_time())
+    await sleep(2)
+    assert not watched.engine.signals
+    home.engine.calls[0].finish()
+    assert isinstance(home.router.reserve(gpu_index=1), Pull)
+
+
+@run_in_virtual_time(create_managed_home)
+async def test_load_ends_with_the_health_check_although_the_inspection_fails(home):
+    await home.set_budget(FULL_WATTS, 1)
+    monitor = HealthMonitor(build_engine_config(), home.engine.record, home.runtime)
+    monitor._require_model = AsyncMock()
+    monitor.adapter.fetch_limits = AsyncMock(side_effect=ValueError)
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(ValueError, match=r"^$"):
+        patch.setattr(
+            "hearthline.node.health.detect_adapter", AsyncMock(return_value=monitor.adapter)
+        )
+        await monitor._inspect_engine()
+    await sleep(1)
+    now = home.runtime.get_time()
+    assert not create_calls(home).count_hidden_slots(now, includes_abandoned=False)
+
+
+@pytest.mark.parametrize("is_prefill", [False, True])
+def test_exit_with_a_charged_call_is_clean_only_in_a_prefill(tmp_path, monkeypatch, is_prefill):
+    record = EngineRecord(charged_count=1, hidden_work_until=math.inf if is_prefill else 0)
+    monkeypatch.setattr(node_main, "check_engines", Mock())
+    monkeypatch.setattr(node_main, "_create_network", Mock())
+    monkeypatch.setattr(node_main, "map_engine_record", Mock(return_value=record))
+    monkeypatch.setattr(node_main, "_run_agent", AsyncMock(side_effect=asyncio.CancelledError))
+    config = build_node_config(state_directory=tmp_path, watchdog="external")
+    with pytest.raises(asyncio.CancelledError):
+        asyncio.run(node_main.serve_node(config))
+    assert record.has_agent_exited == is_prefill

@@ -119,14 +119,17 @@ class CallTable:
         return bool(self._cancel_times) and now >= self._record.cancelled_at + STOP_TIMEOUT_S
 
     def count_hidden_slots(self, now: float, *, includes_abandoned: bool) -> int:
-        """Abandoned work is what remains of cancelled calls, if a watchdog can suspend it."""
+        """Abandoned work is what remains of cancelled calls, if a watchdog can suspend it.
+
+        It always counts beside an uncancelled call, which a suspension would stop too.
+        """
         record = self._record
         is_needed = record.is_loading or record.is_load_requested
         is_needed |= record.hidden_work_until == math.inf
         slot_count = int(record.has_hidden_work(now))
         if not record.checked_at:
             return slot_count
-        if includes_abandoned:
+        if includes_abandoned or record.uncancelled_count:
             return max(slot_count, record.get_unverified_count() * record.is_running())
         return slot_count if is_needed else 0
 

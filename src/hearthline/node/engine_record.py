@@ -78,7 +78,7 @@ class EngineRecord(ctypes.Structure):
     is_load_requested: int
     """Agent: whether it has asked the engine to load its model, and has not seen the load end."""
     is_loading: int
-    """Watchdog: whether a managed engine has not been ready since its start."""
+    """Watchdog: whether a managed engine has shown no loaded model since its start."""
     is_resuming: int
     """Watchdog: whether the engine may be continuing a hidden prefill after a suspension."""
     requested_count: int
@@ -88,6 +88,8 @@ class EngineRecord(ctypes.Structure):
     """Agent: since when request after request has failed without any output, or 0."""
     has_agent_exited: int
     """Agent: whether it has exited cleanly, which returns an owner's engine to its owner."""
+    loaded_at: float
+    """Agent: when the health endpoint last showed a loaded model during an inspection."""
 
     _fields_ = (
         ("boot_id", ctypes.c_char * 40),
@@ -124,6 +126,7 @@ class EngineRecord(ctypes.Structure):
         ("requested_until", ctypes.c_double),
         ("failing_since", ctypes.c_double),
         ("has_agent_exited", ctypes.c_int64),
+        ("loaded_at", ctypes.c_double),
     )
 
     def get_unverified_count(self) -> int:

@@ -6,6 +6,7 @@ from hearthline.node.cache_model import CacheModel
 from hearthline.node.config import EngineConfig
 from hearthline.node.interfaces import ChargedCalls
 from hearthline.node.jobs import Job
+from hearthline.node.prediction import PrefillModel
 from hearthline.node.scheduler import PrefillScheduler
 from hearthline.protocol import parameters
 from hearthline.protocol.messages import MAX_COUNT, GpuState, SlotLimit
@@ -32,6 +33,8 @@ class Gpu:
         """The granted jobs that wait for a call or have one."""
         self.is_healthy = False
         self.started_count = 0
+        self._stall_model = PrefillModel(config)
+        """Gets the samples of the scheduler's model, but its slowdowns never expire."""
         self._failed_request_ids: set[str] = set()
         self._suspended_until = 0.0
         self._inflow_tokens_per_s = self._mean_used_slots = self._averaged_at = 0.0
@@ -108,6 +111,7 @@ class Gpu:
             model = self.scheduler.prefill_model
             features = model.build_features(job.prompt_tokens, cached_tokens, job.has_streams)
             model.add_sample(features, job.measured_s)
+            self._stall_model.add_sample(features, job.measured_s)
 
     def learn_decode(self, job: Job, completion_tokens: int) -> None:
         first, last = job.first_output, job.last_output
@@ -141,7 +145,10 @@ class Gpu:
         """Return whether a call's silence is longer than the GPU's prefills explain."""
         timeout_s = self.config.stall_timeout_s if self.is_healthy else _UNHEALTHY_STALL_TIMEOUT_S
         if running := self.scheduler.running:
-            timeout_s += _PREFILL_STALL_FACTOR * self.scheduler.predict_prefill_s(running, 0)
+            model, has_streams = self._stall_model, bool(self.scheduler.streams)
+            learned_s = model.predict_s(model.build_features(running.prompt_tokens, 0, has_streams))
+            prefill_s = max(learned_s, self.scheduler.predict_prefill_s(running, 0))
+            timeout_s += _PREFILL_STALL_FACTOR * prefill_s
         return self.get_decode_time(now) - last_output_decode_time > timeout_s
 
 

@@ -80,7 +80,7 @@ class HealthMonitor:
         if type(adapter) is not type(self.adapter):
             self.adapter = adapter
         await self._require_model()
-        record.is_load_requested = False
+        record.is_load_requested, record.loaded_at = False, self._runtime.get_time()
         record.slots, record.context_tokens = limits = await self.adapter.fetch_limits()
         if limits != self.offered_limits:
             self.has_other_limits.set()

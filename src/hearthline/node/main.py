@@ -56,7 +56,9 @@ async def serve_node(config: NodeConfig) -> None:
         finally:
             await runtime.cancel_tasks()
             for record in records:
-                record.has_agent_exited = not record.charged_count
+                # A hidden prefill stays charged, and no agent is left to see its end.
+                is_in_prefill = read_lease_clock() < record.hidden_work_until
+                record.has_agent_exited = is_in_prefill or not record.charged_count
             # Work that an engine has not stopped still needs the watchdog.
             if launcher and not any(record.charged_count for record in records):
                 await launcher.stop()

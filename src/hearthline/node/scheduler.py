@@ -56,7 +56,8 @@ class PrefillScheduler:
         if self.queue:
             return
         self.decode_model.expire_slowdown(now)
-        if self.prefill_model.expire_slowdown(now):
+        # Time in prefills does not count, because a busy GPU is not repelling requests.
+        if self.prefill_model.expire_slowdown(now - self.finished_prefill_s):
             self._cancel_s = min(self._cancel_s, self._initial_cancel_s)
 
     def predict_prefill_s(self, job: Job, done_tokens: int) -> float:

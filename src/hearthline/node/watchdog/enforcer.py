@@ -195,7 +195,7 @@ class Enforcer:
         is_requested = is_running and now < record.requested_until
         state.requested_count = record.requested_count if is_requested else 0
         record.is_resuming = now < state.resumed_at + state.suspended_hidden_work_s
-        record.is_loading = is_running and state.is_loading()
+        record.is_loading = is_running and state.is_loading() and record.loaded_at < state.found_at
         state.has_hidden_work = is_running and record.has_hidden_work(now)
         state.has_ignored_cancel = False
 
