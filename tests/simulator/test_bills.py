@@ -316,3 +316,17 @@ def test_router_that_stops_right_after_a_delivery_reports_it():
 
     ((_, token_count),) = run_and_read_bills(cluster, run_script)[0].values()
     assert token_count == TOKEN_COUNT
+
+
+@pytest.mark.parametrize("router_id", [OWNER_ROUTER, ENTRY_ROUTER])
+@pytest.mark.parametrize("is_streaming", [True, False])
+def test_completion_is_billed_within_half_a_second_of_its_reply(router_id, is_streaming):
+    cluster, records = create_fleet(), []
+
+    async def run_script():
+        records.append(await submit(cluster, router_id, is_streaming=is_streaming))
+
+    _, traces = run_and_read_bills(cluster, run_script)
+    ((call,),), (trace,) = (record.calls for record in records), traces.values()
+    assert call.result == "completed"
+    assert trace.billed_at <= call.ended_at + 0.5

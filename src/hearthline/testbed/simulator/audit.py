@@ -40,7 +40,7 @@ from hearthline.testbed.simulator.scheduler import Process
 
 _REFUSAL_STATUSES = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE)
 _RECEIPT_DELAY_S = 2.0
-"""Without a fault, a delivery is billed within this time."""
+"""A reply that is this close to the end of the run may have no bill yet."""
 
 
 @dataclass(slots=True)
