@@ -1,6 +1,6 @@
 # K88: A replica with a damaged log was elected without acknowledged writes
 
-**Status:** fixed, except for damage within a log's last 0.5 s, which is [K3](K3.md).
+**Status:** fixed, except for damage within a log's last 0.5 s, which is [K3](K3.md), or within what it wrote while its commits took over 2 s, which is [K287](K287.md).
 
 **Found by:** an independent model-run test.
 

@@ -1,12 +1,17 @@
 """Open bugs of the journal's replicas."""
 
+import asyncio
 import contextlib
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal.store import Transaction
-from hearthline.journal.supervisor import rules
+from hearthline.journal.etcd.codec import Header
+from hearthline.journal.etcd.maintenance import MemberStatus
+from hearthline.journal.store import StoreUnavailableError, Transaction
+from hearthline.journal.supervisor import member, rules
+from hearthline.journal.supervisor.state import ReplicaState
 from hearthline.journal.witness.messages import Phase
 from tests.journal.replicas.test_damaged_disks import store_value
 from tests.journal.replicas.test_forced_recovery import roll_back_unwitnessed
@@ -91,3 +96,31 @@ def test_bare_majority_with_one_router_starts_within_15_seconds():
     a, b, _ = create_states()
     b = replace(b, router_machines=frozenset("xyz"))
     assert isinstance(decide_action(a, [b], router_machines={"x"}, uptime_s=15), rules.Announce)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K287: slow commits do not advance durable_index"
+)
+async def test_durable_index_advances_while_each_commit_takes_3_seconds(monkeypatch):
+    replica, barrier_count, is_finished = Mock(), 0, asyncio.Event()
+    replica.exchange.state = ReplicaState("a")
+
+    async def fetch_status(endpoint):
+        return MemberStatus(Header(), leader=1, raft_term=1, raft_index=100 + barrier_count)
+
+    async def commit_barrier(endpoint, timeout_s):
+        nonlocal barrier_count
+        barrier_count += 1
+        if barrier_count == 5:
+            is_finished.set()
+        if timeout_s < 3:
+            raise StoreUnavailableError("the entry commits after timeout_s")
+
+    monkeypatch.setattr(member, "fetch_status", fetch_status)
+    monkeypatch.setattr(member, "commit_barrier", commit_barrier)
+    task = asyncio.create_task(member.MemberRunner(replica, lambda: False)._record_log_progress())
+    try:
+        await wait_for_result(is_finished.is_set)
+    finally:
+        task.cancel()
+    assert replica.exchange.state.durable_index >= 100

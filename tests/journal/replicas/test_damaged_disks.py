@@ -101,6 +101,22 @@ async def test_bare_majority_with_different_data_waits_for_the_third_replica(sta
     assert await group.read_replica("b", b"key") == {b"key": value}
 
 
+async def test_log_that_loses_commits_of_its_data_comparison_does_not_vote(start_group):
+    group, load = await start_group()
+    value, path = await store_value(group, load, "b")
+    group.kill(*group.names)
+    corrupt_value(path, value)
+    group.start("a", "b")
+    await group.wait_for_phase("a", Phase.STARTING, "data differ")
+    group.back_up_disk("a")
+    for _ in range(2):
+        await wait_for_durable_index(group, "a")
+    group.kill("a", "b")
+    group.roll_back_etcd("a")
+    group.start("a", "c")
+    assert await group.wait_for_vote_or_reason("a", "log ends", "exited") is Phase.WAITING
+
+
 async def test_database_that_is_damaged_while_it_serves_is_replaced(tmp_path):
     async with contextlib.AsyncExitStack() as stack:
         group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3)))

@@ -37,6 +37,7 @@ class Digest(msgspec.Struct, frozen=True):
 
 
 class _Hash(msgspec.Struct, frozen=True):
+    header: Header
     hash: int = 0
     compact_revision: int = 0
 
@@ -68,7 +69,7 @@ async def fetch_digest(config: SupervisorConfig, group: Group, name: str, revisi
     header = await commit_barrier(endpoint, REQUEST_TIMEOUT_S)
     if not 0 < revision <= header.revision:
         return Digest(header.cluster_id, header.revision)
-    result = await _fetch_hash(config, group, endpoint.url, revision)
+    result = await _fetch_hash(config, group, endpoint.url, revision, header.revision)
     return Digest(header.cluster_id, header.revision, result.hash, result.compact_revision)
 
 
@@ -85,7 +86,23 @@ async def wait_while_responsive(call: Awaitable[_T], is_responsive: _Probe, subj
         result.cancel()
 
 
-async def _fetch_hash(config: SupervisorConfig, group: Group, url: str, revision: int) -> _Hash:
+async def _fetch_hash(
+    config: SupervisorConfig, group: Group, url: str, revision: int, current_revision: int
+) -> _Hash:
+    try:
+        return await _run_hashkv(config, group, url, revision)
+    except ConfigError as error:
+        if revision != current_revision or "has been compacted" not in str(error):
+            raise
+        # etcd hashes its compacted revision only as revision 0, which means the current one.
+        # During a space alarm no put succeeds, so the two can stay equal without limit.
+        result = await _run_hashkv(config, group, url, 0)
+        if result.header.revision != revision:
+            raise
+        return result
+
+
+async def _run_hashkv(config: SupervisorConfig, group: Group, url: str, revision: int) -> _Hash:
     call = run_program(
         find_tool("etcdctl", config.etcd_command),
         *format_client_flags(url, config.credentials_directory),
@@ -112,10 +129,11 @@ async def _compare_replicas(
         return _describe_difference("revisions", names, revisions)
 
     urls = (group.get_endpoint(name).url for name in names)
-    hashes = await asyncio.gather(*(_fetch_hash(config, group, u, revisions[0]) for u in urls))
+    calls = (_fetch_hash(config, group, url, revisions[0], revisions[-1]) for url in urls)
+    hashes = await asyncio.gather(*calls)
     if len({item.compact_revision for item in hashes}) > 1:
         raise ConfigError("they have compacted up to different revisions")
-    if len(set(hashes)) > 1:
+    if len({item.hash for item in hashes}) > 1:
         subject = f"hashes at revision {revisions[0]}"
         return _describe_difference(subject, names, [f"{item.hash:08x}" for item in hashes])
     return None

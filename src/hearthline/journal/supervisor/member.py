@@ -100,6 +100,7 @@ class MemberRunner:
             ]
             if replica.is_private:
                 checks.append(spawn_task(self._check_data_once()))
+                checks.append(spawn_task(self._record_log_progress()))
             else:
                 checks.append(spawn_task(self._follow_status()))
                 checks.append(spawn_task(self._check_data_periodically()))
@@ -144,14 +145,21 @@ class MemberRunner:
         replica.failed_start_count, self._start_timeout_s = 0, START_TIMEOUT_S
         replica.committed_at = self._runtime.get_time()
         replica.set_phase(Phase.VOTER, "")
-        previous_index = 0
+        return await self._record_log_progress()
+
+    async def _record_log_progress(self) -> str:
+        """Advance `position` and `durable_index`. A private member also acknowledges writes."""
+        replica, previous_index = self._replica, 0
         while True:
-            if status := await fetch_status(self._endpoint):
+            status = await fetch_status(self._endpoint)
+            # `_mark_data_damaged` clears `position`, which must then stay None.
+            if status and not status.is_learner and not self._exchange.state.stale_reason:
                 self._record_status(status)
             if status and status.leader:
                 with contextlib.suppress(StoreUnavailableError):
                     await commit_barrier(self._endpoint, REQUEST_TIMEOUT_S)
-                    replica.committed_at = self._runtime.get_time()
+                    if not replica.is_private:
+                        replica.committed_at = self._runtime.get_time()
                     # etcd syncs a commit index only with a later entry, here the previous barrier.
                     # It can apply that entry before the sync ends, but not the next one.
                     index = max(previous_index, self._exchange.state.durable_index)
