@@ -1,15 +1,22 @@
 # K129: Stated time limits are overrun
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** an independent model-run test
 
 **Symptom:** A 503 for a conversation turn or a keyed repeat took up to 5.4 s on slow disks, a 429 up to 0.84 s, and a Responses `GET` exceeded `wait`
 by 5 s.
 
-**Cause:** Each step has its own timeout, and none covers the call. A query waits for a silent owner's link whatever its `wait`, a turn reads the
+**Cause:** Each step has its own timeout, and none covers the call. A query waited for a silent owner's link whatever its `wait`, a turn reads the
 journal before its submission, and the search's timer is set to the limit itself.
 
-**Test:** `tests/known_issues/test_time_limits.py::test_fetch_returns_within_its_wait_while_the_owner_is_silent` shows the fetch only.
+**Fix:** A fetch gives a remote owner its `wait` and 80 ms. The journal has just shown the request as unfinished, so `request_pending` is true.
+A Responses poll then takes the request's fields from the journal. The late refusals remain, as part of [K49](K49.md), and so does the wait for
+a silent router of another metro, without which nothing is known about the request.
 
-**Failed attempts:** No fix was tried, for lack of time. One try in the simulator showed neither the late 429 nor the late 503.
+**Test:** `tests/simulator/test_poll_limits.py`
+
+**Cost:** While an owner is silent, each Responses poll reads the prompt from the journal. A poll no longer takes a request over from an owner that only
+its own router cannot reach.
+
+**Failed attempts:** One try in the simulator showed neither the late 429 nor the late 503.

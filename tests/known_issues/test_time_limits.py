@@ -16,7 +16,6 @@ from tests.support.simulator import (
     METRO,
     create_cluster,
     create_request,
-    make_call,
     run_requests,
     submit_request,
 )
@@ -74,22 +73,6 @@ def test_refusal_without_a_journal_takes_at_most_800_ms():
 
     (call,) = cluster.scheduler.run(submit_without_journal()).calls
     assert call.ended_at - call.started_at <= 0.8
-
-
-@expect_failure("K129: a query waits for the link to a silent owner, whatever its `wait_s`")
-def test_fetch_returns_within_its_wait_while_the_owner_is_silent():
-    cluster, wait_s = create_cluster(), 0.2
-
-    async def fetch_from_silent_owner():
-        await cluster.wait_until_ready()
-        record = await submit_request(cluster, ROUTER_ID, 300, is_background=True)
-        if not record.request_id:
-            raise RuntimeError("the request was refused")
-        cluster.hosts[ROUTER_ID].is_partitioned = True
-        return await make_call(cluster, record, "fetch", f"{METRO}-router-1", wait_s)
-
-    call = cluster.scheduler.run(fetch_from_silent_owner())
-    assert call.ended_at - call.started_at <= wait_s + 0.1
 
 
 @expect_failure("K50: a burst fills a small journal before its tenant is refused")

@@ -126,7 +126,13 @@ class ScriptedService:
         self.receipts.append(receipt)
 
     async def describe(
-        self, tenant: str, request_id: str, cursor: Cursor | None = None, key_hash: str = ""
+        self,
+        tenant: str,
+        request_id: str,
+        cursor: Cursor | None = None,
+        key_hash: str = "",
+        *,
+        is_poll: bool = False,
     ) -> RequestInfo:
         submission = self.submissions[-1]
         return RequestInfo(

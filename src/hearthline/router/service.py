@@ -230,9 +230,17 @@ class RouterService:
         self._resolver.receipts.send_receipt(info, receipt)
 
     async def describe(
-        self, tenant: str, request_id: str, cursor: Cursor | None = None, key_hash: str = ""
+        self,
+        tenant: str,
+        request_id: str,
+        cursor: Cursor | None = None,
+        key_hash: str = "",
+        *,
+        is_poll: bool = False,
     ) -> RequestInfo | Outcome:
-        query = Query(Operation.DESCRIBE, tenant, request_id, cursor, key_hash=key_hash)
+        query = Query(
+            Operation.DESCRIBE, tenant, request_id, cursor, key_hash=key_hash, is_poll=is_poll
+        )
         answer = await self._resolver.resolve_query(query)
         if cursor and answer.outcome:
             if answer.outcome.failure:

@@ -37,6 +37,8 @@ class Query(msgspec.Struct):
     """For `DESCRIBE` and `ABANDON`. The answer then has no outcome."""
     needs_output: bool = False
     """For `DESCRIBE`: an unfinished request's answer has `output`."""
+    is_poll: bool = False
+    """For `DESCRIBE`: the answer comes from the journal unless the owner replies at once."""
 
 
 class Answer(msgspec.Struct, frozen=True):

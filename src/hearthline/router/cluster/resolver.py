@@ -47,6 +47,8 @@ _TAKEOVER_DELAY_S = SESSION_TIMEOUT_S + 1.0
 """An owner that stays unreachable for this long is alive, or its adopter is slow."""
 _STALL_TIMEOUT_S = 12.0
 """How long a query may go on without reaching an owner."""
+_OWNER_REPLY_TIMEOUT_S = 0.08
+"""Beyond a query's `wait_s`. The journal has already shown that the request was unfinished."""
 
 
 class Resolver:
@@ -199,6 +201,8 @@ class Resolver:
                     found, self._shorten_wait(query, timeout_at), sink
                 ):
                     return answer
+                if query.is_poll and (info := await self._journal.read_info(found)):
+                    return Answer(info, None)
             if get_time() >= timeout_at:
                 raise RequestError(failures.PENDING)
             if get_time() - tried_at > _TAKEOVER_DELAY_S:
@@ -219,10 +223,13 @@ class Resolver:
     ) -> Answer | None:
         """Return None if the journal has to be read again."""
         owner_id = current.record.owner
-        with contextlib.suppress(OwnershipLostError, PeerUnavailableError):
+        wait_s = 0.0 if query.is_poll else query.wait_s
+        timeout_s = None if wait_s is None else wait_s + _OWNER_REPLY_TIMEOUT_S
+        with contextlib.suppress(OwnershipLostError, PeerUnavailableError, TimeoutError):
             if owner_id != self._membership.session_id:
                 if owner := self._membership.members.get(owner_id):
-                    return await self._peers.call(owner.link_address, query, sink)
+                    async with asyncio.timeout(timeout_s):
+                        return await self._peers.call(owner.link_address, query, sink)
             elif request := self._requests.by_id.get(query.request_id):
                 return await _query_owned_request(request, query, sink)
         return None

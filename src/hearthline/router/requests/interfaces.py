@@ -153,12 +153,19 @@ class RequestService(Protocol):
         """Bill what has been written to a client. No other method counts as a delivery."""
 
     async def describe(
-        self, tenant: str, request_id: str, cursor: Cursor | None = None, key_hash: str = ""
+        self,
+        tenant: str,
+        request_id: str,
+        cursor: Cursor | None = None,
+        key_hash: str = "",
+        *,
+        is_poll: bool = False,
     ) -> RequestInfo | Outcome:
         """Return at once the outcome if there is one, and check that `cursor` can be served.
 
         With a `cursor`, a failed request raises its stored failure. Here and below, another metro
         that holds the request checks `key_hash`, that of the client's API key.
+        With `is_poll`, the call does not wait for a silent owner.
         """
 
     async def read_output(

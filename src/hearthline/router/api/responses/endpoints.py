@@ -108,7 +108,7 @@ class ResponsesEndpoints(Endpoints):
         except RequestError as error:
             if error.failure.code != failures.PENDING.code:
                 raise
-        return await self._service.describe(tenant, request_id, key_hash=key_hash)
+        return await self._service.describe(tenant, request_id, key_hash=key_hash, is_poll=True)
 
     async def _create_fetch_response(self, state: RequestInfo | Outcome) -> Response:
         return await self._create_state_response(state)
