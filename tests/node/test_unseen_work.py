@@ -292,3 +292,64 @@ def test_exit_with_a_charged_call_is_clean_only_in_a_prefill(tmp_path, monkeypat
     with pytest.raises(asyncio.CancelledError):
         asyncio.run(node_main.serve_node(config))
     assert record.has_agent_exited == is_prefill
+
+
+def record_abandoned_call(home, engine):
+    engine.record.unverified_at, engine.record.unverified_count = home.runtime.get_time(), 1
+
+
+@pytest.mark.parametrize("is_start_due", [False, True])
+@run_in_virtual_time(create_managed_home)
+async def test_abandoned_work_is_suspended_for_the_start_of_another_engine(home, is_start_due):
+    managed, other = home.engines
+    await home.set_budget(ONE_SLOT_WATTS, 1)
+    managed.process_id, managed.is_start_due = None, lambda: is_start_due
+    record_abandoned_call(home, other)
+    await sleep(10)
+    assert (managed.start_count, other.signals) == (1 + is_start_due, [SIGSTOP] * is_start_due)
+    managed.record.ready_at = home.runtime.get_time()
+    await sleep(600)
+    assert (managed.signals, other.signals) == ([], [SIGSTOP, SIGCONT] * is_start_due)
+
+
+@run_in_virtual_time(create_managed_home)
+async def test_live_call_is_not_suspended_for_the_start_of_another_engine(home):
+    managed, other = home.engines
+    await home.set_budget(ONE_SLOT_WATTS, 1)
+    managed.process_id = None
+    other.set_counts(1, 1)
+    await sleep(100)
+    assert (managed.start_count, other.signals) == (1, [])
+
+
+@run_in_virtual_time(create_managed_home)
+async def test_two_engines_with_abandoned_work_return_under_a_budget_for_one(home):
+    managed, other = home.engines
+    await home.set_budget(FULL_WATTS, 1)
+    managed.record.ready_at = home.runtime.get_time()
+    for engine in home.engines:
+        record_abandoned_call(home, engine)
+    await home.set_budget(ONE_SLOT_WATTS, 70)
+    managed.record.ready_at = home.runtime.get_time()
+    await sleep(600)
+    assert (managed.signals, other.signals) == ([SIGSTOP, SIGKILL], [SIGSTOP, SIGCONT])
+    assert managed.record.phase == other.record.phase == Phase.RUNNING
+
+
+@with_idle_home
+async def test_abandoned_work_is_suspended_for_the_drain_of_another_engine(home):
+    first, second = home.engines
+    record_abandoned_call(home, first)
+    second.set_counts(1, 1)
+    await home.set_budget(0, 5)
+    second.set_counts(0, 0)
+    await home.set_budget(ONE_SLOT_WATTS, 600)
+    assert (first.signals, second.signals) == ([SIGSTOP, SIGCONT] * 2, [SIGSTOP, SIGCONT])
+
+
+@with_idle_home
+async def test_engines_with_abandoned_work_do_not_alternate(home):
+    for engine in home.engines:
+        record_abandoned_call(home, engine)
+    await home.set_budget(ONE_SLOT_WATTS, 600)
+    assert [engine.signals for engine in home.engines] == [[SIGSTOP], []]

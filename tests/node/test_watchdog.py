@@ -32,6 +32,9 @@ class ScriptedProcess:
     def find_process_id(self):
         return self.process_id
 
+    def is_start_due(self):
+        return True
+
     def start_process(self):
         self.start_count += 1
         self.process_id = 100 + self.start_count

@@ -55,6 +55,9 @@ class WatchedEngine(Protocol):
     def find_process_id(self) -> int | None:
         """Return the ID of the engine's process, if it is alive and can be signalled."""
 
+    def is_start_due(self) -> bool:
+        """Return whether `start_process` would start a process now."""
+
     def start_process(self) -> None:
         """Start a managed engine that has no process, unless its last start failed just now."""
 
@@ -96,6 +99,12 @@ class _EngineState:
 
     def is_loading(self) -> bool:
         return self.config.is_managed and self.record.ready_at < self.found_at
+
+    def has_only_abandoned_work(self) -> bool:
+        record = self.record
+        is_load = record.is_loading or record.is_load_requested
+        is_needed = record.charged_count or self.call_count or self.requested_count or is_load
+        return self.count_slots() > 0 and not is_needed
 
     def is_restart_due(self, now: float) -> bool:
         suspended_s = now - max(self.suspended_at, self.resumed_at)
@@ -165,7 +174,8 @@ class Enforcer:
         now = self._get_time()
         for state in self._states:
             if not state.has_process:
-                if state.config.is_managed and self._is_covered(state, 1, now):
+                is_due = state.config.is_managed and state.engine.is_start_due()
+                if is_due and self._acquire_power(state, 1, now):
                     state.record.is_loading = True
                     state.engine.start_process()
                     self._read_record(state, now)
@@ -232,11 +242,28 @@ class Enforcer:
     def _fits_running_lease(self) -> bool:
         return self._fits_budget(self._lease.get_running_watts(self._get_time()))
 
-    def _is_covered(self, state: _EngineState, slot_count: int, now: float) -> bool:
+    def _is_covered(
+        self,
+        state: _EngineState,
+        slot_count: int,
+        now: float,
+        excluded: Sequence[_EngineState] = (),
+    ) -> bool:
         """Return whether the newest lease would cover the home with `slot_count` on this engine."""
-        counts = [slot_count if other is state else other.count_slots() for other in self._states]
+        counts = [0 if other in excluded else other.count_slots() for other in self._states]
+        counts[state.index] = slot_count
         budget_watts = self._lease.get_newest_watts(now)
         return compute_spare_watts(self._config.engines, counts, budget_watts) >= 0
+
+    def _acquire_power(self, state: _EngineState, slot_count: int, now: float) -> bool:
+        """Like `_is_covered`, but suspend other engines' abandoned work if that is sufficient."""
+        candidates = [other for other in self._states if other.has_only_abandoned_work()]
+        if not self._is_covered(state, slot_count, now, excluded=candidates):
+            return False
+        for other in candidates:
+            if not self._is_covered(state, slot_count, now):
+                self._suspend_engine(other)
+        return True
 
     def _suspend_excess(self) -> None:
         """Engines whose work no client waits for go first, and model loads last among them."""
@@ -278,13 +305,19 @@ class Enforcer:
         A kill waits for the same lease, because the restart that follows it loads a model.
         """
         record = state.record
-        is_cancelled = record.has_ignored_cancel or not record.uncancelled_count
-        if is_cancelled and self._is_covered(state, record.suspended_count, now):
+        if record.uncancelled_count and not record.has_ignored_cancel:
+            return
+        # Abandoned work takes no power from other engines, which would take it back in a loop.
+        is_load = state.is_loading() or record.is_load_requested
+        is_abandoned = record.get_unverified_count() or state.suspended_hidden_work_s > 0
+        has_priority = record.has_ignored_cancel or is_load or not is_abandoned
+        check_power = self._acquire_power if has_priority else self._is_covered
+        if check_power(state, record.suspended_count, now):
             state.call_count, state.resumed_at = record.suspended_count, now
             number = signal.SIGKILL if record.has_ignored_cancel else signal.SIGCONT
             self._change_phase(state, Phase.DRAINING, number)
-        elif is_cancelled and state.is_restart_due(now) and self._is_covered(state, 1, now):
-            state.resumed_at = now
+        elif state.is_restart_due(now) and self._acquire_power(state, 1, now):
+            state.call_count, state.resumed_at = 1, now
             self._change_phase(state, Phase.DRAINING, signal.SIGKILL)
 
     def _check_drain(self, state: _EngineState, now: float) -> None:

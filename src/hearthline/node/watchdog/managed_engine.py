@@ -46,11 +46,13 @@ class ManagedEngine(EngineProcess):
         self._absence_reason = WAITING_FOR_POWER
         self._restart_delay_s = self._restart_at = self._started_at = 0.0
 
+    def is_start_due(self) -> bool:
+        return self._child is None and self._runtime.get_time() >= self._restart_at
+
     def start_process(self) -> None:
-        now = self._runtime.get_time()
-        if self._child is not None or now < self._restart_at:
+        if not self.is_start_due():
             return
-        self._started_at = now
+        self._started_at = self._runtime.get_time()
         try:
             self._child = _Child(self._arguments, self._environment, self._user, self._has_served)
         except (OSError, subprocess.SubprocessError) as error:

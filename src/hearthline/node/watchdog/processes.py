@@ -15,10 +15,16 @@ from hearthline.node.http import parse_endpoint
 from hearthline.node.kinds import create_adapter
 from hearthline.node.state_files import map_engine_record
 from hearthline.node.time_budget import NOTICE_S
+from hearthline.node.watchdog.listeners import (
+    holds_listeners,
+    is_alive,
+    list_listeners,
+    parse_host,
+    resolve_host,
+)
 from hearthline.node.watchdog.stop_timer import StopTimer
 from hearthline.runtime import Runtime
 
-_TCP_LISTEN = "0A"
 _logger = logging.getLogger(__name__)
 
 
@@ -51,6 +57,9 @@ class EngineProcess:
         self._detect_suspension(process)
         record.process_error = b""
         return process.pid
+
+    def is_start_due(self) -> bool:
+        return False
 
     def start_process(self) -> None:
         """An engine that the home's owner runs has a service manager."""
@@ -126,7 +135,7 @@ class EngineProcess:
 class ExternalEngine(EngineProcess):
     """An engine that the home's owner runs, and names in `pid_path`.
 
-    The process or a descendant must listen on the port of `url`. While nothing listens there, it
+    The process or a descendant must hold the sockets of `url`. While nothing listens there, it
     counts if its ID was written while the watchdog ran, or if an earlier watchdog saw that process.
     """
 
@@ -134,12 +143,17 @@ class ExternalEngine(EngineProcess):
         super().__init__(node, config, runtime)
         assert config.pid_path is not None
         self._pid_path = config.pid_path
-        self._port = parse_endpoint(config.url).port
+        endpoint = parse_endpoint(config.url)
+        self._host, self._port = endpoint.host, endpoint.port
+        self._addresses = parse_host(self._host)
+        self._resolve_task = None if self._addresses else runtime.spawn_task(self._resolve_host())
         self._stale_id = self._read_process_id()
 
     def close(self, *, is_record_current: bool) -> None:
         """After the agent's clean exit, nothing would ever continue a suspended engine."""
         record = self.record
+        if self._resolve_task:
+            self._resolve_task.cancel()
         super().close(is_record_current=is_record_current and not record.has_agent_exited)
         if record.has_agent_exited and record.phase == Phase.SUSPENDED and self.process:
             record.phase = Phase.RUNNING
@@ -148,13 +162,13 @@ class ExternalEngine(EngineProcess):
     def _identify_process(self) -> psutil.Process:
         process_id = self._read_process_id()
         # A process that was found stays the engine while it lives, even if the file is deleted.
-        if self.process and process_id in (None, self.process.pid) and _is_alive(self.process):
+        if self.process and process_id in (None, self.process.pid) and is_alive(self.process):
             return self.process
         if process_id is None:
             raise ConfigError(f"the engine is not running: {self._pid_path} has no process ID")
         with contextlib.suppress(psutil.NoSuchProcess):
             process = psutil.Process(process_id)
-            if _is_alive(process):
+            if is_alive(process):
                 return process
         self._stale_id = process_id
         raise ConfigError(f"the engine is not running: process {process_id} has exited")
@@ -165,17 +179,22 @@ class ExternalEngine(EngineProcess):
             process.send_signal(0)
         except psutil.AccessDenied as error:
             raise ConfigError(f"{subject} belongs to another user") from error
-        listener_user_ids = _list_listener_user_ids(self._port)
+        listeners = list_listeners(self._addresses, self._port)
         start_ticks = _read_start_ticks(process.pid)
         is_known = (process.pid, start_ticks) == (record.process_id, record.process_start_ticks)
         is_ready = record.ready_at * os.sysconf("SC_CLK_TCK") > start_ticks
         is_current = is_known or process.pid != self._stale_id
-        is_starting = is_current and not is_ready and not listener_user_ids
-        if not (is_starting or _is_listening(process, self._port, listener_user_ids)):
+        is_starting = is_current and not is_ready and not listeners
+        if not (is_starting or (listeners and holds_listeners(process, listeners))):
             raise ConfigError(
-                f"{subject} listens on no port {self._port} that the watchdog can attribute to it"
+                f"{subject} listens on no port {self._port} of {self._host} that the watchdog can "
+                "attribute to it alone"
             )
         super()._inspect_process(process)
+
+    async def _resolve_host(self) -> None:
+        self._addresses = await resolve_host(self._host)
+        self._seen_ready_at = -1.0  # The next check inspects the process again.
 
     def _read_process_id(self) -> int | None:
         with contextlib.suppress(OSError, ValueError):
@@ -184,50 +203,9 @@ class ExternalEngine(EngineProcess):
         return None
 
 
-def _is_alive(process: psutil.Process) -> bool:
-    with contextlib.suppress(psutil.Error):
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    return False
-
-
 def _read_start_ticks(process_id: int) -> int:
     """Return the process's start on a clock that, unlike psutil's, no clock step changes."""
     return int(Path(f"/proc/{process_id}/stat").read_bytes().rpartition(b")")[2].split()[19])
-
-
-def _is_listening(process: psutil.Process, port: int, listener_user_ids: set[int]) -> bool:
-    """Return whether `process` or a descendant listens on `port` in this network namespace.
-
-    Another user's descriptors are hidden. The socket is then attributed by elimination: it belongs
-    to that user, who has no process outside the tree.
-    """
-    members = {process, *process.children(recursive=True)}
-    for member in members:
-        with contextlib.suppress(psutil.Error):
-            try:
-                connections = member.net_connections("tcp")
-            except psutil.AccessDenied:
-                user_id = member.uids().effective
-                if listener_user_ids == {user_id} and _list_user_processes(user_id) <= members:
-                    return True
-            else:
-                if any(
-                    c.status == psutil.CONN_LISTEN and c.laddr.port == port for c in connections
-                ):
-                    return True
-    return False
-
-
-def _list_listener_user_ids(port: int) -> set[int]:
-    """Return the owners of the sockets that listen on `port`. proc_net(5) has the format."""
-    paths = Path("/proc/self/net").glob("tcp*")
-    rows = [line.split() for path in paths for line in path.read_text().splitlines()[1:]]
-    return {int(r[7]) for r in rows if r[3] == _TCP_LISTEN and r[1].endswith(f":{port:04X}")}
-
-
-def _list_user_processes(user_id: int) -> set[psutil.Process]:
-    processes = psutil.process_iter(["uids"])
-    return {p for p in processes if user_id in (p.info["uids"] or ()) and _is_alive(p)}
 
 
 def _list_targets(process: psutil.Process) -> tuple[int, ...]:

@@ -30,6 +30,9 @@ class EngineProbe:
         process = self._engine.process
         return None if process.has_exited else process.process_id
 
+    def is_start_due(self) -> bool:
+        return False
+
     def start_process(self) -> None:
         """No simulated engine is managed."""
 
