@@ -17,7 +17,7 @@ passed an independent validator.
 **Test:** `tests/node/test_structured_output.py`; `tests/node/test_real_engines.py`
 
 **Cost:** Schemas with unsupported keywords, which used to be ignored, get 400 if they have `strict: true` ([K271](K271.md)). An answer that fails the check has been
-generated up to twice, and is not billed, even if it was streamed ([K267](K267.md)). Where a template passes a tool's string argument as raw text, llama-server may ignore its `pattern`, and no check sees
+generated up to twice, and is not billed ([K267](K267.md)). Where a template passes a tool's string argument as raw text, llama-server may ignore its `pattern`, and no check sees
 that; no such template was run.
 
 **Failed attempts:** Refusing every keyword without a grammar would have refused ordinary models, such as one with a float between 0 and 1.

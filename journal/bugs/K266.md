@@ -16,6 +16,6 @@ trust in its refusals. The router accepts the flag only for a request with `tool
 **Test:** `tests/simulator/test_schema_violations.py`, `test_violations_lower_a_homes_rank_only_if_the_request_has_no_schema`
 
 **Cost:** A home that falsely claims violations of such requests loses no rank, like one that completes them with wrong text. A router of 0.7.0 ignores the flag, so
-the bug remains on it until it is upgraded. Ollama's limit on repeated tokens still takes the old path: [K274](K274.md).
+the bug remains on it until it is upgraded. Ollama's limit on repeated tokens had the same effect: [K274](K274.md).
 
 **Failed attempts:** None.

@@ -1,6 +1,6 @@
 # K267: a streamed answer that failed its schema check is free
 
-**Status:** open
+**Status:** fixed for the keywords that no grammar enforces
 
 **Found by:** an independent model-run test
 
@@ -9,10 +9,18 @@
 **Cause:** The check that [K139](K139.md) added runs after the output, and a failed request is not billed. With two homes, the first
 answer was also delivered, as an abandoned attempt.
 
-**Fix:** None. The next step is to withhold the output until the check, only for a schema with a keyword that the grammar cannot enforce. That needs the
-long silence that requests with tools have. K139's fix stays meanwhile, because its bug gave wrong answers in plain use.
+**Fix:** The schema's rewrite records whether its grammar is exact. If not, the node sets the trailing field `Events.is_provisional`, and the router
+relays nothing before the outcome. The events still reach the router, so its stall timeouts and a home's rank work as before. With an exact grammar,
+an answer no longer fails only because of a limit of the check: `1e999`, a lone surrogate, its depth or its step count.
 
-**Test:** `tests/known_issues/test_late_refusals.py::test_streamed_text_that_violates_its_schema_is_not_free`
+**What remains:** A streamed answer still fails unbilled if the engine does not keep to an exact grammar, as when a model ends within its reasoning, or a
+template passes a tool's argument as raw text. No such model was run. Closing that needs every checked answer withheld. A router or a home of 0.7.0 does
+not know the field.
+
+**Test:** `tests/simulator/test_schema_violations.py`, `tests/node/test_structured_output.py`. On both real engines, a violating stream got no text, a valid
+one got all of it at once, and one with an exact grammar was streamed. The remainder is in `tests/known_issues/test_late_refusals.py`.
+
+**Cost:** Such a stream's first token comes with its last. On Ollama that includes every request with a strict tool. `Events` is one byte longer.
 
 **Failed attempts:** 7aa64cb ended a relayed stream at its first violation, and billed the text received. The script passed on both engines. We undid it, because it
 needed exceptions in two promises: one untrusted home's word failed a request, and a failed request was billed. Refusing every such keyword beforehand would refuse

@@ -1,4 +1,4 @@
-"""An engine refuses a request after its output has begun, as Ollama does for a repeated token."""
+"""An engine does not keep to an exact grammar, so an answer fails after it was streamed."""
 
 import pytest
 
@@ -10,33 +10,8 @@ from tests.simulator.test_bills import (
     run_and_read_bills,
     submit,
 )
-from tests.support.failed_answers import add_response_format, fail_answers, get_max_penalty_s
-from tests.support.simulator import METRO, create_cluster, run_requests
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K274: the received text is free")
-def test_stream_that_its_engine_aborts_for_its_content_is_billed(monkeypatch):
-    cluster, records = create_cluster(metros=(Metro(METRO, nodes=1, routers=1),)), []
-    fail_answers(monkeypatch, StopReason.INVALID_REQUEST, lambda index: True)
-
-    async def run_script():
-        records.append(await submit(cluster, OWNER_ROUTER))
-
-    bills, _ = run_and_read_bills(cluster, run_script)
-    assert bills[records[0].request_id][1] == count_received_tokens(records[0])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K274: a sound home loses rank")
-def test_answer_that_its_engine_aborts_by_chance_is_no_fault_of_the_home(monkeypatch):
-    cluster, penalties = create_cluster(metros=(Metro(METRO, nodes=2, routers=1),)), []
-    fail_answers(monkeypatch, StopReason.INVALID_REQUEST, lambda index: index == 0)
-
-    async def run_script():
-        await submit(cluster, OWNER_ROUTER, is_streaming=False, token_count=10)
-        penalties.append(get_max_penalty_s(cluster, OWNER_ROUTER))
-
-    run_requests(cluster, [], run_script)
-    assert penalties[0] < 0.1
+from tests.support.failed_answers import add_response_format, fail_answers
+from tests.support.simulator import METRO, create_cluster
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K267: the received text is free")

@@ -24,6 +24,8 @@ from tests.support.node import build_engine_config
 
 TOOLS = [{"type": "function", "function": {"name": "f"}}]
 
+OLLAMA_PROBE_END = b'{"done": true, "done_reason": "length", "prompt_eval_count": 37}\n'
+
 
 @pytest.mark.parametrize("status", [400, 500])
 @pytest.mark.parametrize(
@@ -51,12 +53,46 @@ async def test_death_of_ollamas_runner_is_no_refusal():
     assert recorder.failure[0] is StopReason.ENGINE_CRASHED
 
 
-async def test_ollamas_limit_on_repeated_tokens_is_a_refusal_unlike_a_broken_response():
+async def test_ollamas_limit_on_repeated_tokens_truncates_the_answer():
+    """Routers bill a finished attempt, and blame no home for it."""
+    lines, requests = read_recording("ollama_repeated_token.jsonl"), []
+
+    def build_response(request):
+        requests.append(request)
+        return encode_chunked_response(OLLAMA_PROBE_END if len(requests) > 1 else lines)
+
+    recorder = await run_request("ollama", build_response, max_completion_tokens=500)
+    assert recorder.failure is None
+    chunk, usage = recorder.finish
+    assert chunk["choices"][0]["finish_reason"] == "length"
+    assert usage == {"prompt_tokens": 37, "completion_tokens": len(lines.splitlines())}
+    assert [request["options"]["num_predict"] for request in requests] == [500, 1]
+    assert requests[0]["messages"] == requests[1]["messages"]
+
+
+async def test_ollamas_broken_response_is_no_truncated_answer():
     response = encode_chunked_response(read_recording("ollama_repeated_token.jsonl"))
-    reason, message = (await run_request("ollama", lambda _: response)).failure
-    assert (reason, "repeats" in message) == (StopReason.INVALID_REQUEST, True)
     recorder = await run_request("ollama", lambda _: response.removesuffix(b"0\r\n\r\n"))
     assert recorder.failure[0] is StopReason.ENGINE_FAILED
+
+
+async def test_ollamas_limit_on_repeated_tokens_is_a_refusal_before_any_output():
+    recorder = await run_request("ollama", lambda _: encode_chunked_response(b"{}\n"))
+    reason, message = recorder.failure
+    assert (reason, "repeats" in message) == (StopReason.INVALID_REQUEST, True)
+
+
+async def test_answer_that_llama_server_cannot_parse_is_truncated():
+    error = {"code": 500, "message": "Failed to parse input at pos 22: Paris,\ufffd"}
+    usage = {"prompt_tokens": 33, "completion_tokens": 1}
+    responses = [
+        encode_stream({"choices": [{"delta": {"content": "Paris,"}}]}, {"error": error}),
+        encode_stream({"choices": [{"finish_reason": "length"}], "usage": usage}),
+    ]
+    recorder = await run_request("llama-server", lambda _: responses.pop(0))
+    assert recorder.failure is None
+    assert (recorder.output, recorder.finish[1]) == (["Paris,"], usage)
+    assert recorder.finish[0]["choices"][0]["finish_reason"] == "length"
 
 
 async def test_refusal_in_an_sse_error_field_is_reported():
@@ -116,6 +152,10 @@ async def test_cancel_stops_a_tool_call_that_ollama_buffers(sends_logprobs):
 
     async def handle_connection(reader, writer):
         request = await reader.readuntil(b'"shift"')
+        if b'"raw":true' in request:
+            writer.write(encode_response(200, OLLAMA_PROBE_END))
+            writer.close()
+            return
         if sends_logprobs and b'"logprobs":true' in request:
             writer.write(STREAM_HEAD + first_line)
         has_started.set()

@@ -144,6 +144,25 @@ def build_document(title, token_count):
     return f"{title}: " + "The quick brown fox jumps over the lazy dog. " * (token_count // 10)
 
 
+def test_timing_does_not_show_another_tenants_prompt(home):
+    durations_s = []
+    for client in (home.client, home.create_client(tenant_index=1)):
+        started_at = time.monotonic()
+        home.create_chat(build_document("Secret", 1000), client, max_tokens=1)
+        durations_s.append(time.monotonic() - started_at)
+    assert durations_s[1] > durations_s[0] / 3
+
+
+def test_repeated_token_ends_in_a_completion_with_usage(home):
+    options = {"temperature": 0, "response_format": build_format({"const": "0" * 40})}
+    expected_usage = home.create_chat(QUESTION, max_tokens=1, **options).usage
+    completion = home.create_chat(QUESTION, max_tokens=100, **options)
+    is_truncated = home.config.engines[0].kind == "ollama"
+    assert completion.choices[0].finish_reason == ("length" if is_truncated else "stop")
+    assert completion.usage.prompt_tokens == expected_usage.prompt_tokens
+    assert 30 <= completion.usage.completion_tokens <= 45
+
+
 def test_follow_up_reuses_the_engines_cache(home):
     messages = [{"role": "user", "content": build_document("Conversation", 1000)}]
     started_at = time.monotonic()

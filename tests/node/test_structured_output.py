@@ -257,3 +257,68 @@ async def test_continuation_that_a_stop_sequence_ended_is_not_checked_alone():
     messages = [{"role": "user", "content": "Go"}, {"role": "assistant", "content": '{"a": '}]
     fields = {"messages": messages, "stop": "}", "response_format": {"type": "json_object"}}
     assert (await run_request("llama-server", lambda _: response, **fields)).finish
+
+
+@KINDS
+@pytest.mark.parametrize(
+    ("schema", "is_provisional"),
+    [
+        ({"type": "object"}, False),
+        ({"type": "integer", "minimum": 1, "maximum": 5}, False),
+        ({"type": "string", "enum": ["a", "b"]}, False),
+        ({"type": "string", "pattern": "^a+$"}, False),
+        ({"items": {"type": "string", "maxLength": 9}, "maxItems": 3}, False),
+        ({"anyOf": [{"type": "number"}, {"type": "null"}]}, False),
+        ({"anyOf": [{"$ref": "#"}, {"type": "null"}]}, False),
+        ({"type": "number", "maximum": 1}, True),
+        ({"type": "integer", "multipleOf": 3}, True),
+        ({"type": "array", "uniqueItems": True}, True),
+        ({"uniqueItems": True}, True),
+        ({"minProperties": 1}, True),
+        ({"type": "string", "maxLength": 5000}, True),
+        ({"pattern": "^a+$", "minLength": 3}, True),
+        ({"format": "date", "maxLength": 3}, True),
+        ({"type": "integer", "enum": [1, "a"]}, True),
+        ({"const": "abc", "maxLength": 1}, True),
+        ({"const": 1, "enum": [2]}, True),
+        ({"oneOf": [{"type": "number"}, {"type": "integer"}]}, True),
+        ({"allOf": [{"const": 1}, {"const": 2}]}, True),
+        ({"additionalProperties": False, "anyOf": [{"properties": {"a": {}}}]}, True),
+        ({"properties": {"a": {"const": 1}}, "additionalProperties": True}, True),
+    ],
+)
+def test_output_is_provisional_unless_the_grammar_is_exact(kind, schema, is_provisional):
+    schema = {"properties": {"value": schema}, "additionalProperties": False}
+    _, decoder = adapt_request(kind, response_format=build_format(schema, strict=True))
+    assert decoder.is_provisional() == is_provisional
+    _, decoder = adapt_request(kind, response_format=build_format(schema, strict=False))
+    assert not decoder.is_provisional()
+
+
+@KINDS
+@pytest.mark.parametrize("type_name", ["integer", "number"])
+@pytest.mark.parametrize("is_strict", [True, False])
+def test_strict_tool_without_an_exact_grammar_makes_output_provisional(kind, type_name, is_strict):
+    tool = build_tool({"properties": {"a": {"type": type_name, "maximum": 1}}}, strict=is_strict)
+    is_exact = kind == "llama-server" and type_name == "integer"
+    assert adapt_request(kind, tools=[tool])[1].is_provisional() == (is_strict and not is_exact)
+
+
+@pytest.mark.parametrize(
+    ("schema", "text", "is_provisional", "is_served"),
+    [
+        ({"type": "number"}, "1e999", False, True),
+        ({"type": "string"}, r'"\ud800"', False, True),
+        ({"items": {"const": 1}}, f"[{'1,' * 50_000}1]", False, True),
+        ({"type": "number"}, "NaN", False, False),
+        ({"type": "number", "maximum": 1}, "1e999", True, False),
+        ({"type": "number", "maximum": 1}, "1", True, True),
+    ],
+    ids=range(6),
+)
+async def test_limit_of_the_check_fails_no_streamed_answer(schema, text, is_provisional, is_served):
+    choices = {"delta": {"content": text}}, {"finish_reason": "stop"}
+    response = encode_stream(*({"choices": [choice]} for choice in choices))
+    fields = build_format(schema)
+    recorder = await run_request("llama-server", lambda _: response, response_format=fields)
+    assert (recorder.is_provisional, bool(recorder.finish)) == (is_provisional, is_served)

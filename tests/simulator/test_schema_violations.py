@@ -9,11 +9,18 @@ from hearthline.testbed.scenario import Metro
 from tests.simulator.test_bills import (
     ENTRY_ROUTER,
     OWNER_ROUTER,
+    TOKEN_COUNT,
+    count_received_tokens,
     create_fleet,
     run_and_read_bills,
     submit,
 )
-from tests.support.failed_answers import add_response_format, fail_answers, get_max_penalty_s
+from tests.support.failed_answers import (
+    add_response_format,
+    fail_answers,
+    get_max_penalty_s,
+    mark_answers_provisional,
+)
 from tests.support.simulator import METRO, create_cluster, run_requests
 
 
@@ -51,3 +58,36 @@ def test_violating_answer_fails_after_a_second_home_and_is_not_billed(monkeypatc
     expected_code = "attempt_abandoned" if mode == "stream" else "invalid_output"
     assert records[0].calls[0].error_code == expected_code
     assert len(results) == 2
+
+
+@pytest.mark.parametrize("router_id", [OWNER_ROUTER, ENTRY_ROUTER])
+@pytest.mark.parametrize("violation_count", [0, 1, 2])
+def test_stream_gets_only_a_provisional_answer_that_passes(monkeypatch, router_id, violation_count):
+    cluster, records = create_fleet(), []
+    add_response_format(monkeypatch)
+    mark_answers_provisional(monkeypatch)
+    fail_answers(monkeypatch, StopReason.INVALID_OUTPUT, lambda index: index < violation_count)
+
+    async def run_script():
+        records.append(await submit(cluster, router_id))
+
+    bills, _ = run_and_read_bills(cluster, run_script)
+    (record,), has_failed = records, violation_count == 2
+    assert record.calls[0].error_code == ("invalid_output" if has_failed else None)
+    expected_count = 0 if has_failed else TOKEN_COUNT
+    assert bills[record.request_id][1] == count_received_tokens(record) == expected_count
+
+
+@pytest.mark.parametrize("has_schema", [True, False])
+def test_only_a_request_with_a_schema_is_withheld(monkeypatch, has_schema):
+    cluster, records = create_fleet(), []
+    if has_schema:
+        add_response_format(monkeypatch)
+    mark_answers_provisional(monkeypatch)
+
+    async def run_script():
+        records.append(await submit(cluster, OWNER_ROUTER, timeout_s=1))
+
+    bills, _ = run_and_read_bills(cluster, run_script)
+    assert (count_received_tokens(records[0]) == 0) == has_schema
+    assert (bills[records[0].request_id][1] == 0) == has_schema

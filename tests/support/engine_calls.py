@@ -20,6 +20,11 @@ class Recorder:
     def __init__(self):
         self.output, self.finish, self.failure, self.call = [], None, None, None
         self.closed = asyncio.Event()
+        self.is_provisional = False
+
+    def mark_provisional(self):
+        assert not self.output
+        self.is_provisional = True
 
     def handle_text(self, text, token_count):
         self.output.append(text)
@@ -96,12 +101,13 @@ def create_engine_of_kind(kind, url, **changes):
 async def run_request(kind, build_response, **fields):
     """Return the `Recorder` of one call to a healthy engine, which also completes any probe."""
     ollama_end = b'{"done": true, "done_reason": "stop"}\n'
+    probe_messages = [{"role": "user", "content": "Hi"}]
     probe_response = encode_stream({"choices": [{"finish_reason": "length"}]})
 
     async def respond(body, writer):
         if not body:
             writer.write(encode_response(200, b'{"models": [{"name": "test-model"}]}'))
-        elif (request := json.loads(body))["messages"] == [{"role": "user", "content": "Hi"}]:
+        elif (request := json.loads(body)).get("messages") in (None, probe_messages):
             writer.write(encode_response(200, ollama_end) if kind == "ollama" else probe_response)
         else:
             writer.write(build_response(request))

@@ -9,6 +9,16 @@ def add_response_format(monkeypatch):
     monkeypatch.setattr(bodies, "_build_common_fields", lambda *args: build_fields(*args) | fields)
 
 
+def mark_answers_provisional(monkeypatch):
+    start_call = Attempt.start_call
+
+    def start_provisional_call(attempt, now):
+        start_call(attempt, now)
+        attempt.mark_provisional()
+
+    monkeypatch.setattr(Attempt, "start_call", start_provisional_call)
+
+
 def fail_answers(monkeypatch, reason, should_fail):
     """`should_fail` gets the index of each answer. Returns a list of its results."""
     handle_finish, results = Attempt.handle_finish, []

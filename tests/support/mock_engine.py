@@ -51,7 +51,7 @@ class Handler(BaseHTTPRequestHandler):
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         if self.path in PAGES:
             return self.do_GET()
-        prompt = request["messages"][-1]["content"]
+        prompt = request.get("prompt") or request["messages"][-1]["content"]
         details = {"prompt_tokens_details": {"cached_tokens": prompt.count("cached")}}
         self.usage = {"prompt_tokens": len(prompt.split()), "completion_tokens": 1} | details
         if prompt == "crash":

@@ -86,6 +86,7 @@ class Attempt:
         self.stop_message = ""
         self._body = grant.body
         self._is_streaming = grant.is_streaming and not self.job.is_flex
+        self._is_provisional = False
         self._coalescer = coalescer
         self._flush_period = FlushPeriod(
             now + grant.flush_offset_ms / 1000, grant.flush_interval_ms / 1000
@@ -150,7 +151,9 @@ class Attempt:
         sequence, self._sent_count = self._sent_count, len(self.output.events)
         if self.state is State.FINISHED:
             return link, Finish(handle, sequence, events, self._usage)
-        return link, Events(handle, sequence, events, self._sealed_token_count)
+        return link, Events(
+            handle, sequence, events, self._sealed_token_count, self._is_provisional
+        )
 
     def send_updates(self) -> None:
         """Send the holder its missing events, or why the attempt has stopped."""
@@ -166,7 +169,8 @@ class Attempt:
         (link, handle), events, size_bytes = self.route, self.output.events, 0
         for index, event in enumerate(events):
             if size_bytes >= _REPLAY_MESSAGE_BYTES:
-                link.send(Events(handle, self._sent_count, events[self._sent_count : index]))
+                batch = events[self._sent_count : index]
+                link.send(Events(handle, self._sent_count, batch, 0, self._is_provisional))
                 self._sent_count, size_bytes = index, 0
             size_bytes += get_event_size(event)
         self.send_updates()
@@ -192,6 +196,9 @@ class Attempt:
         elif self.state is not State.STOPPING:
             self.state = State.STOPPED
             self.send_updates()
+
+    def mark_provisional(self) -> None:
+        self._is_provisional = True
 
     def handle_text(self, text: str, token_count: int) -> None:
         if self.state is State.RUNNING:

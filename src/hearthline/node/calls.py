@@ -54,6 +54,9 @@ class _ChargedCall:
     def resume_output(self) -> None:
         self.inner_call.resume_output()
 
+    def mark_provisional(self) -> None:
+        self.listener.mark_provisional()
+
     def handle_text(self, text: str, token_count: int) -> None:
         self.is_decoding = True
         self._table.record_output()

@@ -37,6 +37,8 @@ _WORKER_DIED = re.compile(
     r"|an error was encountered while running the model|error reading llm response|health resp:"
     r"|EngineCore encountered an issue|EngineDeadError"
 )
+_UNPARSABLE_OUTPUT = "Failed to parse input at pos"
+"""llama-server ends its own answer with this at invalid UTF-8 or a malformed tool call."""
 _PRIVATE_KEYS = ENVELOPE_KEYS | {"timings", "prompt_progress"}
 """llama-server's two additions count the tokens that a prompt shares with any other."""
 _EMPTY_VALUES: tuple[Any, ...] = (None, "", [], {})
@@ -50,6 +52,8 @@ class Suspect(enum.Enum):
     NOTHING = enum.auto()
     CRASH = enum.auto()
     CRASH_OR_REQUEST = enum.auto()
+    CRASH_OR_TRUNCATION = enum.auto()
+    """Unless the engine is broken, it has ended the answer early because of its content."""
 
 
 class EngineError(Exception):
@@ -97,6 +101,8 @@ def classify_error(status: int, body: bytes) -> EngineError:
         return EngineError(message, StopReason.CONTEXT_OVERFLOW)
     if is_client_error:
         return EngineError(message, StopReason.INVALID_REQUEST)
+    if status == 500 and message.startswith(_UNPARSABLE_OUTPUT):
+        return EngineError(message, suspect=Suspect.CRASH_OR_TRUNCATION)
     if status in (500, 501):
         return EngineError(message or description, suspect=Suspect.CRASH_OR_REQUEST)
     return EngineError(description)

@@ -67,6 +67,9 @@ class EngineConnection(asyncio.Protocol):
     def has_hidden_output(self) -> bool:
         return self._decoder.has_hidden_output()
 
+    def is_provisional(self) -> bool:
+        return self._decoder.is_provisional()
+
     def pause_output(self) -> None:
         # Unlike `pause_reading`, a low-water mark lets the engine's close wake the loop at once.
         if self._socket is not None:

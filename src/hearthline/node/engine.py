@@ -10,7 +10,7 @@ from hearthline.node.connection import EngineConnection
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.health import HealthMonitor
 from hearthline.node.interfaces import EngineCall, EngineListener, HealthHandler, JsonObject
-from hearthline.node.kinds.generic import OpenAiStreamDecoder, create_refusal
+from hearthline.node.kinds.generic import OpenAiStreamDecoder, StreamDecoder, create_refusal
 from hearthline.node.time_budget import HIDDEN_WORK_TIMEOUT_S, STOP_TIMEOUT_S
 from hearthline.protocol.engine_request import compute_logprob_token_limit, decode_granted_request
 from hearthline.protocol.errors import RequestError
@@ -20,16 +20,24 @@ from hearthline.runtime import Runtime
 _SILENCE_CHECK_INTERVAL_S = 1.0
 _PREFILL_OVERHEAD_S = 1.0
 _REFUSAL_REASONS = (StopReason.CONTEXT_OVERFLOW, StopReason.INVALID_REQUEST)
-_PROBE_FIELDS = {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 1}
+_PROBE_FIELDS = {"messages": [{"role": "user", "content": "Hi"}]}
+_PROMPT_KEYS = (
+    *("messages", "tools", "tool_choice"),
+    *("reasoning_effort", "chat_template_kwargs", "cache_salt"),
+)
 
 
 class _Probe:
-    """The `EngineListener` of a generation that only shows whether the engine works."""
+    """The `EngineListener` of a generation of one token, whose text nobody needs."""
 
     def __init__(self) -> None:
         self.has_finished = False
+        self.usage: JsonObject = {}
         self.is_closed = asyncio.Event()
         self.connection: EngineConnection
+
+    def mark_provisional(self) -> None:
+        """The output is discarded."""
 
     def handle_text(self, text: str, token_count: int) -> None:
         """The output is discarded."""
@@ -41,7 +49,7 @@ class _Probe:
         """The stall timeout of the call that sent the probe goes on."""
 
     def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
-        self.has_finished = True
+        self.has_finished, self.usage = True, usage or {}
 
     def handle_failure(self, reason: StopReason, message: str) -> None:
         self.connection.cancel()
@@ -53,7 +61,9 @@ class _Probe:
 class _Call:
     """Sits between a connection and its listener. It keeps the slot while it diagnoses an error."""
 
-    def __init__(self, engine: "HttpEngine", listener: EngineListener, runtime: Runtime) -> None:
+    def __init__(
+        self, engine: "HttpEngine", body: bytes, listener: EngineListener, runtime: Runtime
+    ) -> None:
         self.connection: EngineConnection
         self.has_tools = False
         self.has_output = False
@@ -66,6 +76,8 @@ class _Call:
         self.fallback_body: bytes | None = None
         """Sent again without `max_tokens` if the engine refuses it."""
         self._is_retrying = False
+        self._body = body
+        self._token_count = 0
         self._engine = engine
         self._listener = listener
         self._runtime = runtime
@@ -88,12 +100,17 @@ class _Call:
     def resume_output(self) -> None:
         self.connection.resume_output()
 
+    def mark_provisional(self) -> None:
+        self._listener.mark_provisional()
+
     def handle_text(self, text: str, token_count: int) -> None:
         if self._record_output():
+            self._token_count += token_count
             self._listener.handle_text(text, token_count)
 
     def handle_chunk(self, chunk: JsonObject) -> None:
         if self._record_output():
+            self._token_count += 1
             self._listener.handle_chunk(chunk)
 
     def handle_progress(self) -> None:
@@ -136,6 +153,8 @@ class _Call:
         if not self.has_output:
             self.has_output, self.fallback_body = True, None
             self._engine.publish_hidden_work()
+            if self.connection.is_provisional():
+                self.mark_provisional()
             if self.is_cancelled:
                 self.connection.cancel()
         return not self.is_cancelled
@@ -158,20 +177,38 @@ class _Call:
         """A request is at fault if the engine fails it, and then serves another in its slot."""
         is_closed, reason = self._is_connection_closed, StopReason.ENGINE_FAILED
         assert is_closed is not None
+        prompt_probe = None
         if await self._engine.health.has_crashed():
             reason, message = StopReason.ENGINE_CRASHED, f"the engine crashed: {message}"
-        elif suspect is Suspect.CRASH_OR_REQUEST:
+        elif suspect is not Suspect.CRASH:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(is_closed.wait(), STOP_TIMEOUT_S)
-            if is_closed.is_set() and not self.is_cancelled:
-                probe = self._engine.start_probe()
-                self.connection = probe.connection
-                await probe.is_closed.wait()
-                if probe.has_finished:
+            if is_closed.is_set():
+                if suspect is Suspect.CRASH_OR_TRUNCATION and self.has_output:
+                    # A truncated answer has no usage. Its prompt is cached, so this is quick.
+                    prompt_probe = await self._run_probe(decode_granted_request(self._body))
+                if not prompt_probe and await self._run_probe(_PROBE_FIELDS):
                     reason = StopReason.INVALID_REQUEST
-        self._report_failure(reason, message, has_other_cause)
+        if prompt_probe:
+            choice = {"index": 0, "delta": {}, "finish_reason": "length"}
+            usage = {
+                "prompt_tokens": prompt_probe.usage.get("prompt_tokens", 0),
+                "completion_tokens": self._token_count,
+            }
+            self.handle_finish({"choices": [choice]}, usage)
+        else:
+            self._report_failure(reason, message, has_other_cause)
         await is_closed.wait()
         self._release_slot()
+
+    async def _run_probe(self, fields: JsonObject) -> _Probe | None:
+        """Return the probe if it has finished."""
+        if self.is_cancelled:
+            return None
+        probe = self._engine.start_probe(fields)
+        self.connection = probe.connection
+        await probe.is_closed.wait()
+        return probe if probe.has_finished else None
 
 
 class HttpEngine:
@@ -181,6 +218,8 @@ class HttpEngine:
         self._record = record
         self._runtime = runtime
         self._calls: dict[_Call, None] = {}
+        self._cache_salt: str | None = None
+        """Of every request since the last cache reset. None if the cache may be anyone's."""
         self._silence_timer: asyncio.TimerHandle | None = None
         self._hidden_work_until = min(
             record.hidden_work_until, runtime.get_time() + HIDDEN_WORK_TIMEOUT_S
@@ -188,7 +227,7 @@ class HttpEngine:
         self.publish_hidden_work()
 
     def start_call(self, body: bytes, listener: EngineListener) -> EngineCall:
-        call = _Call(self, listener, self._runtime)
+        call = _Call(self, body, listener, self._runtime)
         self._calls[call] = None
         self.publish_hidden_work()
         try:
@@ -211,17 +250,37 @@ class HttpEngine:
         return call
 
     def send_request(self, request: JsonObject, call: _Call) -> None:
+        cache_salt = request.get("cache_salt")
         try:
-            call.connection = self._open_connection(request, call)
+            http_request, decoder = self._encode_request(request)
         except (EngineError, RecursionError) as error:
             self._refuse_call(call, str(error))
+            return
+        owns_cache = cache_salt and cache_salt == self._cache_salt
+        if owns_cache or not (cache_reset := self.health.adapter.build_cache_reset()):
+            call.connection = self._open_connection(http_request, decoder, call)
+            return
+        self._cache_salt, probe = None, _Probe()
+        call.connection = probe.connection = self._open_connection(*cache_reset, probe)
+
+        async def send_after_reset() -> None:
+            await probe.is_closed.wait()
+            if probe.has_finished and not call.is_cancelled:
+                self._cache_salt = cache_salt
+                call.connection = self._open_connection(http_request, decoder, call)
+            else:
+                self._abort_call(call, EngineError("the engine did not reset its prompt cache"))
+
+        self._runtime.spawn_task(send_after_reset())
 
     async def watch_health(self, handle_health: HealthHandler) -> None:
         await self.health.watch_health(handle_health)
 
-    def start_probe(self) -> _Probe:
-        probe, request = _Probe(), {"model": self._config.model} | _PROBE_FIELDS
-        probe.connection = self._open_connection(request, probe)
+    def start_probe(self, fields: JsonObject) -> _Probe:
+        """Generate one token for the prompt of the request `fields`."""
+        probe, request = _Probe(), {key: fields[key] for key in _PROMPT_KEYS if key in fields}
+        request |= {"model": self._config.model, "max_tokens": 1}
+        probe.connection = self._open_connection(*self._encode_request(request), probe)
         return probe
 
     def has_prefill(self) -> bool:
@@ -238,13 +297,21 @@ class HttpEngine:
         self._record.hidden_work_until = math.inf if is_open else self._hidden_work_until
 
     def _refuse_call(self, call: _Call, message: str) -> None:
-        call.connection = EngineConnection(b"", OpenAiStreamDecoder(), call)
-        asyncio.get_running_loop().call_soon(call.connection.abort, create_refusal(message))
+        self._abort_call(call, create_refusal(message))
 
-    def _open_connection(self, request: JsonObject, listener: EngineListener) -> EngineConnection:
-        endpoint = self.health.adapter.chat_endpoint
+    def _abort_call(self, call: _Call, error: EngineError) -> None:
+        call.connection = EngineConnection(b"", OpenAiStreamDecoder(), call)
+        asyncio.get_running_loop().call_soon(call.connection.abort, error)
+
+    def _encode_request(self, request: JsonObject) -> tuple[bytes, StreamDecoder]:
         body, decoder = self.health.adapter.adapt_request(request)
-        connection = EngineConnection(endpoint.encode_post(body), decoder, listener)
+        return self.health.adapter.chat_endpoint.encode_post(body), decoder
+
+    def _open_connection(
+        self, http_request: bytes, decoder: StreamDecoder, listener: EngineListener
+    ) -> EngineConnection:
+        endpoint = self.health.adapter.chat_endpoint
+        connection = EngineConnection(http_request, decoder, listener)
 
         async def send_request() -> None:
             try:

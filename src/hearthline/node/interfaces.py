@@ -33,6 +33,9 @@ class Panel(Protocol):
 class EngineListener(Protocol):
     """Receives one call's output, then a finish or a failure, then the close."""
 
+    def mark_provisional(self) -> None:
+        """Precedes the output of a call whose complete answer may yet violate its schema."""
+
     def handle_text(self, text: str, token_count: int) -> None:
         """Take `token_count` tokens of plain content."""
 

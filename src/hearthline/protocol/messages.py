@@ -343,6 +343,8 @@ class Events(Fields, frozen=True, tag=12):
     events: list[Event]
     token_count: _Count = 0
     """The attempt's tokens so far, or 0 from a protocol 1 node."""
+    is_provisional: bool = False
+    """The attempt may end with `INVALID_OUTPUT`, so no client gets its events before `Finish`."""
 
 
 class Finish(Fields, frozen=True, tag=13):

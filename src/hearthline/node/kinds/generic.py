@@ -48,6 +48,10 @@ class StreamDecoder:
         """Return whether the engine has shown that it generates, without sending output."""
         return False
 
+    def is_provisional(self) -> bool:
+        """Return whether the complete answer may fail a check that no grammar anticipates."""
+        return False
+
     def check_end(self) -> None:
         """May raise `EngineError` for a complete HTTP response that did not yield None."""
 
@@ -133,6 +137,13 @@ class EngineAdapter:
         Raise `EngineError` for a request that the engine would answer wrongly.
         """
         return request | self._config.extra_request_fields | _STREAM_FIELDS, OpenAiStreamDecoder()
+
+    def build_cache_reset(self) -> tuple[bytes, StreamDecoder] | None:
+        """Return an HTTP request that overwrites the cached prompt, and its response's decoder.
+
+        None if the engine separates its cache by `cache_salt`, or if nothing can overwrite it.
+        """
+        return None
 
     async def _fetch_json(
         self, path: str, reply_type: type[_T], body: JsonObject | None = None

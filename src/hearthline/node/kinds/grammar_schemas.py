@@ -80,6 +80,8 @@ class SchemaRewriter:
         """An upper estimate of the grammars' size, which also bounds the work of the rewrite."""
         self.has_pattern = False
         """Whether the last schema has a `pattern`."""
+        self.is_exact = True
+        """Whether the last schema's grammar certainly allows no value that the schema forbids."""
         self._max_grammar_bytes = max_grammar_bytes
         self._name_count = self._pattern_characters = 0
         self._translations: dict[str, tuple[str, int]] = {}
@@ -92,6 +94,7 @@ class SchemaRewriter:
         """Raise `SchemaError`. Unless `is_enforced`, unsupported parts become descriptions."""
         self._root, self._is_enforced, self._is_tool = root, is_enforced, is_tool
         self._names, self._pending_references, self.has_pattern = {}, [], False
+        self.is_exact = True
         rewritten: JsonObject
         if is_tool:  # Templates read the `properties` at the top level.
             rewritten = {"type": "object"}
@@ -151,6 +154,7 @@ class SchemaRewriter:
                 rewritten["type"] = hints.pop("type")
             else:
                 rewritten |= self._build_any_schema()
+        self.is_exact &= not hints
         if hints and self._is_tool:
             hint_text = msgspec.json.encode(hints).decode()
             self._add_size(len(hint_text))
@@ -241,6 +245,7 @@ class SchemaRewriter:
             with self._skip_on_error({"$ref": reference}, hints):
                 members.append(resolve_reference(self._root, reference))
         for member in members:
+            self.is_exact &= constraints.keys() <= {"type"}  # Any other merge may drop a bound.
             other = self._get_constraints(member, hints)
             for key, value in self._flatten_constraints(other, hints, depth + 1).items():
                 own_value = constraints.setdefault(key, value)
@@ -253,7 +258,9 @@ class SchemaRewriter:
     def _rewrite_constraints(
         self, constraints: JsonObject, hints: JsonObject, name_bytes: int, depth: int
     ) -> JsonObject:
+        self.is_exact &= "oneOf" not in constraints  # A value may match two alternatives.
         if alternatives := constraints.pop("oneOf", None) or constraints.pop("anyOf", None):
+            self.is_exact &= constraints.keys() <= {"type"}
             alternatives = [one for one in alternatives if not is_unsatisfiable(one)] or [False]
             schemas = (_combine_schemas(constraints, one) for one in alternatives)
             return {"anyOf": [self._rewrite_node(one, name_bytes + 6, depth) for one in schemas]}
@@ -263,10 +270,16 @@ class SchemaRewriter:
                 with self._skip_on_error({"pattern": keywords.pattern}, hints):
                     raise SchemaError("`pattern` cannot be combined with `enum` or `const`")
             self._add_size(4 * len(msgspec.json.encode(choices)))
+            self.is_exact &= len(constraints.keys() - {"type"}) == 1 and all(
+                map(keywords.allows_type, keywords.enum or [keywords.const])
+            )
             return ({"type": keywords.type} if keywords.type else {}) | choices
         types: list[Any] = keywords.list_types() or [
             name for name, keys in _TYPE_KEYWORDS.items() if not keys.isdisjoint(constraints)
         ]
+        checked_keys = ("multipleOf", "uniqueItems", "minProperties", "maxProperties")
+        bound_keys = _BOUND_KEYWORDS if "number" in types else ()
+        self.is_exact &= not _select_keys(constraints, *checked_keys, *bound_keys)
         if not types:
             self._add_size(12 * name_bytes)
             return self._build_any_schema()
@@ -282,7 +295,6 @@ class SchemaRewriter:
                 rewritten |= self._rewrite_integer(keywords)
         elif "number" in types:
             rewritten |= _select_keys(constraints, *sorted(_TYPE_KEYWORDS["number"]))
-        checked_keys = ("multipleOf", "uniqueItems", "minProperties", "maxProperties")
         return rewritten | _select_keys(constraints, *checked_keys)
 
     def _rewrite_object(
@@ -318,6 +330,7 @@ class SchemaRewriter:
             # The engine spells out the names that other keys must differ from, without escapes.
             if is_unsatisfiable(additional) or not all(map(_PLAIN_NAME.fullmatch, properties)):
                 return rewritten | {"additionalProperties": False}
+            self.is_exact &= not properties  # With an escape, another key can repeat a name.
             self._add_size(_PROPERTY_NAME_USE_COUNT * name_bytes + 30 * len("".join(properties)))
             rewritten["additionalProperties"] = additional is True or self._rewrite_node(
                 additional, name_bytes + 20, depth
@@ -343,6 +356,7 @@ class SchemaRewriter:
         rewritten = self._rewrite_counts("Length", keywords.min_length, keywords.max_length, hints)
         pattern = keywords.pattern
         self.has_pattern |= pattern is not None
+        self.is_exact &= not (rewritten and (pattern is not None or keywords.format))
         if keywords.format:
             rewritten["format"] = keywords.format[:100]
             if pattern is None and self._is_enforced:

@@ -70,6 +70,11 @@ class Keywords(msgspec.Struct, rename="camel", gc=False):
     def list_types(self) -> list[TypeName]:
         return [self.type] if isinstance(self.type, str) else list(dict.fromkeys(self.type or ()))
 
+    def allows_type(self, value: Any) -> bool:
+        is_whole = isinstance(value, float) and value.is_integer()
+        type_names = _TYPE_NAMES[int if is_whole else type(value)]
+        return not self.type or not set(self.list_types()).isdisjoint(type_names)
+
     def split_items(self) -> tuple[list[Schema], Schema]:
         """Return the schemas of an array's first items, and the schema of the others."""
         if isinstance(self.items, list):
@@ -163,9 +168,7 @@ class SchemaChecker:
         return violation
 
     def _check_choices(self, keywords: Keywords, value: Any) -> str | None:
-        is_whole = isinstance(value, float) and value.is_integer()
-        type_names = _TYPE_NAMES[int if is_whole else type(value)]
-        if keywords.type and not set(keywords.list_types()).intersection(type_names):
+        if not keywords.allows_type(value):
             return "type"
         if keywords.const is not UNSET and (
             self._build_key(keywords.const) != self._build_key(value)

@@ -1,6 +1,9 @@
 """Ollama, through its native API.
 
 Its OpenAI-compatible endpoint drops old messages from a long chat, and hides errors in a stream.
+
+Ollama ignores `cache_salt`, and a request can neither name a slot nor skip its cache. So it gets
+one slot, whose cached prompt the agent overwrites between two tenants.
 """
 
 import re
@@ -9,7 +12,7 @@ from typing import Any
 import msgspec
 
 from hearthline.node.config import EngineConfig
-from hearthline.node.http import fetch_body
+from hearthline.node.http import fetch_body, parse_endpoint
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.generic import EngineAdapter, EngineCommand, EngineLimits, StreamDecoder
 from hearthline.node.kinds.ollama_chat import OllamaStreamDecoder, translate_request
@@ -18,13 +21,6 @@ from hearthline.node.kinds.structured_output import OutputSchemas
 _MIN_VERSION = (0, 13)
 """Much older releases ignore `truncate` and `shift`."""
 _LOAD_TIMEOUT_S = 300.0
-_SINGLE_SLOT_FAMILIES = frozenset(
-    {
-        *("mllama", "qwen3vl", "qwen3vlmoe", "qwen35", "qwen35moe", "qwen3next"),
-        *("lfm2", "lfm2moe", "nemotron_h", "nemotron_h_moe", "nemotron_h_omni"),
-    }
-)
-"""Ollama ignores `OLLAMA_NUM_PARALLEL` for these, and has no endpoint that reports its slots."""
 _SERVE_SCRIPT = r"""
 program=$1 model=$2 model_path=$3
 shift 3
@@ -45,12 +41,7 @@ class _Version(msgspec.Struct):
     version: str
 
 
-class _Details(msgspec.Struct):
-    family: str = ""
-
-
 class _Description(msgspec.Struct):
-    details: _Details
     capabilities: frozenset[str]
     model_info: dict[str, Any]
     template: str | None = None
@@ -81,6 +72,7 @@ class OllamaAdapter(EngineAdapter):
         self.health_url = f"{self._root_url}/api/ps"
         self._capabilities: frozenset[str] = frozenset()
         self._context_tokens = self.configured_limits.context_tokens
+        self.configured_limits = EngineLimits(1, self._context_tokens)
 
     def build_command(self) -> EngineCommand:
         config = self._config
@@ -120,8 +112,6 @@ class OllamaAdapter(EngineAdapter):
                 "or your own Ollama with a model that has a TEMPLATE"
             )
         slots, context_tokens = self.configured_limits
-        if model.details.family in _SINGLE_SLOT_FAMILIES or not (config.slots or config.is_managed):
-            slots = 1
         architecture = model.model_info.get("general.architecture")
         if isinstance(length := model.model_info.get(f"{architecture}.context_length"), int):
             context_tokens = min(context_tokens, length)
@@ -136,6 +126,22 @@ class OllamaAdapter(EngineAdapter):
             schema, grammar_bytes = schemas.rewrite_format()
             # Ollama truncates the grammar at four times the schema's size, and then crashes on it.
             body["format"] = schema | {"$comment": " " * (grammar_bytes // 4)}
+        # While Ollama buffers a tool call, only logprobs show that the prefill is over.
+        omits_logprobs = "tools" in body and not body.get("logprobs")
+        if omits_logprobs:
+            body |= {"logprobs": True, "top_logprobs": 0}
+        decoder = OllamaStreamDecoder(request.get("parallel_tool_calls", True), omits_logprobs)
+        return self._add_settings(body), schemas.add_checker(decoder)
+
+    def build_cache_reset(self) -> tuple[bytes, StreamDecoder]:
+        # Without a template, its duration does not depend on the prompt that it replaces.
+        body = self._add_settings({"prompt": "0", "raw": True, "options": {}})
+        body["options"]["num_predict"] = 1
+        endpoint = parse_endpoint(f"{self._root_url}/api/generate")
+        return endpoint.encode_post(body), OllamaStreamDecoder(allows_parallel_calls=False)
+
+    def _add_settings(self, body: JsonObject) -> JsonObject:
+        """Ollama reloads the model for a request whose load options differ from the last one's."""
         extra_fields = self._config.extra_request_fields
         options = body["options"] | extra_fields.get("options", {})
         fixed_fields = {
@@ -145,9 +151,4 @@ class OllamaAdapter(EngineAdapter):
             "truncate": False,
             "shift": False,
         }
-        # While Ollama buffers a tool call, only logprobs show that the prefill is over.
-        omits_logprobs = "tools" in body and not body.get("logprobs")
-        if omits_logprobs:
-            body |= {"logprobs": True, "top_logprobs": 0}
-        decoder = OllamaStreamDecoder(request.get("parallel_tool_calls", True), omits_logprobs)
-        return body | extra_fields | fixed_fields, schemas.add_checker(decoder)
+        return body | extra_fields | fixed_fields

@@ -161,7 +161,7 @@ class OllamaStreamDecoder(StreamDecoder):
     def check_end(self) -> None:
         """Only Ollama's limit on repeated tokens ends a response without `done` or `error`."""
         message = "Ollama aborted the answer, as it does when one token repeats more than 30 times"
-        raise EngineError(message, suspect=Suspect.CRASH_OR_REQUEST)
+        raise EngineError(message, suspect=Suspect.CRASH_OR_TRUNCATION)
 
     def _translate_reply(self, fields: JsonObject) -> JsonObject:
         try:

@@ -1,9 +1,11 @@
 """`response_format` and the schemas of `tools`, on the engines that are built on llama.cpp.
 
 A grammar enforces what it can, and `AnswerChecker` fails an answer that violates the rest.
+If there is such a rest, the output is provisional, and routers withhold it until it has passed.
 """
 
 import contextlib
+import json
 import re
 from collections import defaultdict
 from collections.abc import Iterator
@@ -39,6 +41,7 @@ class OutputSchemas:
         self.format_schema: JsonObject | None = None
         self._is_format_enforced = True
         self._is_format_strict = False
+        self._is_grammar_exact = True
         match request.get("response_format"):
             case {"type": "json_schema", "json_schema": {"schema": schema} as settings} if schema:
                 self.format_schema = schema
@@ -70,6 +73,7 @@ class OutputSchemas:
         schema = rewriter.rewrite_schema(
             self.format_schema or {}, is_enforced=self._is_format_enforced, is_tool=False
         )
+        self._is_grammar_exact &= rewriter.is_exact
         return schema, rewriter.grammar_bytes + _BUILT_IN_RULE_BYTES
 
     def rewrite_tools(self) -> list[JsonObject]:
@@ -84,12 +88,15 @@ class OutputSchemas:
                     function["parameters"] = rewriter.rewrite_schema(
                         schema, is_enforced=is_strict, is_tool=True
                     )
+                self._is_grammar_exact &= rewriter.is_exact or not is_strict
             tools.append(tool | {"function": function})
+        self._is_grammar_exact &= len({tool["function"]["name"] for tool in tools}) == len(tools)
         return tools
 
     def require_checkable_tools(self) -> None:
         """For an engine that has no grammar for tools."""
         rewriter = SchemaRewriter(_MAX_TOOL_GRAMMAR_BYTES)
+        self._is_grammar_exact &= not self._strict_schemas
         for name, schema in self._strict_schemas.items():
             with _refuse_schema_errors(_name_tool(name)):
                 rewriter.rewrite_schema(schema, is_enforced=True, is_tool=True)
@@ -101,7 +108,10 @@ class OutputSchemas:
         format_schema = self.format_schema if self._is_format_enforced else None
         if format_schema is None and not self._strict_schemas:
             return decoder
-        return AnswerChecker(decoder, format_schema, self._strict_schemas, self._has_stop, prefill)
+        is_provisional = not self._is_grammar_exact or bool(format_schema and prefill)
+        return AnswerChecker(
+            decoder, format_schema, self._strict_schemas, self._has_stop, prefill, is_provisional
+        )
 
 
 class AnswerChecker(ChunkFilter):
@@ -114,16 +124,21 @@ class AnswerChecker(ChunkFilter):
         tool_schemas: dict[str, JsonObject],
         has_stop: bool,
         prefill: str,
+        is_provisional: bool,
     ) -> None:
         super().__init__(decoder)
         self._format_schema = format_schema
         self._tool_schemas = tool_schemas
         self._has_stop = has_stop
+        self._is_provisional = is_provisional
         # The grammar allows reasoning and a code fence before the JSON.
         self._json_prefix = _OPENING_FENCE.sub("", _remove_reasoning(prefill))
         self._texts: list[str] = []
         self._names: defaultdict[int, str] = defaultdict(str)
         self._arguments: defaultdict[int, list[str]] = defaultdict(list)
+
+    def is_provisional(self) -> bool:
+        return self._is_provisional
 
     def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
         match chunk:
@@ -168,8 +183,13 @@ class AnswerChecker(ChunkFilter):
         except (ValueError, RecursionError) as error:
             if self._has_stop and schema_name == _FORMAT_NAME:
                 return  # The client's stop sequence may have ended it.
+            if not self._is_provisional and _has_json_syntax(text):
+                return
             raise create_refusal(f"the model's output for {schema_name} is not JSON") from error
-        with _refuse_schema_errors(schema_name):
+        # An exact grammar vouches for an answer that exceeds the limits of the check.
+        ignored_errors = () if self._is_provisional else (SchemaError, RecursionError)
+        keyword = None
+        with _refuse_schema_errors(schema_name), contextlib.suppress(*ignored_errors):
             keyword = checker.find_violation(value)
         if keyword:
             raise create_refusal(
@@ -187,6 +207,17 @@ def _is_json(text: str) -> bool:
         msgspec.json.decode(text)
     except (ValueError, RecursionError):
         return False
+    return True
+
+
+def _has_json_syntax(text: str) -> bool:
+    """Unlike `_is_json`, this accepts lone surrogates, `1e999` and any depth, as a grammar does."""
+    try:
+        json.loads(text, parse_int=str, parse_float=str, parse_constant=int)
+    except ValueError:
+        return False
+    except RecursionError:
+        return True
     return True
 
 

@@ -48,6 +48,7 @@ class Attempt:
     __slots__ = (
         "_get_time",
         "_handle",
+        "_is_provisional",
         "_listener",
         "_output_bytes",
         "_received_bytes",
@@ -58,6 +59,7 @@ class Attempt:
         "ended_at",
         "events",
         "gpu_index",
+        "has_schema",
         "node",
         "number",
         "predicted_at",
@@ -85,6 +87,9 @@ class Attempt:
         self.streams: Collection[Stream] = ()
         """They get each event, as the attempt `number`. Empty until the relay may start."""
         self.number = 0
+        self.has_schema = False
+        """Otherwise `Events.is_provisional` is ignored, or a node could delay any stream."""
+        self._is_provisional = False
         self.age_at_adoption_s = 0.0
         self.started_at, self.predicted_at, self.ended_at = now, predicted_at, math.inf
         self.stall_detector = StallDetector(node, now, predicted_at)
@@ -123,6 +128,8 @@ class Attempt:
         self.node.link.send(Release(self._handle, is_attempt=True))
 
     def relay_events(self) -> None:
+        if self._is_provisional and self.has_schema:
+            return
         for stream in self.streams:
             self._relayed_event_count = len(self.events)
             self._relayed_token_count = stream.cursor.token_count = self.token_count
@@ -141,6 +148,7 @@ class Attempt:
 
     def handle_reply(self, reply: NodeReply) -> None:
         if type(reply) is Events:
+            self._is_provisional |= reply.is_provisional
             self._append_events(reply.sequence, reply.events, reply.token_count)
         elif type(reply) is Finish:
             self._finish_attempt(reply)

@@ -391,6 +391,8 @@ class OwnedRequest:
     def _start_relay(self, effect: events.StartRelay, now: float) -> None:
         if attempt := self._attempt:
             attempt.streams, attempt.number = self.readers.streams, self.state.record.attempt
+            body = self._work.prompt.body
+            attempt.has_schema = b'"response_format":' in body or self._has_tools()
             attempt.relay_events()
 
     def _drop_attempt(self, effect: events.Effect, now: float) -> None:

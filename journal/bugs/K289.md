@@ -1,0 +1,17 @@
+# K289: a stream that llama-server failed to parse at its end was free
+
+**Status:** fixed
+
+**Found by:** a search for the mistake of [K274](K274.md) on the real llama-server b9222
+
+**Symptom:** With a `logit_bias` toward a byte token, a stream delivered sentences, then `invalid_request`, and was billed nothing.
+
+**Cause:** llama-server sends a 500 when it cannot parse its own output. That counted as a refusal of the request, although it depends on the sample.
+
+**Fix:** After any output, the answer is a completion with the finish reason `length`, as in K274.
+
+**Test:** `test_answer_that_llama_server_cannot_parse_is_truncated` in `tests/node/test_engine_errors.py`
+
+**Cost:** As in K274. A malformed tool call is no longer tried on a second home. Any other error after output is still a refusal or a move, and unbilled.
+
+**Failed attempts:** None.
