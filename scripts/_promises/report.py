@@ -9,7 +9,6 @@ from .rules import apply_rules
 from .verdicts import Verdicts
 
 FIRST_TOKEN_S, DETECTION_S, RETURN_S, EXAMPLE_COUNT = 0.8, 2, 8, 3
-MAX_MISSED_SHARE = 0.05
 
 
 def list_sdk_calls(evidence, start, end, has_key=False, has_retries=False):
@@ -70,8 +69,7 @@ def measure_fault(verdicts, evidence, fault):
             for call in calls
             if not 0 < call.first_token_at - call.start <= FIRST_TOKEN_S
         )
-        is_served = misses.total() <= MAX_MISSED_SHARE * len(calls)
-        verdicts.check_rule("P5 no starvation", calls and is_served, fault.label, misses)
+        verdicts.check_rule("P5 no starvation", calls and not misses, fault.label, misses)
         yield f"{misses.total()} of the other tenants' {len(calls)} streams were late or refused"
         return
     yield f"no key: {describe_calls(list_sdk_calls(evidence, start, end))}"

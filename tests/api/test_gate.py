@@ -221,7 +221,23 @@ async def test_refusals_beyond_a_budget_are_late_but_arrive(send_bytes, monkeypa
     started_at = asyncio.get_running_loop().time()
     reader, _ = await send_bytes(encode_post(key="wrong") * 2)
     assert [await read_status(reader) for _ in range(2)] == [401, 401]
-    assert asyncio.get_running_loop().time() - started_at > 0.9
+    assert asyncio.get_running_loop().time() - started_at > 0.7
+
+
+async def test_throttled_busy_reply_is_due_within_800_ms(send_bytes, service, monkeypatch):
+    """It checks the scheduled time, because a busy machine would delay the measured one."""
+    enqueue_action, delays_s = accounts.CpuBudget.enqueue_action, []
+
+    def record_delay(budget, action, overdue_at):
+        delays_s.append(overdue_at - budget._get_time())
+        enqueue_action(budget, action, overdue_at)
+
+    monkeypatch.setattr(accounts.CpuBudget, "enqueue_action", record_delay)
+    monkeypatch.setattr(accounts, "CPU_FRACTION", 1e-6)
+    service.header_refusal = failures.FLEET_BUSY
+    reader, _ = await send_bytes(encode_post() * 2)
+    assert [await read_status(reader) for _ in range(2)] == [429, 429]
+    assert max(delays_s) < 0.8
 
 
 @pytest.mark.parametrize("refusal", [None, failures.DRAINING])

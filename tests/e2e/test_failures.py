@@ -31,9 +31,6 @@ from tests.support.waiting import wait_until
 
 EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "chat.py"
 
-on_sqlite_only = pytest.mark.parametrize("cluster", ["sqlite"], indirect=True)
-"""For a client's or the API's behaviour. tests/faults kills and drains routers on etcd."""
-
 
 @pytest.fixture
 def wrapper(cluster):
@@ -134,7 +131,6 @@ def test_streams_continue_after_their_router_is_killed(
     assert_single_run(join_text(events), 150)
 
 
-@on_sqlite_only
 def test_blocking_call_of_the_wrapper_survives_a_router_kill(cluster, wrapper, first_router):
     with ThreadPoolExecutor() as pool:
         call = pool.submit(wrapper.complete_chat, **build_chat_request(150))
@@ -145,7 +141,6 @@ def test_blocking_call_of_the_wrapper_survives_a_router_kill(cluster, wrapper, f
     assert completion.hearthline == {"attempt": 1}
 
 
-@on_sqlite_only
 async def test_agent_framework_does_not_notice_a_router_kill(cluster, first_router):
     base_urls = [f"{router.url}/v1" for router in cluster.description.routers]
     api_key, http_client = cluster.description.api_keys[0], AsyncResumingHttpClient(base_urls)
@@ -168,7 +163,6 @@ async def test_agent_framework_does_not_notice_a_router_kill(cluster, first_rout
     assert "".join(deltas) == result.final_output
 
 
-@on_sqlite_only
 def test_sigterm_drains_without_cutting_a_stream(client, other_client, first_router):
     stream = client.chat.completions.create(**build_chat_request(1100, stream=True))
     chunks = [next(stream)]

@@ -69,6 +69,17 @@ def test_metro_spills_onto_neighbours_without_delaying_their_customers(changes):
         assert report["per_metro"][neighbour]["on_time_share"] >= 0.99
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K83: a speed goal; 90% are on time")
+def test_hot_metros_load_reaches_metros_beyond_its_neighbours():
+    """At twice the peak load, only a neighbour that passes its own work on has enough room."""
+    metros = tuple(Metro(f"metro-{index}", 25, 0.25, routers=1) for index in range(5))
+    load_factors = {metro.name: 2 for metro in metros} | {"metro-2": 3}
+    report, start_counts = simulate(create_scenario(metros, load_factors, duration_s=10))
+    assert min(metro["on_time_share"] for metro in report["per_metro"].values()) >= 0.99
+    for neighbour, distant in (("metro-1", "metro-0"), ("metro-3", "metro-4")):
+        assert start_counts[neighbour, distant] > 2 * start_counts[distant, neighbour]
+
+
 def test_forwarding_takes_a_hot_metros_load_beyond_its_neighbours():
     """At twice the peak load, its two neighbours alone do not have enough room."""
     metros = tuple(Metro(f"metro-{index}", 25, 0.25, routers=1) for index in range(5))

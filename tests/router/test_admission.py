@@ -137,7 +137,7 @@ def test_burst_of_many_tenants_is_bounded_before_any_lag():
 def test_lag_limits_no_tenant_of_a_router_with_little_work():
     limiter = WorkLimiter(lambda now: 100.0)
     for step in range(500):
-        assert not limiter.is_limited("tenant", 1, 200, step / 50)
+        assert not limiter.is_limited("tenant", 1, 225, step / 50)
         limiter.record_work("tenant", 1, 1, step / 50)
 
 
@@ -207,6 +207,11 @@ def test_hedges_are_limited_to_five_percent_of_accepted_requests():
 def test_there_are_at_most_40_tuned_parameters():
     objectives = {"TARGET_FIRST_TOKEN_S", "TARGET_BUSY_REPLY_S"}
     assert 0 < sum(name.isupper() for name in vars(parameters).keys() - objectives) <= 40
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K85: a size goal; there are 42")
+def test_there_are_at_most_40_parameters_with_the_objectives():
+    assert sum(name.isupper() for name in vars(parameters)) <= 40
 
 
 def test_flood_of_keyed_requests_leaves_lookups_for_retries_and_other_tenants():

@@ -9,14 +9,18 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 from tests.support import profiled_router
 from tests.support.api import MESSAGES
 from tests.support.cluster import start_cluster
 from tests.support.operations import run_program
 from tests.support.waiting import wait_until
 
-MAX_FUNCTION_COUNT = 430
+TARGET_FUNCTION_COUNT = 340
 """Python functions, including those of libraries."""
+MAX_FUNCTION_COUNT = 430
+"""A bound on further growth, while the target is missed."""
 REQUEST_COUNT = 200
 
 
@@ -37,7 +41,10 @@ def run_streams(description, count):
     return completed_count
 
 
-def test_stream_stays_within_the_function_budget_and_spawns_no_task(tmp_path):
+@pytest.fixture(scope="module")
+def functions(tmp_path_factory):
+    """The names of the functions that a router calls at least once for each stream."""
+    tmp_path = tmp_path_factory.mktemp("common-path")
     profile_path = tmp_path / "router.profile"
     with start_cluster(tmp_path, "etcd", node_count=3, router_count=1) as cluster:
         router_id = cluster.description.routers[0].id
@@ -54,12 +61,20 @@ def test_stream_stays_within_the_function_budget_and_spawns_no_task(tmp_path):
             router.send_signal(signal.SIGUSR2)
             wait_until(profile_path.exists)
             router.kill()
-    functions = sorted(
+    assert served_count > REQUEST_COUNT / 2
+    return sorted(
         f"{Path(path).parent.name}/{Path(path).stem}.{name}"
         for (path, line, name), (_, call_count, *_) in pstats.Stats(str(profile_path)).stats.items()
         if line and call_count >= served_count
     )
-    assert served_count > REQUEST_COUNT / 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K290: a speed goal; it is about 400")
+def test_stream_meets_the_target_function_count(functions):
+    assert len(functions) <= TARGET_FUNCTION_COUNT
+
+
+def test_stream_stays_within_the_function_budget_and_spawns_no_task(functions):
     assert "requests/state.handle_event" in functions
     assert "hearthline/runtime.spawn_task" not in functions
     assert len(functions) <= MAX_FUNCTION_COUNT, " ".join(functions)

@@ -137,18 +137,18 @@ def test_expiry_of_a_refused_request_leaves_the_key_to_its_retry(monkeypatch):
 
 @pytest.mark.parametrize("key", [None, "key"])
 @pytest.mark.parametrize(
-    ("stall_s", "expected_codes"),
-    [(7, {"router_stalled"}), (12, {"not_ready", "journal_unavailable"})],
+    ("stall_s", "expected_code"),
+    [(7, "router_stalled"), (12, "not_ready")],
     ids=["open link", "closed link"],
 )
 def test_grant_after_a_long_stall_of_the_only_router_is_refused(
-    monkeypatch, key, stall_s, expected_codes
+    monkeypatch, key, stall_s, expected_code
 ):
     """No other router ends the session, so the commit would succeed and the request would move."""
     metros = (Metro(METRO, nodes=4, routers=1),)
     cluster = create_stalling_cluster(monkeypatch, "before_send", stall_s, metros=metros)
     run, (record,) = run_submissions(cluster, key, 0)
-    assert record.calls[0].error_code in expected_codes
+    assert record.calls[0].error_code == expected_code
     assert run.history.engine_runs == []
 
 

@@ -269,6 +269,7 @@ def test_overloaded_fleet_refuses_at_once():
     refusals = [r.calls[0] for r in run.history.requests if r.calls[0].http_status == 429]
     assert len(refusals) > 100
     assert max(call.ended_at - call.started_at for call in refusals) < 0.8
+    assert sum(call.ended_at - call.started_at < 0.01 for call in refusals) > len(refusals) / 2
     # Once the first busy replies have arrived, most refusals need no hop.
     assert sum(call.ended_at - call.started_at < 0.01 for call in refusals[-80:]) > 40
 

@@ -21,14 +21,33 @@ def create_onset_requests(prompt_tokens):
     return [create_request(i, 1000 * GRAY_AT_S + 50 * i, 20, prompt_tokens) for i in range(1, 21)]
 
 
-@pytest.mark.parametrize("seed", [1, 2])
-def test_no_request_fails_or_runs_twice_while_every_link_turns_gray(seed):
-    """A lost segment can delay a pull beyond the 800 ms that a refusal may take."""
+@pytest.fixture(scope="module", params=[1, 2])
+def run(request):
+    """A run in which every link turns gray. The parameter is the seed."""
     cluster = create_cluster(
-        seed=seed, metros=METROS, events=(Event(GRAY_AT_S, "degrade_link", share=1, for_s=5),)
+        seed=request.param,
+        metros=METROS,
+        events=(Event(GRAY_AT_S, "degrade_link", share=1, for_s=5),),
     )
     requests = [create_request(i, 30 * i, output_tokens=20, prompt_tokens=1500) for i in range(200)]
-    run = run_requests(cluster, requests)
+    return run_requests(cluster, requests)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K63, K86: 23% are refused")
+def test_99_percent_are_accepted_while_every_link_turns_gray(run):
+    """A lost segment can delay a pull beyond the 800 ms that a refusal may take."""
+    statuses = [get_status(record) for record in run.history.requests]
+    assert statuses.count("busy") <= 0.01 * len(statuses)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K63, K86: some are refused")
+@pytest.mark.parametrize("seed", [1, 2])
+def test_long_prompts_are_accepted_while_links_turn_gray(seed):
+    run = run_requests(create_lossless_cluster(seed), create_onset_requests(prompt_tokens=2000))
+    assert {get_status(record) for record in run.history.requests} == {"completed"}
+
+
+def test_no_request_fails_or_runs_twice_while_every_link_turns_gray(run):
     assert (run.violations, run.leaks) == ([], {})
     statuses = [get_status(record) for record in run.history.requests]
     assert "failed" not in statuses
@@ -44,7 +63,7 @@ def test_unanswered_rounds_back_off(seed):
     requests = create_onset_requests(prompt_tokens=200)
     run = run_requests(cluster, requests)
     assert {get_status(record) for record in run.history.requests} == {"completed"}
-    assert sum(isinstance(message, Reserve) for message in messages) <= 10 * len(requests)
+    assert sum(isinstance(message, Reserve) for message in messages) <= 7 * len(requests)
 
 
 @pytest.mark.parametrize("seed", [1, 2])

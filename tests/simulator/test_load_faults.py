@@ -24,9 +24,8 @@ def assert_all_completed(run):
     assert {get_status(record) for record in run.history.requests} == {"completed"}
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3])
-def test_gray_home_gets_no_work_and_serves_again_after_it_heals(seed):
-    """Its slow pulls would lose anyway, so only their absence shows that it was judged gray."""
+def simulate_gray_home(seed):
+    """Return the run, the gray home's ID, and the times of its pulls and replies by link."""
     cluster = create_cluster(
         gpu_classes=UNIFORM_GPUS,
         seed=seed,
@@ -44,7 +43,24 @@ def test_gray_home_gets_no_work_and_serves_again_after_it_heals(seed):
                 pull_times[link].append(cluster.runtime.get_wall_time())
 
     cluster.fabric.observers.append(observe_message)
-    run = run_requests(cluster, create_steady_requests(30))
+    return run_requests(cluster, create_steady_requests(30)), gray_id, pull_times, reply_times
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K82: a speed goal; an idle link is probed every 5 s"
+)
+def test_gray_home_stops_pulling_within_2_s():
+    """About half of all seeds miss the goal."""
+    for seed in range(1, 11):
+        run, _, pull_times, _ = simulate_gray_home(seed)
+        for times in pull_times.values():
+            assert not any(4 + 2 < time - run.history.started_at < 22 for time in times)
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_gray_home_gets_no_work_and_serves_again_after_it_heals(seed):
+    """Its slow pulls would lose anyway, so only their absence shows that it was judged gray."""
+    run, gray_id, pull_times, reply_times = simulate_gray_home(seed)
     assert_all_completed(run)
     start_times = [each.started_at for each in run.history.engine_runs if each.node_id == gray_id]
     gray_at, healed_at = run.history.started_at + 4, run.history.started_at + 22

@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from hearthline.router.placement.placer import Placer
 from hearthline.testbed.load.client import RetryingClient
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.scenario import Burst, GpuClass, Metro, Workload, load_scenario
@@ -78,6 +79,13 @@ def test_onset_of_an_overload_meets_the_busy_reply_target(figures):
     assert figures["onset"]["busy_p99_ms"] <= 150
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K80: a speed goal; it is 91%")
+def test_sustained_overload_keeps_92_percent_of_the_peak_goodput(figures, monkeypatch):
+    monkeypatch.setattr(Placer, "sheds_load", False)
+    peak_per_s = simulate_overload()["sustained"]["goodput_per_s"]
+    assert figures["sustained"]["goodput_per_s"] >= 0.92 * peak_per_s >= 90
+
+
 @pytest.mark.parametrize("stall_s", [0.3, 0.7, 0.9, 1.5])
 def test_stalled_router_starts_no_request_late(stall_s):
     """The checker is not told of the stall, so it reports each refusal that the stall delays."""
@@ -94,7 +102,11 @@ def test_stalled_router_starts_no_request_late(stall_s):
     requests = [create_request(index, 20 * index, output_tokens=10) for index in range(250)]
     run = run_requests(cluster, requests, stall_router)
     kinds = {violation.partition(":")[0] for violation in run.violations}
-    assert (kinds, run.leaks) == ({"late_busy"} if stall_s > 1 else set(), {})
+    assert (kinds, run.leaks) == ({"late_busy"} if stall_s > 0.8 else set(), {})
+    for call in (call for record in run.history.requests for call in record.calls):
+        assert (
+            call.http_status == 200 or call.ended_at - call.started_at < max(stall_s, 0.8) + 0.005
+        )
     assert "failed" not in map(get_status, run.history.requests)
     codes = {record.calls[0].error_code for record in run.history.requests}
     assert ("router_stalled" in codes) == (stall_s > 0.8)

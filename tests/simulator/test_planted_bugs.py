@@ -11,6 +11,7 @@ from hearthline.journal.store import ABSENT, PRESENT, Transaction
 from hearthline.node.attempts import AttemptTable
 from hearthline.node.ledger import SlotLedger
 from hearthline.node.watchdog.enforcer import Enforcer
+from hearthline.router.cluster.receipts import ReceiptSender
 from hearthline.router.cluster.recovery import Recovery
 from hearthline.router.placement.placer import Placer
 from hearthline.router.requests import driver, events, state
@@ -49,6 +50,10 @@ def drop_condition(monkeypatch, prefix, revision):
 
 def ignore_idempotency_key(monkeypatch):
     drop_condition(monkeypatch, keys.IDEMPOTENCY, ABSENT)
+
+
+def ignore_session_end(monkeypatch):
+    drop_condition(monkeypatch, keys.SESSION, PRESENT)
 
 
 def bill_without_a_client(monkeypatch):
@@ -191,3 +196,14 @@ def test_only_its_condition_keeps_an_ended_session_from_writing(monkeypatch, has
     requests = [create_request(index, 40 * index, 3, 20) for index in range(50)]
     run = run_requests(cluster, requests, end_sessions)
     assert any(text.startswith("unfenced_write") for text in run.violations) == has_bug
+
+
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_later_exit_of_a_router_does_not_excuse_a_dropped_receipt(monkeypatch, has_bug):
+    if has_bug:
+        monkeypatch.setattr(ReceiptSender, "send_receipt", lambda *arguments: None)
+    cluster = create_cluster(events=(Event(5, "kill", role="router", share=1, for_s=1),))
+    run = run_requests(cluster, [create_request(output_tokens=3)], lambda: asyncio.sleep(15))
+    findings = [text for text in run.violations if text.startswith("unbilled_completion")]
+    for call_kind in ("submit", "check"):
+        assert any(f"the {call_kind} call" in text for text in findings) == has_bug

@@ -156,18 +156,20 @@ def test_router_that_wakes_changes_nothing(monkeypatch, wake_delay_s):
 
 
 @pytest.mark.parametrize("router_count", [1, 3])
-def test_router_that_wakes_with_its_session_does_not_call_an_idle_fleet_busy(router_count):
+@pytest.mark.parametrize("pause_s", [6, 12])
+def test_router_that_wakes_with_its_session_does_not_call_an_idle_fleet_busy(router_count, pause_s):
     """No other router runs to end the session, but the homes close their silent links."""
     cluster = create_cluster(
         metros=(Metro(METRO, nodes=4, routers=router_count),),
-        events=(Event(1, "pause", role="router", share=1, for_s=6),),
+        events=(Event(1, "pause", role="router", share=1, for_s=pause_s),),
     )
-    requests = [create_request(index, 7000 + 20 * index, 2, 20) for index in range(50)]
+    requests = [
+        create_request(index, 1000 * (1 + pause_s) + 20 * index, 2, 20) for index in range(50)
+    ]
     run = run_requests(cluster, requests)
     assert (run.violations, run.leaks) == ([], {})
     error_codes = {call.error_code for record in run.history.requests for call in record.calls}
-    assert error_codes & {"not_ready", "router_stalled"}
-    assert "fleet_busy" not in error_codes
+    assert error_codes == {None, "router_stalled"}
 
 
 @pytest.mark.parametrize("drain_timeout_s", [0.5, 30])

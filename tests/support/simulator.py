@@ -12,7 +12,7 @@ from hearthline.testbed.history import Call, FaultRecord, History, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.plan import build_plan
 from hearthline.testbed.scenario import Links, Metro, Scenario
-from hearthline.testbed.simulator.audit import Audit
+from hearthline.testbed.simulator.audit import RECEIPT_DELAY_S, Audit
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.configs import SimulationSettings
 from hearthline.testbed.simulator.database import MemoryDatabase
@@ -108,6 +108,7 @@ def run_requests(
         )
         leaks = await wait_until_idle(cluster, timeout_s=150)
         await client.fetch_again(records)
+        await asyncio.sleep(RECEIPT_DELAY_S)
         fault_records = faults.records + (script_faults or [])
         return cluster.collect_history(started_at, records, fault_records), leaks
 

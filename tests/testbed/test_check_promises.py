@@ -39,10 +39,38 @@ def append_copy(rows, **changes):
     rows.append(rows[0] | changes)
 
 
-def overlap_attempts_in_a_reclaim(run):
-    run.record["faults"] = [{"kind": "reclaim", "targets": ["home-panel"], "start": 9, "end": 12}]
+def overbill_cancel_on_an_old_home(run):
+    run.record["old_homes"] = ["home"]
+    for call in run.record["requests"][0]["calls"]:
+        call.update(outcome="request_cancelled", usage=None)
+    run.usage[0].update(status="request_cancelled", completion_tokens=3, is_estimated=True)
+
+
+def bill_refused_repeat(run):
+    append_copy(run.record["requests"][1]["calls"], start=12, status=503)
+    append_copy(run.usage, request_id="req_2", prompt_tokens=11)
+
+
+def refuse_call_beside_a_flood(run):
+    flood = {"kind": "flood", "targets": [], "start": 0, "end": 30, "label": "flood: stored"}
+    run.record["faults"] = [flood]
+    served, refused = run.record["requests"]
+    served["fields"] = refused["fields"] = {"stream": True}
+    served["calls"][0]["first_token_at"] = 10.2
+    run.record["requests"] += [served] * 30
+    run.refusal.update(status=503, error_code="journal_unavailable", end=11)
+
+
+def overlap_attempts_in_a_partition(run):
+    run.record["faults"] = [{"kind": "partition", "targets": ["home"], "start": 9, "end": 12}]
     append_copy(run.engine, run="y")
     run.engine += [{"event": "tick", "time_s": time_s} for time_s in (10.2, 10.3)]
+
+
+def resend_forwarded_request(run):
+    run.record["faults"] = [{"kind": "kill", "targets": ["a-router-1"], "start": 10, "end": 12}]
+    run.record["is_forwarding"], run.record["requests"][0]["key"] = True, ""
+    append_copy(run.engine, run="y")
 
 
 VIOLATIONS = {
@@ -51,7 +79,7 @@ VIOLATIONS = {
     "P2 no splice": lambda run: run.fetch.update(text="x.0 y.1 "),
     "P2 same completion": lambda run: run.fetch.update(text="y.0 y.1 "),
     "P2 no early expiry": lambda run: run.fetch.update(status=410, error_code="request_expired"),
-    "P2 one attempt at a time": overlap_attempts_in_a_reclaim,
+    "P2 one attempt at a time": overlap_attempts_in_a_partition,
     "P3 lease": lambda run: append_copy(run.panel, time_s=7, budget_watts=0),
     "P4 prompt refusal": lambda run: run.refusal.update(replied_at=11),
     "P4 no late start": lambda run: run.engine[0].update(time_s=11.1),
@@ -66,14 +94,24 @@ VIOLATIONS = {
     "billed once": lambda run: append_copy(run.usage),
     "bill equals usage": lambda run: append_copy(run.usage, is_adjustment=True),
     "refusal is not billed": lambda run: append_copy(run.usage, request_id="req_2"),
+    "bill within output": overbill_cancel_on_an_old_home,
+    "P5 no starvation": refuse_call_beside_a_flood,
+}
+VIOLATIONS_DURING_FAULTS = {
+    "503 has a cause": refuse_call_beside_a_flood,
+    "runs once per attempt": resend_forwarded_request,
+    "refusal is not billed": bill_refused_repeat,
 }
 
 
-@pytest.mark.parametrize("rule", [None, *VIOLATIONS])
-def test_only_a_planted_violation_fails_the_check(monkeypatch, tmp_path, rule):
+@pytest.mark.parametrize(
+    ("rule", "plant_violation"),
+    [(None, None), *VIOLATIONS.items(), *VIOLATIONS_DURING_FAULTS.items()],
+)
+def test_only_a_planted_violation_fails_the_check(monkeypatch, tmp_path, rule, plant_violation):
     run, directory = build_run(), tmp_path / "random-1"
     if rule:
-        VIOLATIONS[rule](run)
+        plant_violation(run)
     directory.mkdir()
     files = {"record.json": [run.record], "usage.jsonl": run.usage, "finished": []}
     files |= {"home-engine.jsonl": run.engine, "panel.jsonl": run.panel}

@@ -18,7 +18,7 @@ from tests.support.histories import (
 )
 
 
-def find_kinds(*requests, runs=(), budgets=(), faults=(), plan=None):
+def find_kinds(*requests, runs=(), budgets=(), faults=(), plan=None, is_simulated=False):
     history = History(
         0.0,
         list(requests),
@@ -28,6 +28,7 @@ def find_kinds(*requests, runs=(), budgets=(), faults=(), plan=None):
             FaultRecord(action, role, target_id, at, at, *disk)
             for at, action, role, target_id, *disk in faults
         ],
+        is_simulated=is_simulated,
     )
     violations = check_history(plan or create_plan(), history)
     return sorted(f"{violation.promise} {violation.kind}" for violation in violations)
@@ -272,3 +273,41 @@ def test_healthy_router_must_reply():
     record = create_record(call, request_id=None, acknowledged_at=None)
     assert find_kinds(record) == ["P4 no_reply"]
     assert find_kinds(record, faults=ROUTER_PAUSE) == []
+
+
+@pytest.mark.parametrize(
+    ("status", "code", "limit_s"), [(429, "fleet_busy", 0.8), (503, "journal_unavailable", 1.8)]
+)
+@pytest.mark.parametrize(("faults", "read_at"), [([], 10), (ROUTER_PAUSE, 12)])
+@pytest.mark.parametrize("excess_s", [0, 0.01])
+def test_simulated_refusal_has_the_promised_limit(status, code, limit_s, faults, read_at, excess_s):
+    call = create_error("submit", status, code, ended_at=read_at + limit_s + excess_s)
+    record = create_record(call, request_id=None, acknowledged_at=None)
+    assert bool(find_kinds(record, faults=faults, is_simulated=True)) == bool(excess_s)
+
+
+def test_pause_does_not_excuse_a_refusal_long_after_the_resume():
+    assert find_kinds(create_refusal(ended_at=14.1), faults=ROUTER_PAUSE) == ["P4 late_busy"]
+
+
+@pytest.mark.parametrize("faults", [[], [(10.5, "partition", "node", NODE_ID)]])
+@pytest.mark.parametrize(
+    ("overlap_s", "is_simulated", "was_cancel_ignored", "is_legal"),
+    [
+        (0, True, False, True),
+        (0.01, True, False, False),
+        (2, True, True, True),
+        (0.2, False, False, True),
+        (0.3, False, False, False),
+    ],
+)
+def test_attempts_overlap_only_after_an_ignored_cancel(
+    faults, overlap_s, is_simulated, was_cancel_ignored, is_legal
+):
+    record = create_record(ABANDONED, create_resume("b", 0, 10, attempt=2))
+    runs = [
+        create_run(end=12 + overlap_s, was_cancel_ignored=was_cancel_ignored),
+        create_run(12, 20, run="b", node_id="m-node-1"),
+    ]
+    kinds = find_kinds(record, runs=runs, faults=faults, is_simulated=is_simulated)
+    assert kinds == ([] if is_legal else ["P2 duplicate_generation"])

@@ -110,14 +110,6 @@ def check_deadline(verdicts, evidence, request):
         )
 
 
-def may_be_full(evidence, request, call):
-    """The rule "P5 no starvation" bounds how often a flood of the journal refuses the others."""
-    return request.tenant == "initech" or any(
-        fault.kind == "flood" and "stored" in fault.label and fault.start < call.start < fault.end
-        for fault in evidence.record.faults
-    )
-
-
 def check_availability(verdicts, evidence, request):
     """A late refusal must not pass as a 503, nor a dropped stream as a router's crash."""
     for call in request.list_calls():
@@ -142,7 +134,7 @@ def check_availability(verdicts, evidence, request):
                     or (call.error_code, evidence.record.is_forwarding) == ("table_changed", True)
                     or (
                         call.error_code == "journal_unavailable"
-                        and may_be_full(evidence, request, call)
+                        and request.tenant == "initech"  # The tenant that fills the journal.
                     )
                 )
             verdicts.check_time_limit(

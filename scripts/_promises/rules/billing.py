@@ -9,7 +9,7 @@ from _promises.record import CLOSED_BY_CLIENT
 
 from .common import CALL_PROCESSES, READER_TIMEOUT_S, TRANSIT_S, get_label
 
-COALESCE_S, FAKE_TOKEN_BYTES = 0.2, 17
+COALESCE_S = 0.2
 
 
 def check_bill(verdicts, evidence, request):
@@ -35,13 +35,10 @@ def check_bill(verdicts, evidence, request):
         }
         verdicts.check_rule("bill names the home", {row["node_id"] for row in rows} == homes, label)
     else:
-        # A home of 0.6.0 counts tokens only at the end. The router estimates four bytes for each.
-        is_estimated = rows[0]["is_estimated"] and rows[0]["node_id"] in evidence.record.old_homes
-        token_limit = request.output_tokens * (FAKE_TOKEN_BYTES / 4 if is_estimated else 1)
         is_billable = request.get_outcome() in ("", "completed", "request_cancelled")
         verdicts.check_rule(
             "bill within output",
-            totals[1] <= token_limit if is_billable else not any(totals),
+            totals[1] <= request.output_tokens if is_billable else not any(totals),
             label,
             totals,
         )
@@ -74,22 +71,17 @@ def check_closed_stream(verdicts, evidence, request):
 
 
 def may_be_billed_unseen(evidence, request):
-    """docs/api.md allows that after a broken connection, and after a repeat whose reply failed."""
+    """A reply that a router has written is billed, even if the connection then loses it."""
     calls = [
         call
         for call in request.list_calls("submit")
         if call.transport_error != "ClientConnectorError"
     ]
-    if request.get_id() or not calls:
-        return False
-    if len(calls) > 1:
-        return any(call.status in (0, 502, 503) for call in calls[1:]) or calls[0].status in (
-            0,
-            502,
-        )
     # A router sends the ID of its own stream before it commits the outcome.
     is_direct_stream = request.fields.get("stream") and not evidence.record.is_forwarding
-    return calls[0].status in (0, 502) and not is_direct_stream
+    if request.get_id() or (len(calls) == 1 and is_direct_stream):
+        return False
+    return any(call.status in (0, 502) for call in calls)
 
 
 def check_unknown_bills(verdicts, evidence):

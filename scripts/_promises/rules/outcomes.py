@@ -18,7 +18,7 @@ from .common import (
 )
 
 LOSS_CODES = ("request_not_found", "request_expired")
-DUPLICATE_S, FORWARDING_S, MAX_ATTEMPTS = 10, 1, 5
+FORWARDING_S, MAX_ATTEMPTS = 1, 5
 UNSTORED_MINIMUM_S, UNSTORED_MAXIMUM_S, EXPIRY_DELAY_S = 60, 80, 70
 
 
@@ -172,11 +172,11 @@ def count_runs(generations):
 
 
 def may_have_been_resent(evidence, request):
-    """The SDK retries, and so does a forwarder whose callee dies, is silent or gives 503."""
+    """The SDK repeats a call that a fault breaks. A forwarder must not."""
     call = request.calls[0]
     end = min(call.replied_at or math.inf, call.start + FORWARDING_S)
     has_fault = evidence.list_server_faults(call.start - FORWARDING_S, end)
-    return has_fault and (request.sdk_retries or evidence.record.is_forwarding)
+    return has_fault and request.sdk_retries
 
 
 def check_duplicates(verdicts, evidence, request):
@@ -201,24 +201,32 @@ def check_duplicates(verdicts, evidence, request):
             if later.start < time_s < later.active_times[-1]
         ]
         overlap_s = 0.1 * len(overlap_times)
-        # A link may need 5 s to notice a fault's end.
-        list_faults = partial(evidence.list_faults, start=later.start - 5, end=later.start)
-        faults = list_faults(earlier.home, kinds=["partition", "pause"])
-        faults += list_faults("-router-", kinds=["partition"])
         verdicts.check_rule(
             "P2 one attempt at a time",
-            overlap_s <= (DUPLICATE_S if faults else 0),
+            not overlap_times,
             label,
             earlier.home,
             f"{overlap_s=:.1f}",
         )
 
 
+def is_stale_call(evidence, generation):
+    """An engine that resumes reads a call that was cancelled during its pause, and drops it.
+
+    That start is logged after the next attempt's, but is no further move.
+    """
+    start = generation.start
+    pauses = evidence.list_faults(f"{generation.home}-engine", start - TRANSIT_S, start, ["pause"])
+    return pauses and generation.was_cancelled_in_prefill
+
+
 def check_moves(verdicts, evidence, request):
     """Neither a home's graceful stop nor the loss of one router restarts a generation."""
     if is_flex(request) or (not request.key and may_have_been_resent(evidence, request)):
         return
-    for earlier, later in itertools.pairwise(evidence.generations[request.prompt_tokens]):
+    generations = evidence.generations[request.prompt_tokens]
+    generations = [each for each in generations if not is_stale_call(evidence, each)]
+    for earlier, later in itertools.pairwise(generations):
         if count_runs([earlier, later]) == 1:
             continue
         start, end = earlier.start - RECOVERY_S, later.start

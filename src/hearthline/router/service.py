@@ -222,9 +222,9 @@ class RouterService:
             raise self._create_refusal(failures.KEY_RELEASED, submission.tenant)
         return _Handle(self, answer.info, answer.outcome or answer.info, None)
 
-    @property
-    def pending_receipt_count(self) -> int:
-        return len(self._resolver.receipts.pending)
+    def list_pending_receipts(self) -> list[str]:
+        """Return the request IDs of the receipts that an exit of this process would lose."""
+        return list(self._resolver.receipts.pending.values())
 
     def report_delivery(self, info: RequestInfo, receipt: Receipt) -> None:
         self._resolver.receipts.send_receipt(info, receipt)

@@ -121,6 +121,8 @@ class EngineRun(Record):
     prefill_s: float = 0.0
     decode_s: float = 0.0
     """The run's part of the GPU's decode steps."""
+    was_cancel_ignored: bool = False
+    """Only a simulated engine records it."""
 
     @property
     def request_label(self) -> str:
@@ -166,6 +168,8 @@ class History(msgspec.Struct):
     router_cpu_s: float | None = None
     """CPU time of all router processes from the end of the warm-up to the end of the load."""
     stalls: list[Stall] = []
+    is_simulated: bool = False
+    """Its times are exact, because no process waits for a core."""
 
 
 def format_submission_label(record: RequestRecord, call_index: int) -> str:

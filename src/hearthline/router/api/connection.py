@@ -41,7 +41,8 @@ KEEP_ALIVE_TIMEOUT_S = 650.0
 
 _DRAIN_IDLE_S = 6.0
 """Above the 4 to 5 s for which the official SDKs reuse an idle connection."""
-_MAX_REFUSAL_DELAY_S = 1.0
+_MAX_REFUSAL_DELAY_S = 0.75
+"""Below the 800 ms within which a refusal is due."""
 _QUERY_SLOT_TIMEOUT_S = 1.0
 """A query that runs longer is waiting for a failed router, not reading an outcome."""
 _MAX_DISCARDED_BYTES = 64 << 20

@@ -34,7 +34,8 @@ class ReceiptSender:
         requests: RequestTable,
         resolve_query: Callable[[Query], Awaitable[object]],
     ) -> None:
-        self.pending: dict[asyncio.Future[Any], None] = {}
+        self.pending: dict[asyncio.Future[Any], str] = {}
+        """The request ID of each receipt that is being sent."""
         self._metro = metro
         self._runtime = dependencies.runtime
         self._journal = dependencies.journal
@@ -58,7 +59,7 @@ class ReceiptSender:
         if receipt.is_complete and parse_metro(info.request_id) == self._metro:
             wall_time = self._runtime.get_wall_time()
             write = self._journal.try_delivery(info.request_id, info.tenant, receipt, wall_time)
-            self.pending[write] = None
+            self.pending[write] = info.request_id
             write.add_done_callback(functools.partial(self._handle_first_try, query))
         else:
             self._start_query(query)
@@ -76,7 +77,7 @@ class ReceiptSender:
         if len(self.pending) >= MAX_PENDING_RECEIPTS:
             _logger.warning("a delivery is not billed", extra={"request_id": query.request_id})
             return
-        self.pending[task := self._runtime.spawn_task(self._repeat_query(query))] = None
+        self.pending[task := self._runtime.spawn_task(self._repeat_query(query))] = query.request_id
         task.add_done_callback(self.pending.pop)
 
     async def _repeat_query(self, query: Query) -> None:

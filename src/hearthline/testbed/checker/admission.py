@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from http import HTTPStatus
 
 from hearthline.testbed.checker.outages import Outages
+from hearthline.testbed.checker.tolerances import SLACK_S, Tolerances
 from hearthline.testbed.checker.violation import Violation, create_violation
 from hearthline.testbed.history import Call, EngineRun, RequestRecord, format_submission_label
 from hearthline.testbed.outcomes import get_deadline_ms
@@ -14,9 +15,6 @@ _MAX_REFUSAL_S = 0.8
 """Whatever the request's deadline is."""
 _MAX_UNAVAILABLE_S = _MAX_REFUSAL_S + 1.0
 """A whole search, and then the timeout of a commit."""
-SLACK_S = 0.25
-"""For the time that the client's and the engine's own processes add."""
-_UPLOAD_ROUND_TRIPS = 4
 _RECOVERY_S = 1.0
 _STALL_CODE = "router_stalled"
 """A 503 that takes the place of a busy reply, and is timed like one."""
@@ -25,7 +23,11 @@ _MIN_UNANSWERED_S = 3.0
 
 
 def check_admission(
-    record: RequestRecord, runs: Sequence[EngineRun], plan: Plan, outages: Outages
+    record: RequestRecord,
+    runs: Sequence[EngineRun],
+    plan: Plan,
+    outages: Outages,
+    tolerances: Tolerances,
 ) -> Iterator[Violation]:
     deadline_s = get_deadline_ms(record) / 1000
     for index, call in enumerate(record.calls):
@@ -33,22 +35,21 @@ def check_admission(
             return
         duration_s = call.ended_at - call.started_at
         start, end = call.started_at - _RECOVERY_S, call.ended_at
-        is_excused = outages.is_disturbed(call.router_id, start, end)
         if _is_refusal(call):
             if _was_accepted(record, index, runs):
                 finding = "was refused, but got an ID or reached an engine"
                 yield create_violation("P4", "busy_but_accepted", record, call, finding)
-            if duration_s > _MAX_REFUSAL_S + SLACK_S and not is_excused:
+            if _is_late(call, _MAX_REFUSAL_S, outages, tolerances):
                 finding = f"was refused after {duration_s:.3f} s, the limit is {_MAX_REFUSAL_S:g} s"
                 yield create_violation("P4", "late_busy", record, call, finding)
-        elif is_excused:
-            continue
         elif call.error_code == "journal_unavailable" and call.http_status != HTTPStatus.OK:
             # A later call may wait for an earlier one's request, and flex work for its turn.
             is_new = index == 0 and record.is_streaming and not record.is_flex
-            if is_new and duration_s > _MAX_UNAVAILABLE_S + SLACK_S:
+            if is_new and _is_late(call, _MAX_UNAVAILABLE_S, outages, tolerances):
                 finding = f"got 503 after {duration_s:.3f} s, the limit is {_MAX_UNAVAILABLE_S:g} s"
                 yield create_violation("P4", "late_unavailable", record, call, finding)
+        elif outages.is_disturbed(call.router_id, start, end):
+            continue
         elif call.http_status == 0 and call.result == "broken" and record.is_streaming:
             if duration_s > deadline_s + _MIN_UNANSWERED_S - SLACK_S:
                 finding = f"was neither acknowledged nor refused within {duration_s:.1f} s"
@@ -57,7 +58,8 @@ def check_admission(
             link = plan.homes[run.node_id].link
             slot_at = run.intervals[0][0] if run.intervals else run.started_at
             delay_s = slot_at - call.started_at
-            limit_s = deadline_s + SLACK_S + _UPLOAD_ROUND_TRIPS * link.rtt_ms / 1000
+            transit_s = tolerances.late_start_round_trips * link.rtt_ms / 1000
+            limit_s = deadline_s + tolerances.late_start_s + transit_s
             # A lossy link may delay a grant for any time, which is not queueing.
             if delay_s > limit_s and not (
                 link.loss or outages.is_disturbed(run.node_id, start, slot_at)
@@ -67,6 +69,19 @@ def check_admission(
                     f"its deadline is {deadline_s:g} s"
                 )
                 yield create_violation("P4", "late_start", record, call, finding)
+
+
+def _is_late(call: Call, limit_s: float, outages: Outages, tolerances: Tolerances) -> bool:
+    """`limit_s` counts from the router's read, which a pause postpones to the resume.
+
+    After another fault, such as one of the client's link, the time of that read is unknown.
+    """
+    read_at = call.started_at
+    for outage in outages.list_overlapping(call.router_id, read_at - _RECOVERY_S, call.ended_at):
+        if outage.cause.action != "pause":
+            return False
+        read_at = max(read_at, outage.end + tolerances.backlog_s)
+    return call.ended_at - read_at > limit_s + tolerances.reply_s
 
 
 def _is_refusal(call: Call) -> bool:

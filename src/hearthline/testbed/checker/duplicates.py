@@ -1,11 +1,13 @@
-"""Generations that computed the same request at the same time. No promise forbids them."""
+"""P2: two attempts of a request compute at once only on an engine that ignores a cancel."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from hearthline.testbed.checker.outages import Outages
+from hearthline.testbed.checker.tolerances import Tolerances
+from hearthline.testbed.checker.violation import Violation, create_violation
 from hearthline.testbed.grouping import group_by
-from hearthline.testbed.history import EngineRun
+from hearthline.testbed.history import EngineRun, RequestRecord
 from hearthline.testbed.plan import Plan
 
 
@@ -15,6 +17,24 @@ class Duplicate:
     overlap_s: float
     was_reachable: bool
     """The earlier run's home had a healthy link and agent, so it could have been stopped."""
+
+
+def check_duplicates(
+    record: RequestRecord,
+    runs: Sequence[EngineRun],
+    plan: Plan,
+    outages: Outages,
+    tolerances: Tolerances,
+) -> Iterator[Violation]:
+    stoppable_runs = (
+        run
+        for run in runs
+        if not (run.was_cancel_ignored or plan.homes[run.node_id].ignores_cancels)
+    )
+    for duplicate in find_duplicates(plan, stoppable_runs, outages) if len(runs) > 1 else ():
+        if duplicate.overlap_s > tolerances.overlap_s:
+            finding = f"started two generations that overlapped for {duplicate.overlap_s:.3f} s"
+            yield create_violation("P2", "duplicate_generation", record, record.calls[0], finding)
 
 
 def find_duplicates(plan: Plan, runs: Iterable[EngineRun], outages: Outages) -> Iterator[Duplicate]:

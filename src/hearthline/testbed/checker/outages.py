@@ -35,12 +35,13 @@ class Outages:
             self._add_metro(metro)
 
     def is_disturbed(self, target_id: str, start: float, end: float) -> bool:
-        """Whether a fault affected the target's processes or link at any time in the range.
+        """Whether a fault affected the target's processes or link at any time in the range."""
+        return bool(self.list_overlapping(target_id, start, end))
 
-        A drain is no excuse for anything that the router does.
-        """
+    def list_overlapping(self, target_id: str, start: float, end: float) -> list[_Outage]:
+        """A drain is omitted, because it is no excuse for anything that the router does."""
         outages = (o for o in self._by_target.get(target_id, ()) if o.cause.action != "drain")
-        return any(outage.start <= end and start <= outage.end for outage in outages)
+        return [outage for outage in outages if outage.start <= end and start <= outage.end]
 
     def is_unavailable(self, metro: str, start: float, end: float) -> bool:
         """Whether the metro lacked a journal majority, or a router, at any time in the range."""

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from hearthline.testbed.checker import Violation
-from hearthline.testbed.checker.admission import SLACK_S
+from hearthline.testbed.checker.tolerances import SLACK_S
 from hearthline.testbed.grouping import group_by
 from hearthline.testbed.history import History, Stall, StallSource
 

@@ -39,8 +39,8 @@ from hearthline.testbed.simulator.network import SimulatedLink
 from hearthline.testbed.simulator.scheduler import Process
 
 _REFUSAL_STATUSES = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE)
-_RECEIPT_DELAY_S = 2.0
-"""A reply that is this close to the end of the run may have no bill yet."""
+RECEIPT_DELAY_S = 0.5
+"""Without a fault, a reply is billed within this time. A run must outlast its replies by it."""
 
 
 @dataclass(slots=True)
@@ -52,6 +52,7 @@ class RequestTrace:
     outcome: Outcome | None = None
     finished_at: float = float("inf")
     billed_at: float = float("inf")
+    held_usage: UsageRecord | None = None
 
 
 class Audit:
@@ -65,8 +66,8 @@ class Audit:
         self._idempotency_hashes: set[tuple[str, bytes]] = set()
         self._unkeyed_ids_by_label: dict[str, str] = {}
         self._processes: dict[Process, None] = {}
-        self._exit_times: dict[str, float] = {}
-        """By router ID: when its process last ended."""
+        self._lost_receipts: set[tuple[str, str]] = set()
+        """The router ID and the request ID of each receipt that was pending at a router's exit."""
         cluster.fabric.observers.append(self._observe_message)
         for journal in cluster.journals.values():
             journal.observers.append(self._observe_transaction)
@@ -88,7 +89,7 @@ class Audit:
         for call in record.calls:
             for promise, kind, finding in _check_call(call, trace, may_be_deleted=may_be_deleted):
                 yield create_violation(promise, kind, record, call, finding)
-            if call.result == "completed" and self._is_bill_missing(call, trace):
+            if call.result == "completed" and self._is_bill_missing(call, record.request_id):
                 finding = "got a completion that was never billed"
                 yield create_violation("P1", "unbilled_completion", record, call, finding)
 
@@ -127,14 +128,14 @@ class Audit:
         now = self._cluster.runtime.get_wall_time()
         self.violations.append(Violation(promise, kind, evidence, now))
 
-    def _is_bill_missing(self, call: Call, trace: RequestTrace) -> bool:
-        """The bill follows the reply, so it is lost if the router ends first."""
-        is_due = self._cluster.runtime.get_wall_time() > call.ended_at + _RECEIPT_DELAY_S
-        has_exited = self._exit_times.get(call.router_id, 0.0) > call.started_at
-        return is_due and not has_exited and trace.billed_at == float("inf")
+    def _is_bill_missing(self, call: Call, request_id: str) -> bool:
+        """The bill follows the reply, so it is lost if the router ends with the receipt pending."""
+        is_lost = (call.router_id, request_id) in self._lost_receipts
+        return not is_lost and self.traces[request_id].billed_at == float("inf")
 
     def _record_exit(self, router_id: str) -> None:
-        self._exit_times[router_id] = self._cluster.runtime.get_wall_time()
+        service = self._cluster.routers[router_id].router.service
+        self._lost_receipts.update((router_id, each) for each in service.list_pending_receipts())
 
     def _check_refusal(
         self, record: RequestRecord, call: Call, request_id: str
@@ -185,9 +186,15 @@ class Audit:
         return "" if self._cluster.plan.scenario.forwarding else metro, info.idempotency_hash
 
     def _observe_usage(self, pending: PendingUsage) -> None:
-        """A held record covers only the part of a completion that was delivered."""
+        """A held record covers only the part of a completion that was delivered.
+
+        A delete ends the hold, which does not make that record cover the rest.
+        """
         trace = self.traces[pending.usage.request_id]
-        is_total = pending.is_delivery or pending.hold is Hold.NONE
+        is_released = trace.held_usage == pending.usage
+        if pending.hold is not Hold.NONE:
+            trace.held_usage = pending.usage
+        is_total = pending.is_delivery or (pending.hold is Hold.NONE and not is_released)
         if is_total and pending.usage.status == "completed":
             trace.billed_at = self._cluster.runtime.get_wall_time()
 

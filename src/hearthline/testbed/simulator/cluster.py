@@ -72,7 +72,7 @@ class SimulatedCluster:
     def collect_history(
         self, started_at: float, requests: Iterable[RequestRecord], faults: Iterable[FaultRecord]
     ) -> History:
-        history = History(started_at, list(requests), faults=list(faults))
+        history = History(started_at, list(requests), faults=list(faults), is_simulated=True)
         for home in self.homes.values():
             history.budget_changes += home.panel.records
             for engine in home.engines:

@@ -176,7 +176,10 @@ class SimulatedEngine(Program):
         self._publish_progress()
 
     def cancel_run(self, connection: EngineConnection) -> None:
-        if not self.config.ignore_cancels:
+        if self.config.ignore_cancels:
+            for output in self.outputs.values():
+                output.record.was_cancel_ignored |= output.connection is connection
+        else:
             self._advance()
             for run, output in list(self.outputs.items()):
                 if output.connection is connection and self._gpu.cancel_run(run):

@@ -21,7 +21,7 @@ def count_resources(cluster: SimulatedCluster) -> dict[str, int]:
     for router_id, simulated in cluster.routers.items():
         router = simulated.router
         counts[f"{router_id} requests"] = len(router.requests)
-        counts[f"{router_id} receipts"] = router.service.pending_receipt_count
+        counts[f"{router_id} receipts"] = len(router.service.list_pending_receipts())
         nodes = router.fleet.nodes.values()
         counts[f"{router_id} handles"] = sum(len(node.receivers) for node in nodes)
     for node_id, home in cluster.homes.items():

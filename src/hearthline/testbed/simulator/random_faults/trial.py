@@ -18,7 +18,7 @@ from hearthline.testbed.grouping import group_by
 from hearthline.testbed.history import History, RequestRecord
 from hearthline.testbed.outcomes import get_last_call, get_status
 from hearthline.testbed.plan import build_plan
-from hearthline.testbed.simulator.audit import Audit
+from hearthline.testbed.simulator.audit import RECEIPT_DELAY_S, Audit
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.leaks import wait_until_idle
 from hearthline.testbed.simulator.random_faults.clients import RequestActivity, run_random_clients
@@ -104,6 +104,7 @@ class _Trial:
         if counts := await wait_until_idle(cluster, _IDLE_TIMEOUT_S):
             self._audit.add_violation("P1", "leak", f"left after {_IDLE_TIMEOUT_S:g} s: {counts}")
         await client.fetch_again(records)
+        await asyncio.sleep(RECEIPT_DELAY_S)
         self._audit.check_usage()
         fault_records = faults.records + self._internal_faults.records
         return cluster.collect_history(started_at, records, fault_records)

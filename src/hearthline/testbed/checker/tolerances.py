@@ -1,0 +1,30 @@
+"""Measurement errors. A promise counts from a router's read, and a client sees only its send."""
+
+from dataclasses import dataclass
+
+SLACK_S = 0.25
+"""For the time that the client's and the engine's own processes add."""
+
+
+@dataclass(frozen=True, slots=True)
+class Tolerances:
+    reply_s: float
+    """For a call's way to the router and back."""
+    backlog_s: float
+    """From a router's resume until it has read the calls that waited."""
+    late_start_s: float
+    late_start_round_trips: int
+    overlap_s: float
+    """For an engine that logs a stop late."""
+
+
+REAL_TOLERANCES = Tolerances(
+    reply_s=SLACK_S,
+    backlog_s=1.0,
+    late_start_s=SLACK_S,
+    late_start_round_trips=4,
+    overlap_s=SLACK_S,
+)
+SIMULATED_TOLERANCES = Tolerances(
+    reply_s=0.005, backlog_s=0.0, late_start_s=0.2, late_start_round_trips=1, overlap_s=0.0
+)
