@@ -103,10 +103,9 @@ def test_stalled_router_starts_no_request_late(stall_s):
     run = run_requests(cluster, requests, stall_router)
     kinds = {violation.partition(":")[0] for violation in run.violations}
     assert (kinds, run.leaks) == ({"late_busy"} if stall_s > 0.8 else set(), {})
+    limit_s = max(0.8, stall_s + 0.02)  # A call can precede the stall by the interval of arrivals.
     for call in (call for record in run.history.requests for call in record.calls):
-        assert (
-            call.http_status == 200 or call.ended_at - call.started_at < max(stall_s, 0.8) + 0.005
-        )
+        assert call.http_status == 200 or call.ended_at - call.started_at < limit_s
     assert "failed" not in map(get_status, run.history.requests)
     codes = {record.calls[0].error_code for record in run.history.requests}
     assert ("router_stalled" in codes) == (stall_s > 0.8)

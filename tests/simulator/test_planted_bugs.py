@@ -130,6 +130,16 @@ def test_planted_bug_is_found(monkeypatch, plant_bug, expected_finding):
     )
 
 
+def test_random_faults_expose_a_write_by_an_ended_session(monkeypatch):
+    """About one seed in 80 does. These are the ones below 650 that did."""
+    ignore_session_end(monkeypatch)
+    assert any(
+        failure.startswith("P1 unfenced_write")
+        for seed in (151, 236, 299, 399, 434, 444, 537, 643)
+        for failure in run_trial(seed).failures
+    )
+
+
 @pytest.mark.parametrize("has_bug", [False, True])
 def test_only_the_deferral_keeps_a_refusal_from_being_billed(monkeypatch, has_bug):
     """Random faults need dozens of seeds to cut a router off between a commit and its answer."""

@@ -199,6 +199,7 @@ def check_duplicates(verdicts, evidence, request):
             time_s
             for time_s in earlier.active_times
             if later.start < time_s < later.active_times[-1]
+            and not is_engine_resuming(evidence, earlier.home, time_s)
         ]
         overlap_s = 0.1 * len(overlap_times)
         verdicts.check_rule(
@@ -210,14 +211,15 @@ def check_duplicates(verdicts, evidence, request):
         )
 
 
-def is_stale_call(evidence, generation):
-    """An engine that resumes reads a call that was cancelled during its pause, and drops it.
+def is_engine_resuming(evidence, home, time_s):
+    """A paused engine ignores its cancels, as P2 allows, until it has resumed and read them."""
+    return bool(evidence.list_faults(f"{home}-engine", time_s - TRANSIT_S, time_s, ["pause"]))
 
-    That start is logged after the next attempt's, but is no further move.
-    """
-    start = generation.start
-    pauses = evidence.list_faults(f"{generation.home}-engine", start - TRANSIT_S, start, ["pause"])
-    return pauses and generation.was_cancelled_in_prefill
+
+def is_stale_call(evidence, generation):
+    """A call that was cancelled during its engine's pause is logged after the next attempt."""
+    is_resuming = is_engine_resuming(evidence, generation.home, generation.start)
+    return is_resuming and generation.was_cancelled_in_prefill
 
 
 def check_moves(verdicts, evidence, request):
