@@ -43,7 +43,7 @@ Two first guesses were wrong:
   deadline of its own.
 - **Work queued in an engine** was first a P3 violation for every policy. That blamed the proxies for
   their design although a queued request draws no power. For them the wait now counts under P4.
-- **Duplicates** are counted, not forbidden: a partitioned home cannot be told to stop. A client's own
+- **Duplicates** were only counted until [K78](bugs/K78.md), and now violate P2. A client's own
   resubmission has another label, so it is not a duplicate of the system's making.
 
 `tests/testbed/test_checker.py` plants each kind of violation in a history. `test_planted_bugs.py`

@@ -20,4 +20,4 @@ dies with its router, or cannot reach its metro for 5 minutes, is not billed. By
 **Failed attempts:** The first version did not fence the stored receipt, so a woken router could overwrite it, and a late fetch prolonged the
 retention. The simulator's existing tests showed both. A receipt that loses a race with a delete is billed instead of refused.
 The simulator's audit is weaker than before: it required the bill before the reply, and now requires one at any time, unless the client's router
-exits later in the run. Only `test_completion_is_billed_within_half_a_second_of_its_reply` bounds the delay, without faults.
+exits with the receipt pending ([K291](K291.md)). Only `test_completion_is_billed_within_half_a_second_of_its_reply` bounds the delay, without faults.

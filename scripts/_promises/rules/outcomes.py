@@ -49,9 +49,11 @@ def check_retention(verdicts, evidence, request):
             # A delivery needs a call that was still open when the request finished.
             readers = [other for other in calls if other.start + UNSTORED_MINIMUM_S <= call.end]
             closed_at = max((other.end for other in readers), default=0)
+            # A usage record has its receipt's time, which a pause can put after the reply.
+            received_at = min((other.end for other in request.list_completions()), default=math.inf)
             verdicts.check_time_limit(
                 "P1 erased only after delivery",
-                finished_at - closed_at - TRANSIT_S,
+                min(finished_at, received_at) - closed_at - TRANSIT_S,
                 partial(evidence.get_starvation_s, CALL_PROCESSES, closed_at, finished_at),
                 label,
             )

@@ -1,0 +1,17 @@
+# K290: A stream's function budget rose from 340 to 430
+
+**Status:** the strict test is back as an expected failure; the speed goal is still missed
+
+**Found by:** a model-run review of the changed tests
+
+**Symptom:** A stream runs 399 distinct functions in its router.
+
+**Cause:** The limit was raised twice during the correctness fixes.
+
+**Fix:** 340 is a strict expected failure, and 430 bounds further growth.
+
+**Test:** `tests/router/test_common_path.py`
+
+**Cost:** None.
+
+**Failed attempts:** No speed work was tried.

@@ -1,0 +1,17 @@
+# K71: Published figures were presented as this release's
+
+**Status:** the claim is corrected; no run was repeated
+
+**Found by:** the project's records
+
+**Symptom:** The results and the single fleet run are from before the last fixes of 0.7.0.
+
+**Cause:** The pages said "this release".
+
+**Fix:** docs/results.md and docs/fleet.md name the release, and say that its checker allowed duplicate generations.
+
+**Test:** None: it is a statement in the manual.
+
+**Cost:** None.
+
+**Failed attempts:** None.

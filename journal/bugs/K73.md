@@ -1,0 +1,17 @@
+# K73: The published runs did not use netem
+
+**Status:** the claim is corrected; no run was repeated
+
+**Found by:** the project's records
+
+**Symptom:** The results did not say that a TUN delay line shaped their links.
+
+**Cause:** The kernel lacked netem.
+
+**Fix:** docs/results.md says so, with the p99 of the only comparison.
+
+**Test:** None: it is a statement in the manual.
+
+**Cost:** None.
+
+**Failed attempts:** None.

@@ -1,0 +1,25 @@
+# K76: The black-box rules allowed more than the promises
+
+**Status:** partly fixed
+
+**Found by:** the project's records
+
+**Symptom:** They passed 10 s of overlapping attempts, an over-billed cancel on an old home, a 503 beside a flood, and 5% of late or refused requests of other tenants.
+
+**Cause:** Exemptions were added after failures.
+
+**Fix:** Those four are gone. What remains: 0.1 s for a call's transit, `INCONCLUSIVE` (which exits 1) after CPU starvation, a 503 timed from the end of its router's pause, a stream that
+breaks when a disk fault kills its router, and the silence of [K30](K30.md).
+
+Eleven of the 27 scenarios ran with seed 11, on busy cores. Nine pass: `moves`, `crashes`, `stalls`, `homes`, `old-homes`, `slow-paths`, `floods`, `forwarding-routers` and `forwarding-overload`.
+**`full-journal` now fails**, on the open [K50](K50.md): 5 of the other tenants' 117 streams got 503. In `forwarding-stalls`, five refusals were late while processes waited for a core, which is inconclusive.
+
+**Test:** `tests/testbed/test_check_promises.py`
+
+**Cost:** None.
+
+**Failed attempts:** Three rules were corrected after they failed on those records.
+
+- Without any exemption, `homes` had five overlaps. A paused engine dropped its cancelled calls 0.7 ms after its resume. That counts as an ignored cancel, for 0.1 s.
+- The same engine logged a cancelled first attempt after the second, which looked like a move without a cause.
+- `forwarding-stalls` reported an erasure before the delivery, although the clients had the whole answer. A usage record now has its receipt's time, so the rule also uses the reply's.

@@ -1,0 +1,17 @@
+# K79: The limit for busy replies rose from 150 to 300 ms
+
+**Status:** the speed goal is still missed
+
+**Found by:** the project's records
+
+**Symptom:** The p99 was 265 ms as an overload began.
+
+**Cause:** [K59](K59.md).
+
+**Fix:** None was needed in the test: 150 ms was already a strict expected failure, beside the enforced 300 ms.
+
+**Test:** `tests/simulator/test_overload.py::test_onset_of_an_overload_meets_the_busy_reply_target`
+
+**Cost:** None.
+
+**Failed attempts:** No speed work was tried.

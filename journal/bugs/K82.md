@@ -1,0 +1,17 @@
+# K82: A gray home could pull for 7 s instead of 2 s
+
+**Status:** the strict test is back as an expected failure; the speed goal is still missed
+
+**Found by:** the project's records
+
+**Symptom:** It gets no work after 2 s, but still pulls.
+
+**Cause:** An idle link is probed every 5 s. The test was relaxed after it failed.
+
+**Fix:** The assertion is restored, over ten seeds.
+
+**Test:** `tests/simulator/test_load_faults.py::test_gray_home_stops_pulling_within_2_s`
+
+**Cost:** None.
+
+**Failed attempts:** No speed work was tried.

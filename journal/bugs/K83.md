@@ -1,0 +1,17 @@
+# K83: The test of load beyond neighbours was replaced
+
+**Status:** the strict test is back as an expected failure; the speed goal is still missed
+
+**Found by:** the project's records
+
+**Symptom:** Without forwarding, the worst metro has 90% on time, against 99%.
+
+**Cause:** The test was relaxed after it failed.
+
+**Fix:** The original is restored beside the test with forwarding.
+
+**Test:** `tests/metros/test_cooperation.py::test_hot_metros_load_reaches_metros_beyond_its_neighbours`
+
+**Cost:** None.
+
+**Failed attempts:** No speed work was tried.

@@ -1,0 +1,17 @@
+# K86: The tests with every link gray were relaxed
+
+**Status:** the strict tests are back; two are expected failures
+
+**Found by:** the project's records
+
+**Symptom:** 23% of the requests are refused, where the test had allowed 1%.
+
+**Cause:** [K63](K63.md).
+
+**Fix:** The limit of 7 reservations is restored and passes. The 1% and the acceptance of long prompts at the onset are expected failures.
+
+**Test:** `tests/simulator/test_gray_links.py`
+
+**Cost:** None.
+
+**Failed attempts:** None.
