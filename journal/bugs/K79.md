@@ -6,7 +6,7 @@
 
 **Symptom:** The p99 was 265 ms as an overload began.
 
-**Cause:** [K59](K59.md).
+**Cause:** K59: a tenant within its share is refused only after three rounds of a search.
 
 **Fix:** None was needed in the test: 150 ms was already a strict expected failure, beside the enforced 300 ms.
 
