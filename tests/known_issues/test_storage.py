@@ -45,10 +45,10 @@ asyncio.run(write_key())
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="K91: a restore undoes a delete whose router has restarted since",
+    reason="K91: a restore undoes a delete whose router is down",
 )
 def test_restore_does_not_undo_a_delete():
-    assert delete_and_restore(should_restart=True) == "request_deleted"
+    assert delete_and_restore(is_router_lost=True) == "request_deleted"
 
 
 @pytest.mark.xfail(

@@ -73,5 +73,6 @@ def test_owner_that_the_backup_revives_does_not_continue():
     run_script(cluster, check_outcome)
 
 
-def test_delete_after_the_backup_is_repeated_by_its_router():
-    assert delete_and_restore(should_restart=False) == "request_deleted"
+@pytest.mark.parametrize("should_restart", [False, True])
+def test_delete_after_the_backup_is_repeated_by_its_router(should_restart):
+    assert delete_and_restore(should_restart=should_restart) == "request_deleted"

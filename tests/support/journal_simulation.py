@@ -47,7 +47,7 @@ async def fetch_result(cluster, router_id, request_id, api_key=None):
     return await call_router(cluster, router_id, fetch_outcome)
 
 
-def delete_and_restore(*, should_restart):
+def delete_and_restore(*, should_restart=False, is_router_lost=False):
     """Return what another router says about a completion that was deleted after the backup."""
     cluster, results = create_cluster(), []
     database, (router_id, other_id, _) = cluster.journals[METRO].database, cluster.routers
@@ -56,8 +56,9 @@ def delete_and_restore(*, should_restart):
         request_id = (await submit_request(cluster, router_id)).request_id
         backup = dict(database.entries)
         await call_router(cluster, router_id, lambda r: r.service.delete("tenant", request_id))
-        if should_restart:
+        if should_restart or is_router_lost:
             cluster.routers[router_id].kill()
+        if should_restart:
             cluster.routers[router_id].start()
         restore_database(database, backup)
         await asyncio.sleep(5)

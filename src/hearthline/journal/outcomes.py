@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import weakref
-from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from typing import TypeAlias
 
@@ -14,6 +13,7 @@ from hearthline.journal.clock import MAX_STEP_S
 from hearthline.journal.config import DEFAULT_RETENTION_S
 from hearthline.journal.corruption import decode_entry
 from hearthline.journal.deliveries import Puts, apply_receipt, encode_pending_usage
+from hearthline.journal.erasure_log import Erasure, ErasureLog
 from hearthline.journal.format_1_usage import DeferredUsage, bill_deferred_usage, schedule_deletion
 from hearthline.journal.operations import Operation, start_operation
 from hearthline.journal.records import (
@@ -40,8 +40,6 @@ from hearthline.journal.store import (
     Transaction,
 )
 from hearthline.protocol.errors import Failure
-
-MAX_REMEMBERED_ERASURES = 100_000
 
 _MAX_CONFLICT_COUNT = 50
 _CONCURRENT_ERASURE_COUNT = 16
@@ -120,15 +118,14 @@ def build_corrupt_outcome(info: RequestInfo, finished_at: float = 0.0) -> Outcom
 
 class OutcomeStore:
     def __init__(
-        self, store: Store, state: JournalState, retention_s: float = DEFAULT_RETENTION_S
+        self, store: Store, state: JournalState, retention_s: float = DEFAULT_RETENTION_S, erasure_log: ErasureLog | None = None
     ) -> None:
         self.state = state
         self.space = JournalSpace(state, retention_s)
         self._store = store
         self._pack_locks = weakref.WeakValueDictionary[bytes, asyncio.Lock]()
         """By pack key: concurrent rewrites of one pack would only conflict."""
-        self._erasures: OrderedDict[str, tuple[str, int]] = OrderedDict()
-        """By request ID, oldest first: the tenant, and the cluster ID that has the erasure."""
+        self._erasure_log = erasure_log or ErasureLog()
         self._repeated_cluster_id = 0
 
     async def read_outcome(self, request_id: str, tenant: str) -> Outcome | None:
@@ -138,7 +135,8 @@ class OutcomeStore:
             return None
         outcome = decode_entry(stored, Outcome)
         if outcome and outcome.info.tenant:
-            return _build_tombstone(outcome) if request_id in self._erasures else outcome
+            is_erased = request_id in self._erasure_log.entries
+            return _build_tombstone(outcome) if is_erased else outcome
         return build_corrupt_outcome(build_unknown_info(request_id, tenant))
 
     async def record_delivery(
@@ -185,9 +183,7 @@ class OutcomeStore:
         """Replace `outcome` with a tombstone, unless it has expired."""
         if not self.space.has_rewrite_space(outcome.info.tenant):
             raise StoreFullError("the tenant's deletes have used its share until a compaction")
-        await self._erase_text(outcome.info)
-        if len(self._erasures) > MAX_REMEMBERED_ERASURES:
-            self._erasures.popitem(last=False)
+        await self._erase_and_record([outcome.info])
 
     async def repeat_erasures(self) -> None:
         """Erase what this router erased before a restore, the latest first."""
@@ -195,13 +191,17 @@ class OutcomeStore:
             return
         undone = [
             build_unknown_info(request_id, tenant)
-            for request_id, (tenant, erased_id) in reversed(self._erasures.items())
+            for request_id, tenant, erased_id in reversed(self._erasure_log.entries.values())
             if erased_id != cluster_id
         ]
         for index in range(0, len(undone), _CONCURRENT_ERASURE_COUNT):
-            group = undone[index : index + _CONCURRENT_ERASURE_COUNT]
-            await asyncio.gather(*map(self._erase_text, group))
+            await self._erase_and_record(undone[index : index + _CONCURRENT_ERASURE_COUNT])
         self._repeated_cluster_id = cluster_id
+
+    async def _erase_and_record(self, infos: Sequence[RequestInfo]) -> None:
+        erasures = [Erasure(info.request_id, info.tenant, self.state.cluster_id) for info in infos]
+        await asyncio.gather(*map(self._erase_text, infos))
+        await self._erasure_log.record_erasures(erasures)
 
     async def _erase_text(self, info: RequestInfo) -> None:
         def erase_text(stored: Outcome, pending: PendingUsage | None) -> tuple[Outcome, Puts]:
@@ -211,9 +211,7 @@ class OutcomeStore:
                 puts.append(encode_pending_usage(replace(pending, hold=Hold.RESUME)))
             return replace(_build_tombstone(stored), adjustment=stored.adjustment), puts
 
-        cluster_id = self.state.cluster_id
         await self._rewrite_outcome(info, erase_text)
-        self._erasures[info.request_id] = info.tenant, cluster_id
 
     async def _rewrite_outcome(self, info: RequestInfo, modify: _Modify) -> bool:
         """Commit the result of the idempotent `modify`. Return False if it is absent or erased."""

@@ -1,8 +1,10 @@
-"""Keeps the newest trust list across restarts, on a router that a push has missed."""
+"""Keeps the newest trust list, and the revocations of all earlier ones, across restarts."""
 
 import contextlib
 import logging
 from pathlib import Path
+
+import msgspec
 
 from hearthline.protocol.files import update_private_file
 from hearthline.protocol.trust import TrustStore
@@ -23,3 +25,28 @@ def attach_trust_cache(trust: TrustStore, path: Path) -> None:
     with contextlib.suppress(OSError, ValueError):
         trust.merge_list(path.read_bytes())
     trust.listeners.append(save_list)
+    attach_revocation_cache(trust, path.with_name(f"revoked-{path.name}"))
+
+
+def attach_revocation_cache(trust: TrustStore, path: Path) -> None:
+    """Add the serial numbers at `path` to `trust`, and write every revoked one there.
+
+    A newer list can lack a revocation, if its authority directory was restored from a backup.
+    """
+
+    def save_revocations() -> None:
+        try:
+            if numbers := sorted(f"{number:x}" for number in trust.revoked_serial_numbers):
+                update_private_file(path, msgspec.json.encode(numbers))
+        except OSError as error:
+            _logger.warning("revocations not saved", extra={"error": str(error)})
+
+    try:
+        saved_numbers = msgspec.json.decode(path.read_bytes(), type=list[str])
+        trust.revoked_serial_numbers |= {int(number, 16) for number in saved_numbers}
+    except FileNotFoundError:
+        pass
+    except (OSError, ValueError) as error:
+        _logger.warning("revocations not loaded", extra={"path": str(path), "error": str(error)})
+    save_revocations()
+    trust.listeners.append(save_revocations)

@@ -6,6 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from hearthline.journal.erasure_log import ErasureLog
 from hearthline.journal.registry import GRANT_KINDS
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
@@ -67,6 +68,7 @@ class Router:
         store: Store,
         network: Network,
         create_placer: type[Placer] = Placer,
+        erasure_log: ErasureLog | None = None,
     ) -> None:
         self.config = config
         self.runtime = runtime
@@ -88,7 +90,7 @@ class Router:
         self.homes = Homes(fleet)
         self.registry = RegistryFollower(store, membership, runtime)
         self.registry.add_listener(self._apply_registry)
-        self._journal = RequestJournal(store, membership.journal_state, config.journal.retention_s)
+        self._journal = RequestJournal(store, membership.journal_state, config.journal.retention_s, erasure_log)
         self.placer = create_placer(fleet, runtime, self.tenants.get_weight)
         self.peers = Peers(network, runtime)
         rate_limits = RateLimits(self.tenants.get_rate_limit)
