@@ -2,8 +2,14 @@
 
 import asyncio
 
+import openai
+import pytest
+
 from hearthline.journal import erasure_log
 from hearthline.journal.erasure_log import Erasure, ErasureLog
+from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
+from tests.support.cluster import start_cluster
+from tests.support.sdk import MODEL
 
 
 async def test_file_keeps_the_latest_erasures_in_order(tmp_path, monkeypatch):
@@ -21,3 +27,28 @@ async def test_damaged_file_fails_no_delete(tmp_path, caplog):
     await (log := ErasureLog(path)).record_erasures([Erasure("r1", "acme", 1)])
     assert "r1" in log.entries
     assert "erasure log is unusable" in caplog.text
+
+
+def test_delete_outlasts_a_restart_of_every_router_and_a_restore(tmp_path):
+    state_directory, backup_path = tmp_path / "cluster", tmp_path / "backup"
+    with (
+        start_cluster(state_directory, node_count=1) as cluster,
+        cluster.create_client(0) as client,
+    ):
+        headers = {"Hearthline-Deadline-Ms": "60000"}
+        deleted_id, kept_id = (
+            client.responses.create(
+                model=MODEL, input=text, max_output_tokens=16, extra_headers=headers
+            ).id
+            for text in ("deleted", "kept")
+        )
+        back_up_sqlite(state_directory / "local.sqlite", backup_path)
+        client.responses.delete(deleted_id)
+    restore_sqlite(backup_path, state_directory / "local.sqlite", True)
+    with (
+        start_cluster(state_directory, node_count=1) as cluster,
+        cluster.create_client(1) as client,
+    ):
+        with pytest.raises(openai.APIStatusError, match="request_deleted"):
+            client.responses.retrieve(deleted_id)
+        assert client.responses.retrieve(kept_id).output_text

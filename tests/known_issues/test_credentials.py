@@ -12,7 +12,7 @@ from tests.support.operations import invoke_command
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="K168: without a fleet file, a restored authority cannot know its later revocations",
+    reason="K168: without a fleet file, a restored authority's list lacks later revocations",
 )
 def test_revocation_outlasts_a_restore_of_the_authority_without_a_fleet_file(tmp_path):
     directory = tmp_path / "authority"

@@ -1,4 +1,4 @@
-"""A router's latest deletes, kept outside the journal so that it can repeat them after a restore."""
+"""A router's latest deletes, kept outside the journal to repeat them after a restore."""
 
 import asyncio
 import contextlib

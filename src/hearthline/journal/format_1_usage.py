@@ -1,8 +1,8 @@
 """Format 1's deferred usage, which routers of release 0.6.0 share with this one during an upgrade.
 
 An undelivered completion has a `DeferredUsage` instead of a `PendingUsage`. Its first delivery
-writes the usage record, and otherwise its expiry writes one without tokens. Both are a
-compare-and-swap on the same key, so there is exactly one record.
+writes the usage record, and otherwise its expiry writes one for the part that a closed stream had
+received. Both are a compare-and-swap on the same key, so there is exactly one record.
 
 A `store: false` outcome has no tombstone in format 1. It stays out of packs, and is deleted whole.
 """
@@ -18,10 +18,13 @@ from hearthline.journal.batches import get_batch_key
 from hearthline.journal.batching import TEXT_RETENTION_S
 from hearthline.journal.clock import MAX_STEP_S
 from hearthline.journal.corruption import decode_entry
+from hearthline.journal.deliveries import reduce_usage
 from hearthline.journal.expiry import ExpiryBound
 from hearthline.journal.records import (
     NEVER_FETCHED_STATUS,
+    Outcome,
     PendingUsage,
+    Receipt,
     RequestInfo,
     Stored,
     UsageRecord,
@@ -38,6 +41,8 @@ class DeferredUsage(Stored, frozen=True):
     is_billed: bool = False
     written_journal_s: float | None = None
     """None if release 0.6.0 wrote the value."""
+    received_usage: UsageRecord | None = None
+    """The part of `usage` that a closed stream received. Release 0.6.0 ignores it."""
 
 
 def schedule_deletion(info: RequestInfo, time_s: float) -> list[tuple[bytes, bytes]]:
@@ -71,6 +76,22 @@ async def bill_deferred_usage(
     return bool(entry)
 
 
+async def record_partial_delivery(store: Store, outcome: Outcome, receipt: Receipt) -> None:
+    """Raise `DeferredUsage.received_usage` to what `receipt` shows."""
+    key = keys.FORMAT_1_DEFERRED_USAGE + outcome.info.request_id.encode()
+    while entry := (await store.transact(Transaction(reads=[key]))).find_entry(key):
+        deferred = decode_entry(entry, DeferredUsage)
+        if not deferred or deferred.is_billed:
+            return
+        usage, previous = reduce_usage(deferred.usage, outcome, receipt), deferred.received_usage
+        if not usage or (previous and usage.completion_tokens <= previous.completion_tokens):
+            return
+        puts = [(key, encode_value(replace(deferred, received_usage=usage)))]
+        write = Transaction([(key, entry.revision)], puts, is_quota_exempt=True)
+        if (await store.transact(write)).is_applied:
+            return
+
+
 async def expire_deferred_usage(store: Store, bound: ExpiryBound, now: float) -> None:
     async for page in read_pages(store, select_prefix(keys.FORMAT_1_DEFERRED_USAGE, PAGE_SIZE)):
         await asyncio.gather(*(_expire_entry(store, entry, bound, now) for entry in page))
@@ -83,8 +104,8 @@ async def _expire_entry(store: Store, entry: Entry, bound: ExpiryBound, now: flo
     deletes = [entry.key, keys.OUTCOME + deferred.usage.request_id.encode()]
     if deferred.idempotency_hash:
         deletes.append(keys.IDEMPOTENCY + deferred.idempotency_hash)
-    unbilled = deferred.usage.clear_counts(NEVER_FETCHED_STATUS)
-    puts = [] if deferred.is_billed else [_encode_pending_usage(unbilled, now)]
+    usage = deferred.received_usage or deferred.usage.clear_counts(NEVER_FETCHED_STATUS)
+    puts = [] if deferred.is_billed else [_encode_pending_usage(usage, now)]
     conditions = [(entry.key, entry.revision)]
     await store.transact(Transaction(conditions, puts, deletes, is_quota_exempt=True, is_bulk=True))
 

@@ -8,7 +8,7 @@ session, so a `Work` that is older than the `GENERATION` key has no owner and ne
 """
 
 from hearthline.journal import keys
-from hearthline.journal.batches import decode_position
+from hearthline.journal.batches import decode_position, decode_usage_batch, get_batch_key
 from hearthline.journal.corruption import decode_entry
 from hearthline.journal.records import Stored, encode_value
 from hearthline.journal.store import (
@@ -18,7 +18,11 @@ from hearthline.journal.store import (
     Store,
     StoreUnavailableError,
     Transaction,
+    select_prefix,
 )
+from hearthline.protocol.request_ids import parse_prefix_metro
+
+_REQUEST_PREFIXES = (keys.PENDING_USAGE, keys.RECORD, keys.PACK)
 
 
 class ForeignJournalError(StoreUnavailableError):
@@ -55,14 +59,47 @@ def is_restored(result: Result) -> bool:
     return generation is not None and (generation.is_restored or not is_registered(result))
 
 
-def check_metro(result: Result, metro: str) -> None:
-    """Refuse another metro's backup, whose usage would be billed twice. `result` read the key."""
+async def check_metro(store: Store, metro: str, known_cluster_id: int = 0) -> None:
+    """Refuse another metro's backup, whose usage would be billed twice."""
+    result = await store.transact(Transaction(reads=[keys.GENERATION, keys.NEXT_BATCH]))
+    await _check_origin(store, result, metro, known_cluster_id)
+
+
+async def _check_origin(store: Store, result: Result, metro: str, known_cluster_id: int) -> None:
+    if is_registered(result) or not _has_cluster_changed(result, known_cluster_id):
+        return
     generation = decode_generation(result)
-    if generation and generation.metro not in ("", metro) and not is_registered(result):
+    if generation and generation.metro:
+        origins = {generation.metro}
+    else:
+        origins = await _read_request_metros(store, result) if metro else set()
+    if origins and metro not in origins:
         raise ForeignJournalError(
-            f"the journal was restored from a backup of the metro {generation.metro}; "
+            f"the journal was restored from a backup of the metro {min(origins)}; "
             f"restore one of {metro}"
         )
+
+
+def _has_cluster_changed(result: Result, known_cluster_id: int) -> bool:
+    """Release 0.7.0 stored a cluster ID only with each usage batch."""
+    position = decode_position(result.find_entry(keys.NEXT_BATCH))
+    earlier_ids = {known_cluster_id, position.cluster_id if position else 0}
+    return is_restored(result) or not earlier_ids <= {0, result.cluster_id}
+
+
+async def _read_request_metros(store: Store, result: Result) -> set[str]:
+    """Return the metros in a sample of request IDs. Release 0.7.0 stored the name only there."""
+    position = decode_position(result.find_entry(keys.NEXT_BATCH))
+    batch_key = get_batch_key(keys.USAGE_BATCH, position.number - 1 if position else 0)
+    key_ranges = [select_prefix(prefix, 1) for prefix in _REQUEST_PREFIXES]
+    sample = await store.transact(Transaction(reads=[batch_key, *key_ranges], is_bulk=True))
+    metros = set()
+    for entry in sample.entries:
+        if entry.key != batch_key:
+            metros.add(parse_prefix_metro(entry.key.decode(errors="replace").split("/")[1]))
+        elif batch := decode_usage_batch(entry):
+            metros |= {parse_prefix_metro(record.request_id) for record in batch.records}
+    return {metro for metro in metros if metro}
 
 
 async def register_generation(
@@ -72,11 +109,8 @@ async def register_generation(
     read = Transaction(reads=[keys.GENERATION, keys.NEXT_BATCH, sessions], is_urgent=True)
     if is_registered(result := await store.transact(read)):
         return
-    check_metro(result, metro)
-    # Release 0.7.0 stored a cluster ID only with each usage batch.
-    position = decode_position(result.find_entry(keys.NEXT_BATCH))
-    earlier_ids = {known_cluster_id, position.cluster_id if position else 0}
-    has_changed = is_restored(result) or not earlier_ids <= {0, result.cluster_id}
+    await _check_origin(store, result, metro, known_cluster_id)
+    has_changed = _has_cluster_changed(result, known_cluster_id)
     session_keys = [entry.key for entry in result.entries if entry.key.startswith(keys.SESSION)]
     write = Transaction(
         [(keys.GENERATION, result.get_revision(keys.GENERATION))],

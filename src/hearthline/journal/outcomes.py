@@ -14,7 +14,12 @@ from hearthline.journal.config import DEFAULT_RETENTION_S
 from hearthline.journal.corruption import decode_entry
 from hearthline.journal.deliveries import Puts, apply_receipt, encode_pending_usage
 from hearthline.journal.erasure_log import Erasure, ErasureLog
-from hearthline.journal.format_1_usage import DeferredUsage, bill_deferred_usage, schedule_deletion
+from hearthline.journal.format_1_usage import (
+    DeferredUsage,
+    bill_deferred_usage,
+    record_partial_delivery,
+    schedule_deletion,
+)
 from hearthline.journal.operations import Operation, start_operation
 from hearthline.journal.records import (
     NEVER_FETCHED_STATUS,
@@ -63,11 +68,14 @@ def encode_outcome(
     hold, text_state = Hold.NONE, TextState.STORED
     text_puts: Puts = []
     if not state.has_format_2:
-        usage = replace(total, key_id="", cached_tokens=0, gpu_ms=0)
+        received_usage = _convert_to_format_1(usage) if usage else None
+        usage = _convert_to_format_1(total)
         if deferred_usage and not outcome.failure:
             outcome = replace(outcome, is_usage_deferred=True)
             written_s = state.time_s + MAX_STEP_S + SESSION_TIMEOUT_S
-            deferred = DeferredUsage(usage, idempotency_hash, written_journal_s=written_s)
+            deferred = DeferredUsage(
+                usage, idempotency_hash, written_journal_s=written_s, received_usage=received_usage
+            )
             return outcome, [
                 (keys.OUTCOME + name, encode_value(outcome)),
                 (keys.FORMAT_1_DEFERRED_USAGE + name, encode_value(deferred)),
@@ -99,6 +107,10 @@ def encode_outcome(
     return outcome, [(keys.OUTCOME + name, value), pending_put, *text_puts]
 
 
+def _convert_to_format_1(usage: UsageRecord) -> UsageRecord:
+    return replace(usage, key_id="", cached_tokens=0, gpu_ms=0)
+
+
 def is_later_version(stored: Outcome | None, outcome: Outcome) -> bool:
     """Return whether `stored` is `outcome`, perhaps after a delivery or an erasure."""
     versions = replace(outcome, adjustment=None), _build_tombstone(outcome)
@@ -118,7 +130,11 @@ def build_corrupt_outcome(info: RequestInfo, finished_at: float = 0.0) -> Outcom
 
 class OutcomeStore:
     def __init__(
-        self, store: Store, state: JournalState, retention_s: float = DEFAULT_RETENTION_S, erasure_log: ErasureLog | None = None
+        self,
+        store: Store,
+        state: JournalState,
+        retention_s: float = DEFAULT_RETENTION_S,
+        erasure_log: ErasureLog | None = None,
     ) -> None:
         self.state = state
         self.space = JournalSpace(state, retention_s)
@@ -145,6 +161,7 @@ class OutcomeStore:
         """Bill what `receipt` adds, exactly once. Return False if the outcome is gone."""
         if outcome.is_usage_deferred:
             if not (receipt.is_complete or outcome.info.mode is Mode.BACKGROUND):
+                await record_partial_delivery(self._store, outcome, receipt)
                 return True
             puts = schedule_deletion(outcome.info, self.state.time_s) if receipt.is_complete else []
             return await bill_deferred_usage(self._store, outcome.info.request_id, wall_time, puts)

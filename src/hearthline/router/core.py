@@ -90,7 +90,9 @@ class Router:
         self.homes = Homes(fleet)
         self.registry = RegistryFollower(store, membership, runtime)
         self.registry.add_listener(self._apply_registry)
-        self._journal = RequestJournal(store, membership.journal_state, config.journal.retention_s, erasure_log)
+        self._journal = RequestJournal(
+            store, membership.journal_state, config.journal.retention_s, erasure_log
+        )
         self.placer = create_placer(fleet, runtime, self.tenants.get_weight)
         self.peers = Peers(network, runtime)
         rate_limits = RateLimits(self.tenants.get_rate_limit)

@@ -5,10 +5,9 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from hearthline.journal import keys
 from hearthline.journal.generation import check_metro
 from hearthline.journal.scans import PAGE_SIZE
-from hearthline.journal.store import Store, StoreUnavailableError, Transaction
+from hearthline.journal.store import Store, StoreUnavailableError
 from hearthline.journal.usage_export import (
     CursorDeletedError,
     CursorMismatchError,
@@ -39,7 +38,7 @@ def list_usage_routes(store: Store, metro: str, runtime: Runtime) -> list[web.Ro
         """Send a `UsagePage` one read at a time, so that reading and sending overlap."""
         query = msgspec.convert(dict(request.query), _UsageQuery, strict=False)
         timeout_at = runtime.get_time() + _MAX_PAGE_DURATION_S
-        check_metro(await store.transact(Transaction(reads=[keys.GENERATION])), metro)
+        await check_metro(store, metro)
         reader = await UsageReader.open(store, query.cursor, query.journal_id)
         batch_count = min(max(8, query.limit // PAGE_SIZE), _MAX_BATCHES_PER_READ)
         records, record_count = await reader.read_records(batch_count), 0

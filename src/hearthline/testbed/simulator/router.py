@@ -48,7 +48,9 @@ class SimulatedRouter(Program):
         identity = Identity(Role.ROUTER, config.router_id, config.metro)
         self.network = SimulatedNetwork(self._fabric, self.host, process, identity)
         store = SimulatedStore(self._journal, self.host, process)
-        self.router = Router(config, process.runtime, store, self.network, self._create_placer, self._erasure_log)
+        self.router = Router(
+            config, process.runtime, store, self.network, self._create_placer, self._erasure_log
+        )
         self.network.listen(config.link_address, self.router.accept_link)
         process.call_soon(self.router.start)
 
