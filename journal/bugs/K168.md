@@ -13,13 +13,15 @@ revoked machine.
 also takes the machine's present certificates from there. If the output directory is old too, `deploy install` refuses files that lack a revocation
 which the machine has, and says how to recover it.
 
-Without a fleet file, `credentials revoke` has no second copy to consult, and the operator copies its list to the routers by hand. That case is open.
+Without a fleet file, `credentials revoke` has no second copy to consult, and the operator copies its list to the routers by hand.
+So a router saves the union of the revocations that it has applied (`protocol/trust_cache.py`), as a replica's CRL does. What remains: the new
+list lacks them, so a restarted home, a machine that never applied the earlier list, and the operator's commands accept the revoked machine.
 
 **Test:** `tests/operations/test_fleet_file.py::test_backup_of_the_authority_loses_no_revocation_and_no_certificate`,
-`test_backup_from_before_a_rotation_is_refused` and `test_machine_refuses_files_from_before_a_revocation`. The open case is in
+`test_backup_from_before_a_rotation_is_refused` and `test_machine_refuses_files_from_before_a_revocation`. Also `tests/protocol/test_revocation_cache.py`. The open case is in
 `tests/known_issues/test_credentials.py`.
 
-**Cost:** None.
+**Cost:** Two small files for each router.
 
 **Failed attempts:** Letting routers refuse a list that drops a revocation was rejected: they would also miss its new ones, and a restarted router has
 nothing to compare with. Keeping the lists in the journal was not tried.

@@ -1,6 +1,6 @@
 # K18: Format 1 ignored `store: false`
 
-**Status:** partly fixed. The text is erased. A closed stream is still billed only if it is fetched.
+**Status:** partly fixed. The text is erased. A closed stream is billed, but at its expiry instead of after 30 s.
 
 **Found by:** the project's records.
 
@@ -10,10 +10,12 @@ not billed.
 **Cause:** Both used values that routers of 0.6.0 cannot read.
 
 **Fix:** In format 1 such an outcome stays out of packs, and its delivery schedules the deletion of its key, which 0.6.0 ignores. Format 1
-has one usage record for each request, so it cannot bill a part now and the rest at a later fetch.
+has one usage record for each request, so it cannot bill a part now and the rest at a later fetch. So the deferred usage stores the received
+part, and the expiry bills it unless a fetch has billed the whole. If a router of 0.6.0 runs that expiry, nothing is billed.
 
-**Test:** `tests/simulator/test_stored_history.py`; the open part in `tests/known_issues/test_storage.py`.
+**Test:** `tests/simulator/test_stored_history.py` and `tests/journal/test_legacy_journals.py`; the open part in `tests/known_issues/test_storage.py`.
 
 **Cost:** Two keys for each such request for about a minute. While a router of 0.6.0 runs, every other router looks for due texts.
+A closed stream takes one more commit.
 
 **Failed attempts:** None.

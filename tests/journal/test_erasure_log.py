@@ -49,6 +49,6 @@ def test_delete_outlasts_a_restart_of_every_router_and_a_restore(tmp_path):
         start_cluster(state_directory, node_count=1) as cluster,
         cluster.create_client(1) as client,
     ):
-        with pytest.raises(openai.APIStatusError, match="request_deleted"):
+        with pytest.raises(openai.APIStatusError, match="was deleted"):
             client.responses.retrieve(deleted_id)
         assert client.responses.retrieve(kept_id).output_text

@@ -91,7 +91,7 @@ def test_deleted_turn_does_not_reach_the_engine_again(create_cluster):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K18: format 1 does not bill a closed stream"
+    strict=True, raises=AssertionError, reason="K18: format 1 bills a closed stream late"
 )
 async def test_closed_stream_is_billed_in_format_1(tmp_path):
     async with open_store_with_sessions(tmp_path) as store:

@@ -25,9 +25,9 @@ async def open_store(config: JournalConfig, router_id: str = "") -> Store:
     state_path = directory / f"witness-{router_id}.db" if directory and router_id else None
     journal_ids = (*config.etcd_endpoints, *list_authority_fingerprints(ssl_context))
     trust = load_trust_store(config.credentials_directory)
+    witness = await asyncio.to_thread(Witness, state_path, journal_ids, trust, bool(router_id))
     if trust and directory and router_id:
         attach_revocation_cache(trust, directory / f"revoked-journal-{router_id}.json")
-    witness = await asyncio.to_thread(Witness, state_path, journal_ids, trust, bool(router_id))
     return EtcdStore(config.etcd_endpoints, ssl_context, config.quota_bytes, witness)
 
 

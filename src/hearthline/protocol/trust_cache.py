@@ -5,11 +5,17 @@ import logging
 from pathlib import Path
 
 import msgspec
+from cryptography import x509
 
 from hearthline.protocol.files import update_private_file
 from hearthline.protocol.trust import TrustStore
 
 _logger = logging.getLogger(__name__)
+
+
+class _SavedRevocations(msgspec.Struct):
+    authority_pem: str
+    serial_numbers: list[str]
 
 
 def attach_trust_cache(trust: TrustStore, path: Path) -> None:
@@ -37,16 +43,23 @@ def attach_revocation_cache(trust: TrustStore, path: Path) -> None:
     def save_revocations() -> None:
         try:
             if numbers := sorted(f"{number:x}" for number in trust.revoked_serial_numbers):
-                update_private_file(path, msgspec.json.encode(numbers))
+                update_private_file(
+                    path, msgspec.json.encode(_SavedRevocations(trust.authority_pem, numbers))
+                )
         except OSError as error:
             _logger.warning("revocations not saved", extra={"error": str(error)})
 
     try:
-        saved_numbers = msgspec.json.decode(path.read_bytes(), type=list[str])
-        trust.revoked_serial_numbers |= {int(number, 16) for number in saved_numbers}
+        saved = msgspec.json.decode(path.read_bytes(), type=_SavedRevocations)
+        if _parse_roots(saved.authority_pem) & _parse_roots(trust.authority_pem):
+            trust.revoked_serial_numbers |= {int(number, 16) for number in saved.serial_numbers}
     except FileNotFoundError:
         pass
     except (OSError, ValueError) as error:
         _logger.warning("revocations not loaded", extra={"path": str(path), "error": str(error)})
     save_revocations()
     trust.listeners.append(save_revocations)
+
+
+def _parse_roots(authority_pem: str) -> set[x509.Name]:
+    return {root.subject for root in x509.load_pem_x509_certificates(authority_pem.encode())}
