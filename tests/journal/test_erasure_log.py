@@ -5,26 +5,28 @@ import asyncio
 import openai
 import pytest
 
-from hearthline.journal import erasure_log
-from hearthline.journal.erasure_log import Erasure, ErasureLog
+from hearthline.journal import erasure_file, erasure_log
+from hearthline.journal.erasure_file import FileErasureLog
+from hearthline.journal.erasure_log import Erasure
 from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
 from tests.support.cluster import start_cluster
 from tests.support.sdk import MODEL
 
 
 async def test_file_keeps_the_latest_erasures_in_order(tmp_path, monkeypatch):
-    monkeypatch.setattr(erasure_log, "MAX_REMEMBERED_ERASURES", 5)
-    log = ErasureLog(path := tmp_path / "erasures.db")
+    for module in (erasure_file, erasure_log):
+        monkeypatch.setattr(module, "MAX_REMEMBERED_ERASURES", 5)
+    log = FileErasureLog(path := tmp_path / "erasures.db")
     erasures = [Erasure(f"r{index}", "007", 2**64 - 1) for index in range(8)]
     await asyncio.gather(*(log.record_erasures([each]) for each in erasures))
     erasures[4] = erasures[4]._replace(cluster_id=2)
     await log.record_erasures([erasures[4]])
-    assert list(ErasureLog(path).entries.values()) == list(log.entries.values()) == erasures[3:]
+    assert list(FileErasureLog(path).entries.values()) == list(log.entries.values()) == erasures[3:]
 
 
 async def test_damaged_file_fails_no_delete(tmp_path, caplog):
     (path := tmp_path / "erasures.db").write_bytes(b"x" * 4096)
-    await (log := ErasureLog(path)).record_erasures([Erasure("r1", "acme", 1)])
+    await (log := FileErasureLog(path)).record_erasures([Erasure("r1", "acme", 1)])
     assert "r1" in log.entries
     assert "erasure log is unusable" in caplog.text
 
