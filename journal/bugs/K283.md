@@ -1,17 +1,19 @@
 # K283: A partial cut stops all streams of an engine without a gauge
 
-**Status:** open
+**Status:** fixed for `kind = "ollama"`; open for other servers without a gauge
 
 **Found by:** an independent model-run test
 
 **Symptom:** With `watts_per_slot`, a cut to one slot ended every stream of an Ollama, and the owner's engine stayed suspended for the whole cut.
 
-**Cause:** Since [K54](K54.md), a cancel records all of the engine's calls as unverified, even those that then finish. Only a restart lowers that count, and a suspension stops the whole engine.
+**Cause:** A cancel recorded all of the engine's calls as unverified, even those that then finished. Only a restart lowers that count, and a suspension stops the whole engine.
 
-**Fix:** None.
+**Fix:** Only cancelled calls count. On Ollama, closed streams add no slot to the live calls: in five runs of 0.24.0 on a CPU, with one or three streams, its CPU time stopped rising within 0.2 s of the close. A cancelled prefill adds one slot, and a cut that covers no slot still suspends it.
 
-**Test:** `tests/known_issues/test_homes.py`
+For an unknown server no fix is possible. One that obeys a disconnect and one that ignores it send the same bytes, so sparing the first lets the second exceed the lease ([K277](K277.md)), and a signal cannot stop a single stream.
 
-**Cost:** None.
+**Test:** `tests/node/test_unseen_work.py`; the open part is in `tests/known_issues/test_homes.py`.
 
-**Failed attempts:** None was run. Counting only the cancelled calls needs the sum of [K277](K277.md), or more work would escape the lease.
+**Cost:** A partial cut relies on Ollama's measured behaviour, and not on a reading.
+
+**Failed attempts:** None.

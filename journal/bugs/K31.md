@@ -8,7 +8,9 @@
 
 **Cause:** A continued engine computes its old work until it reads the cancels, so the lease must cover all of it.
 
-**Fix:** A managed engine is restarted after 60 s if the lease covers one slot. Still open: the owner's engine waits for the old budget; of two engines with unverified work ([K54](K54.md)) under a budget for one, one stays suspended; and an engine that needs over 0.1 s for a cancel can be killed.
+**Fix:** A managed engine is restarted after 60 s if the lease covers one slot, and another engine's abandoned work is suspended for that ([K294](K294.md)). Still open: the owner's engine waits for the old budget, also behind another engine's abandoned work if it has some itself; and an engine that needs over 0.1 s for a cancel can be killed.
+
+A stopped process can only be continued or killed. Continuing it runs its old work above the lease. Killing the owner's engine is possible, but was rejected: that engine has done nothing wrong, and the node cannot start it again.
 
 **Test:** `tests/node/test_unseen_work.py`; the open part is in `tests/known_issues/test_homes.py`.
 

@@ -9,6 +9,8 @@
 **Cause:** The node checks the deadline only when it sends the call, and the 200 does not wait for the engine. The late starts without a stall are not
 traced, and the simulator has none.
 
+**Fix:** None.
+
 **Test:** `tests/known_issues/test_time_limits.py::test_request_behind_a_stalled_engine_is_refused_or_starts_in_time` shows the stall only.
 
-**Failed attempts:** No fix was tried, for lack of time.
+**Failed attempts:** A prototype withheld the 200 until the attempt's output (two tokens) arrived, and refused the request at the grant's time limit. It passed this test, but only turns the late start into a refusal, which took up to 1.0 s on lossy links ([K58](K58.md)), against the promised 0.8 s. It also puts the record's commit after the first token, and would refuse every buffered tool call. The node protocol has no earlier sign that an engine has started. It was not kept.

@@ -1,7 +1,7 @@
 """Bugs of the agent and the watchdog. `journal/bugs/` has a file for each ID."""
 
 from asyncio import sleep
-from signal import SIGCONT, SIGSTOP
+from signal import SIGCONT
 from unittest.mock import Mock
 
 import pytest
@@ -45,25 +45,23 @@ async def test_hung_request_with_tools_is_noticed_within_a_minute(home):
     assert not listener.handle_progress.called
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K277: the peak is no sum")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K283: no evidence of the stops")
 @with_idle_home
-async def test_partial_cut_counts_abandoned_calls_that_did_not_overlap(home):
+async def test_partial_cut_spares_the_stream_of_an_unknown_server_that_fits(home):
     calls = create_calls(home)
-    for _ in range(3):
-        calls.start_call(b"", Mock()).cancel()
-        await sleep(1)
-    await home.set_budget(2 * IDLE_WATTS + SLOT_WATTS, 2.9)
-    assert home.engine.signals == [SIGSTOP]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K283: finished calls still count")
-@with_idle_home
-async def test_partial_cut_spares_a_stream_that_fits_beside_one_abandoned_call(home):
-    calls = create_calls(home)
-    cancelled_call, *other_calls = [calls.start_call(b"", Mock()) for _ in range(4)]
-    cancelled_call.cancel()
-    await sleep(1)
-    for call in other_calls[1:]:
-        call.inner_call.finish()
-    await home.set_budget(2 * IDLE_WATTS + 2 * SLOT_WATTS, 2.9)
+    _, *excess_calls = [calls.start_call(b"", Mock()) for _ in range(4)]
+    await home.set_budget(2 * IDLE_WATTS + SLOT_WATTS, 2.3)
+    for call in excess_calls:
+        call.cancel()
+    await sleep(5)
     assert not home.engine.signals
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K53: nothing signals the engine")
+@with_home()
+async def test_home_without_a_watchdog_stops_an_engine_that_ignores_cancels(home):
+    home.engine.cancel_delay_s = None
+    home.router.start_attempt()
+    home.panel.budget_watts = 0
+    await sleep(3)
+    assert home.engine.calls[0].is_closed

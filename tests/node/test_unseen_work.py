@@ -15,6 +15,7 @@ from hearthline.node import main as node_main
 from hearthline.node.calls import CallTable
 from hearthline.node.engine_record import EngineRecord, Phase
 from hearthline.node.health import HealthMonitor
+from hearthline.node.status import _build_status
 from hearthline.node.watchdog.processes import ExternalEngine
 from hearthline.protocol.messages import Priority, Pull, StopReason
 from hearthline.runtime import Runtime, read_lease_clock
@@ -249,7 +250,7 @@ async def start_stream_beside_abandoned_work(home):
     watched.start_watchdog()
     await sleep(5.1)
     record = watched.engine.record
-    record.unverified_at, record.unverified_count = home.runtime.get_time(), 2
+    record.unverified_at, record.unverified_count = home.runtime.get_time(), 1
     home.router.start_attempt()
     home.engine.calls[0].emit_text()
     return watched
@@ -353,3 +354,119 @@ async def test_engines_with_abandoned_work_do_not_alternate(home):
         record_abandoned_call(home, engine)
     await home.set_budget(ONE_SLOT_WATTS, 600)
     assert [engine.signals for engine in home.engines] == [[SIGSTOP], []]
+
+
+@with_idle_home
+async def test_partial_cut_counts_abandoned_calls_that_did_not_overlap(home):
+    calls = create_calls(home)
+    for _ in range(3):
+        calls.start_call(b"", Mock()).cancel()
+        await sleep(1)
+    await home.set_budget(2 * IDLE_WATTS + SLOT_WATTS, 2.9)
+    assert home.engine.signals == [SIGSTOP]
+
+
+@with_idle_home
+async def test_partial_cut_spares_a_stream_that_fits_beside_one_abandoned_call(home):
+    calls = create_calls(home)
+    cancelled_call, *other_calls = [calls.start_call(b"", Mock()) for _ in range(4)]
+    cancelled_call.cancel()
+    await sleep(1)
+    for call in other_calls[1:]:
+        call.inner_call.finish()
+    await home.set_budget(2 * IDLE_WATTS + 2 * SLOT_WATTS, 2.9)
+    assert not home.engine.signals
+
+
+@with_idle_home
+async def test_abandoned_calls_never_exceed_the_full_power_of_a_gpu(home):
+    calls = create_calls(home)
+    for _ in range(9):
+        calls.start_call(b"", Mock()).cancel()
+        await sleep(1)
+    await home.set_budget(2 * IDLE_WATTS + 4 * SLOT_WATTS, 10)
+    assert not home.engine.signals
+
+
+@with_idle_home
+async def test_refused_call_is_not_abandoned_work(home):
+    call = create_calls(home).start_call(b"", Mock())
+    call.handle_failure(StopReason.CONTEXT_OVERFLOW, "")
+    call.cancel()
+    await home.set_budget(0, 10)
+    assert not home.engine.signals
+
+
+@with_idle_home
+async def test_gauge_that_recovers_ends_abandoned_work_without_a_cut(home):
+    record_abandoned_call(home, home.engine)
+    home.engine.active_count = 0
+    await sleep(10)
+    assert not home.engine.record.get_unverified_count()
+
+
+@with_home()
+async def test_partial_cut_spares_the_stream_of_an_ollama_that_fits(node):
+    home = WatchedHome(node.runtime)
+    home.engine_config = build_engine_config(kind="ollama")
+    home.start_watchdog()
+    await sleep(1)
+    calls = create_calls(home)
+    kept_call, *excess_calls = [calls.start_call(b"", Mock()) for _ in range(4)]
+    await home.set_budget(ONE_SLOT_WATTS, 2.3)
+    for call in excess_calls:
+        call.cancel()
+    await sleep(60)
+    assert not home.engine.signals
+    kept_call.inner_call.finish()
+    await home.set_budget(0, 2.9)
+    assert home.engine.signals == [SIGSTOP]
+
+
+async def abandon_two_calls(home):
+    """Return the watchdog's home."""
+    watched = WatchedHome(home.runtime)
+    watched.panel, watched.engine.record = home.panel, home.agent.ledger.gpus[0].calls._record
+    watched.start_watchdog()
+    for _ in range(2):
+        await sleep(1)
+        home.agent.ledger.gpus[0].calls.start_call(b"", Mock()).cancel()
+    await sleep(1)
+    return watched
+
+
+@pytest.mark.parametrize("priority", [Priority.NEW, Priority.FLEX])
+@with_home(gpu_count=2)
+async def test_admission_leaves_power_for_abandoned_calls(home, priority):
+    watched = await abandon_two_calls(home)
+    await watched.set_budget(2 * IDLE_WATTS + 3 * SLOT_WATTS, 5)
+    home.router.start_attempt(priority=priority)
+    home.engine.calls[-1].emit_text()
+    assert not isinstance(home.router.reserve(), Pull)
+    await sleep(3)
+    assert (len(home.engine.calls), watched.engine.signals) == (3, [])
+
+
+@with_home(gpu_count=2)
+async def test_cut_moves_a_prefill_that_does_not_fit_beside_abandoned_calls(home):
+    watched = await abandon_two_calls(home)
+    handle = home.router.start_attempt()
+    await watched.set_budget(2 * IDLE_WATTS + 2 * SLOT_WATTS, 1)
+    assert home.router.get_stop_reasons(handle) == [StopReason.RECLAIMED]
+
+
+@pytest.mark.parametrize("is_prefill", [False, True])
+@with_home()
+async def test_cancelled_prefill_is_a_failure_only_after_its_stall_timeout(home, is_prefill):
+    def has_failed():
+        return _build_status(home.agent, home.agent._engines, home.runtime).gpus[0].has_failed
+
+    home.engine.cancel_delay_s = None
+    home.router.start_attempt()
+    if not is_prefill:
+        home.engine.calls[0].emit_text()
+    home.agent._attempts.stop_attempts("")
+    await sleep(5)
+    assert has_failed() != is_prefill
+    await sleep(10)
+    assert has_failed()

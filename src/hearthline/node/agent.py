@@ -274,7 +274,7 @@ class Agent:
         self._budget_watts = budget_watts
         stop_time_s = max(gpu.calls.stop_time_s for gpu in self.ledger.gpus)
         running_watts = self._stream_lease.get_running_watts(now + stop_time_s)
-        self._attempts.enforce_power(budget_watts, running_watts)
+        self._attempts.enforce_power(budget_watts, running_watts, now)
         self._publish_changes(now)
         cancel_at = self._stream_lease.get_next_expiry(now + stop_time_s) - stop_time_s
         self._schedule_timer(min(cancel_at, self.lease.get_next_expiry(now)), now)

@@ -5,6 +5,7 @@ from collections import OrderedDict
 from collections.abc import Sequence
 from typing import NamedTuple, TypeAlias
 
+from hearthline.node.abandoned_work import add_abandoned_slots
 from hearthline.node.attempt import Attempt, State, send_stop
 from hearthline.node.config import EngineConfig
 from hearthline.node.gpu import Gpu
@@ -199,7 +200,7 @@ class AttemptTable:
             return scheduler.select_job(now, allows_flex=True)[1]
         return math.inf
 
-    def enforce_power(self, newest_watts: float, running_watts: float) -> None:
+    def enforce_power(self, newest_watts: float, running_watts: float, now: float) -> None:
         """Stop no more attempts than the leases require: flex first, then by least output.
 
         Unseen work that exceeds the newest lease moves at once, at no cost to its client. A
@@ -208,13 +209,13 @@ class AttemptTable:
         if not self._charged:
             return
         running = sorted(self._list_active(), key=_rank_attempt, reverse=True)
-        kept = self._select_within_budget(running, newest_watts, running_watts)
+        kept = self._select_within_budget(running, newest_watts, running_watts, now)
         if len(kept) == len(running):
             return
         # With `active_watts`, the budget may cover only some of the GPUs.
         for index in range(len(self._engines)):
             ordered = sorted(running, key=lambda attempt: attempt.gpu.index != index)
-            selection = self._select_within_budget(ordered, newest_watts, running_watts)
+            selection = self._select_within_budget(ordered, newest_watts, running_watts, now)
             kept = max(kept, selection, key=_rank_selection)
         for attempt in running:
             if attempt not in kept:
@@ -238,17 +239,20 @@ class AttemptTable:
             self._tombstones.popitem(last=False)
 
     def _select_within_budget(
-        self, attempts: list[Attempt], newest_watts: float, running_watts: float
+        self, attempts: list[Attempt], newest_watts: float, running_watts: float, now: float
     ) -> list[Attempt]:
         """Return each attempt that fits beside those selected before it, visible ones first."""
-        selected, slot_counts = [], [0] * len(self._engines)
+        selected, call_counts, slot_counts = [], [0] * len(self._engines), [0] * len(self._engines)
         for attempt in sorted(attempts, key=Attempt.is_visible, reverse=True):
-            slot_counts[attempt.gpu.index] += 1
+            gpu, new_counts = attempt.gpu, slot_counts.copy()
+            new_counts[gpu.index] = add_abandoned_slots(
+                call_counts[gpu.index] + 1, gpu.count_abandoned_slots(now), gpu.config.slots
+            )
             budget_watts = running_watts if attempt.is_visible() else newest_watts
-            if compute_spare_watts(self._engines, slot_counts, budget_watts) >= 0:
+            if compute_spare_watts(self._engines, new_counts, budget_watts) >= 0:
                 selected.append(attempt)
-            else:
-                slot_counts[attempt.gpu.index] -= 1
+                call_counts[gpu.index] += 1
+                slot_counts = new_counts
         return selected
 
     def _list_active(self) -> list[Attempt]:

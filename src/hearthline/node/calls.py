@@ -12,6 +12,8 @@ import math
 from collections import deque
 from collections.abc import Callable
 
+from hearthline.node.abandoned_work import count_abandoned_slots, stops_at_disconnect
+from hearthline.node.config import EngineConfig
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.interfaces import Engine, EngineCall, EngineListener, Gauge, JsonObject
 from hearthline.node.time_budget import (
@@ -40,6 +42,7 @@ class _ChargedCall:
         self.listener = listener
         self.is_cancelled = False
         self.is_decoding = False
+        self.is_refused = False
         self.inner_call: EngineCall
         self._table = table
 
@@ -77,6 +80,7 @@ class _ChargedCall:
 
     def handle_failure(self, reason: StopReason, message: str) -> None:
         self.is_decoding = False
+        self.is_refused = reason in (StopReason.CONTEXT_OVERFLOW, StopReason.INVALID_REQUEST)
         self.listener.handle_failure(reason, message)
 
     def handle_close(self) -> None:
@@ -133,8 +137,22 @@ class CallTable:
         if not record.checked_at:
             return slot_count
         if includes_abandoned or record.uncancelled_count:
-            return max(slot_count, record.get_unverified_count() * record.is_running())
+            return max(slot_count, int(record.get_unverified_count() > 0 and record.is_running()))
         return slot_count if is_needed else 0
+
+    def count_abandoned_slots(self, engine: EngineConfig, now: float) -> int:
+        """Return 0 without a watchdog, because nothing would ever lower the count."""
+        record = self._record
+        is_counted = record.checked_at and record.is_running()
+        return count_abandoned_slots(engine, record, now) if is_counted else 0
+
+    def can_free_power(self, engine: EngineConfig) -> bool:
+        """Return whether the cancel of a stream frees the power of its slot."""
+        return bool(self._gauge) or stops_at_disconnect(engine) or not self._record.checked_at
+
+    def get_cancel_age_s(self, now: float) -> float:
+        """Return the time since the oldest cancel of a charged call, or 0."""
+        return now - (self._record.cancelled_at or now)
 
     def request_power(self, slot_count: int, now: float) -> None:
         """Have the watchdog suspend other engines' abandoned work until `slot_count` fit."""
@@ -161,7 +179,7 @@ class CallTable:
         elif self.orphan_count:
             await asyncio.sleep(ORPHAN_TIMEOUT_S)
         if self.orphan_count and active_count is None:
-            self._record_unverified_work(started_at)
+            self._record_unverified_work(started_at, self.orphan_count)
         self.orphan_count = 0
         self._cancel_times.pop(None, None)
         self._publish_counts()
@@ -179,15 +197,16 @@ class CallTable:
                 self._is_verifying = True
                 self._runtime.spawn_task(self._verify_stops(self._gauge))
         else:
-            if call.is_cancelled:
+            if call.is_cancelled and not call.is_refused:
                 self._record_unverified_work(self._cancel_times[call])
             self._release_call(call)
 
-    def _record_unverified_work(self, cancelled_at: float) -> None:
+    def _record_unverified_work(self, cancelled_at: float, call_count: int = 1) -> None:
         """Call this before the release. A process newer than `cancelled_at` has no such work."""
         record = self._record
-        record.unverified_count = max(record.get_unverified_count(), self.charged_count)
-        record.unverified_at = max(record.unverified_at, cancelled_at)
+        if cancelled_at > record.verified_at:
+            record.unverified_count = record.get_unverified_count() + call_count
+            record.unverified_at = max(record.unverified_at, cancelled_at)
 
     def _publish_counts(self) -> None:
         record, open_calls = self._record, self._open_calls
@@ -211,7 +230,7 @@ class CallTable:
             active_count = await _fetch_active_count(gauge)
             if active_count is None:
                 active_count = 0
-                self._record_unverified_work(max(self._cancel_times.values()))
+                self._record_unverified_work(max(self._cancel_times.values()), asked_count)
             # A call that started or ended meanwhile must not hide one that still runs.
             running_count = max(0, active_count - min(open_count, len(self._open_calls)))
             for _ in range(asked_count - running_count):

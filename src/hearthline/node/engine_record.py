@@ -72,7 +72,7 @@ class EngineRecord(ctypes.Structure):
     unverified_at: float
     """Agent: when it last gave up a call without evidence that the engine has stopped it."""
     unverified_count: int
-    """Agent: the most calls that the engine had at such a time since `verified_at`."""
+    """Agent: the number of such calls since `verified_at`."""
     verified_at: float
     """Watchdog: when the engine's process was new, or its gauge showed no work."""
     is_load_requested: int

@@ -52,6 +52,18 @@ class Gpu:
         is_suspended = now < self._suspended_until or self.calls.has_overdue_call(now)
         return self.is_healthy and not is_suspended
 
+    def count_abandoned_slots(self, now: float) -> int:
+        return self.calls.count_abandoned_slots(self.config, now)
+
+    def is_ending_cancelled_prefill(self, now: float) -> bool:
+        """Return whether a prefill that the engine cannot interrupt explains an overdue call."""
+        excess_s = self.calls.get_cancel_age_s(now) - self.config.stall_timeout_s
+        return now >= self._suspended_until and any(
+            excess_s < _PREFILL_STALL_FACTOR * self.scheduler.predict_prefill_s(job, 0)
+            for job in self.jobs
+            if job.has_call and not job.first_output and job is not self.scheduler.running
+        )
+
     def update_averages(self, used_slots: int, now: float) -> None:
         """Advance the moving averages to `now`, from which on `used_slots` are in use."""
         decay = math.exp((self._averaged_at - now) / parameters.LOAD_TIME_CONSTANT_S)

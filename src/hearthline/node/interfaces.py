@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
+from hearthline.node.config import EngineConfig
 from hearthline.protocol.messages import StopReason
 
 JsonObject: TypeAlias = dict[str, Any]
@@ -81,6 +82,12 @@ class ChargedCalls(Protocol):
     def has_overdue_call(self, now: float) -> bool: ...
 
     def count_hidden_slots(self, now: float, *, includes_abandoned: bool) -> int: ...
+
+    def count_abandoned_slots(self, engine: EngineConfig, now: float) -> int: ...
+
+    def can_free_power(self, engine: EngineConfig) -> bool: ...
+
+    def get_cancel_age_s(self, now: float) -> float: ...
 
     def request_power(self, slot_count: int, now: float) -> None: ...
 

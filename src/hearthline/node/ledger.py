@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
+from hearthline.node.abandoned_work import add_abandoned_slots
 from hearthline.node.gpu import Gpu, convert_to_ms
 from hearthline.node.jobs import Job
 from hearthline.node.power import PowerLease, compute_slot_limit, compute_spare_watts
@@ -251,9 +252,12 @@ class SlotLedger:
     def _count_free_slots(
         self, gpu: Gpu, holds: Sequence[Reservation], now: float, *, preempts_flex: bool = True
     ) -> int:
-        """The slots of flex work on `gpu` count as free."""
+        """Flex slots of `gpu` count as free, unless its cancel would keep their power."""
         taken_count = gpu.count_slots()[0] + sum(hold.gpu is gpu for hold in holds)
-        return self._compute_slot_limits(holds, now, preempts_flex)[gpu.index] - taken_count
+        slot_limit = self._compute_slot_limits(holds, now, preempts_flex)[gpu.index]
+        if preempts_flex and slot_limit < gpu.config.slots:
+            taken_count += 0 if gpu.calls.can_free_power(gpu.config) else gpu.count_slots()[1]
+        return slot_limit - taken_count
 
     def _compute_slot_limits(
         self, holds: Sequence[Reservation], now: float, preempts_flex: bool = True
@@ -269,7 +273,7 @@ class SlotLedger:
         budget_watts = min(self._lease.get_newest_watts(now), self.announced_watts)
         spare_watts = compute_spare_watts(self._engines, slot_counts, budget_watts)
         return [
-            compute_slot_limit(gpu.config, slot_counts[gpu.index], spare_watts)
+            _compute_call_limit(gpu, slot_counts[gpu.index], spare_watts, now)
             if self.is_accepting and gpu.is_available(now)
             else 0
             for gpu in self.gpus
@@ -279,12 +283,13 @@ class SlotLedger:
         self, slot_counts: list[int], now: float, *, includes_abandoned: bool
     ) -> list[int]:
         """As for the watchdog, a model load or a hidden prefill makes a GPU draw for one slot."""
-        return [
-            max(
-                slot_count, gpu.calls.count_hidden_slots(now, includes_abandoned=includes_abandoned)
-            )
-            for gpu, slot_count in zip(self.gpus, slot_counts, strict=True)
-        ]
+        total_counts = []
+        for gpu, slot_count in zip(self.gpus, slot_counts, strict=True):
+            hidden_count = gpu.calls.count_hidden_slots(now, includes_abandoned=includes_abandoned)
+            abandoned_count = gpu.count_abandoned_slots(now) if slot_count or hidden_count else 0
+            total_count = add_abandoned_slots(slot_count, abandoned_count, gpu.config.slots)
+            total_counts.append(max(total_count, hidden_count))
+        return total_counts
 
     def _classify_limit(self, gpu: Gpu, allowed_slots: int, now: float) -> SlotLimit:
         if allowed_slots >= gpu.config.slots:
@@ -341,6 +346,14 @@ class SlotLedger:
             self._queue.remove(reservation)
         elif reservation in self._holds:
             self._remove_hold(reservation)
+
+
+def _compute_call_limit(gpu: Gpu, slot_count: int, spare_watts: float, now: float) -> int:
+    """Under a budget for the GPU's full power, abandoned work takes no slot."""
+    slot_limit = compute_slot_limit(gpu.config, slot_count, spare_watts)
+    if slot_limit >= gpu.config.slots:
+        return slot_limit
+    return max(0, slot_limit - gpu.count_abandoned_slots(now))
 
 
 def _create_job(message: Reserve, now: float) -> Job:

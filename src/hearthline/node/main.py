@@ -109,6 +109,14 @@ def _create_agent(
         budget_watts = agent.lease.get_newest_watts(now)
         return compute_spare_watts(offered_engines, counts, budget_watts) >= 0
 
+    def can_cancel_prefill(client: HttpEngine) -> bool:
+        """Without a gauge the cancelled call keeps its power, which only a full budget covers."""
+        adapter, counts = client.health.adapter, [engine.slots for engine in offered_engines]
+        if adapter.defers_cancel or adapter.gauge:
+            return not adapter.defers_cancel
+        budget_watts = agent.lease.get_newest_watts(runtime.get_time())
+        return compute_spare_watts(offered_engines, counts, budget_watts) >= 0
+
     engines, offered_engines = [], []
     for index, client in enumerate(clients):
         client.health.has_power = functools.partial(has_power, index)
@@ -131,17 +139,13 @@ def _create_agent(
             needs_watchdog=config.watchdog != "off",
             config_digest=compute_config_digest(config),
         )
-        tracked_engine.calls.can_cancel_prefill = functools.partial(_can_cancel_prefill, client)
+        tracked_engine.calls.can_cancel_prefill = functools.partial(can_cancel_prefill, client)
         engines.append(tracked_engine)
     panel: Panel = RelayedPanel(config.state_directory)
     if config.watchdog == "off":
         panel = HttpPanel(config.panel_url, runtime)
     agent = Agent(replace(config, engines=tuple(offered_engines)), runtime, network, panel, engines)
     return agent, engines
-
-
-def _can_cancel_prefill(client: HttpEngine) -> bool:
-    return not client.health.adapter.defers_cancel
 
 
 def _create_network(config: NodeConfig) -> TlsNetwork:

@@ -12,6 +12,7 @@ import msgspec
 from hearthline.config import ConfigError
 from hearthline.node.agent import Agent
 from hearthline.node.config import NodeConfig
+from hearthline.node.gpu import Gpu
 from hearthline.node.power import compute_draw_watts
 from hearthline.node.state_files import AGENT_PID_FILE, is_locked, open_state_file
 from hearthline.node.tracked_engine import TrackedEngine
@@ -20,6 +21,7 @@ from hearthline.runtime import Runtime
 _STATUS_FILE = "status.json"
 _UPDATE_INTERVAL_S = 1.0
 _MAX_AGE_S = 5.0
+_FAILING_CALLS = "its calls fail or hang"
 
 
 class GpuStatus(msgspec.Struct):
@@ -102,6 +104,14 @@ def format_status(status: NodeStatus) -> str:
     return "\n".join(f"{label:<10}{text}" for label, text in rows)
 
 
+def _describe_blocking_calls(gpu: Gpu, now: float) -> str | None:
+    if gpu.is_available(now):
+        return None
+    if gpu.is_ending_cancelled_prefill(now):
+        return "the engine is finishing a cancelled prefill"
+    return _FAILING_CALLS
+
+
 def _build_status(agent: Agent, engines: Sequence[TrackedEngine], runtime: Runtime) -> NodeStatus:
     config, now = agent.config, runtime.get_time()
     states = agent.ledger.get_states(now)
@@ -114,10 +124,9 @@ def _build_status(agent: Agent, engines: Sequence[TrackedEngine], runtime: Runti
             gpu.started_count,
             state.prefill_tokens_per_s,
             state.decode_tokens_per_s,
-            engine.get_unavailable_reason()
-            or (None if gpu.is_available(now) else "its calls fail or hang"),
+            engine.get_unavailable_reason() or _describe_blocking_calls(gpu, now),
             has_failed=engine.get_failure() is not None
-            or (gpu.is_healthy and not gpu.is_available(now)),
+            or (gpu.is_healthy and _describe_blocking_calls(gpu, now) == _FAILING_CALLS),
             cache_tokens=state.cache_tokens,
         )
         for gpu, state, engine in zip(agent.ledger.gpus, states, engines, strict=True)

@@ -18,6 +18,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
+from hearthline.node.abandoned_work import add_abandoned_slots, count_abandoned_slots
 from hearthline.node.config import EngineConfig, NodeConfig
 from hearthline.node.engine_record import EngineRecord, Phase
 from hearthline.node.interfaces import Announcement, ConfirmationHandler, Panel
@@ -45,6 +46,7 @@ SUSPENSION_TIMEOUT_S = 60.0
 """A suspended managed engine is then restarted, if the lease covers one slot but not its work."""
 
 _MEASUREMENT_INTERVAL_S = 0.03
+_VERIFICATION_INTERVAL_S = 5.0
 _logger = logging.getLogger(__name__)
 
 
@@ -86,6 +88,8 @@ class _EngineState:
     suspended_at: float = 0.0
     call_count: int = 0
     unverified_count: int = 0
+    abandoned_count: int = 0
+    """The part of `unverified_count` that adds to `call_count`."""
     requested_count: int = 0
     has_hidden_work: bool = False
     has_ignored_cancel: bool = False
@@ -93,9 +97,19 @@ class _EngineState:
     """How long hidden work may go on after `resumed_at`."""
 
     def count_slots(self) -> int:
-        return max(
-            self.call_count, self.unverified_count, self.requested_count, int(self.has_hidden_work)
-        )
+        call_count = max(self.call_count, self.requested_count)
+        engine_slots = self.record.slots or self.config.slots
+        slot_count = add_abandoned_slots(call_count, self.abandoned_count, engine_slots)
+        return slot_count or int(self.has_hidden_work or self.unverified_count > 0)
+
+    def read_counts(self, now: float) -> None:
+        """The agent writes them in the opposite order, so no call is missed."""
+        self.call_count = self.record.charged_count
+        self.unverified_count = self.record.get_unverified_count()
+        self.abandoned_count = count_abandoned_slots(self.config, self.record, now)
+
+    def clear_counts(self) -> None:
+        self.call_count = self.unverified_count = self.abandoned_count = 0
 
     def is_loading(self) -> bool:
         return self.config.is_managed and self.record.ready_at < self.found_at
@@ -151,11 +165,23 @@ class Enforcer:
 
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._panel.watch_budget(handle_confirmation))
+            for state in self._states:
+                tasks.create_task(self._verify_abandoned_work(state))
             while True:
                 now = self._get_time()
                 due_at = min(now + LEASE_CHECK_INTERVAL_S, self._lease.get_next_expiry(now))
                 await self._check_engines(now)
                 await asyncio.sleep(max(0.001, due_at - self._get_time()))
+
+    async def _verify_abandoned_work(self, state: _EngineState) -> None:
+        """Free the slots that the agent withholds, once a gauge that had failed works again."""
+        record = state.record
+        while True:
+            await asyncio.sleep(_VERIFICATION_INTERVAL_S)
+            asked_at = self._get_time()
+            is_unverified = record.get_unverified_count() and record.is_running()
+            if is_unverified and await state.engine.fetch_active_count(GAUGE_TIMEOUT_S) == 0:
+                record.verified_at = max(record.verified_at, asked_at)
 
     def _confirm_budget(self, budget_watts: float, asked_at: float) -> None:
         self._lease.confirm_budget(budget_watts, asked_at)
@@ -200,8 +226,10 @@ class Enforcer:
         record.checked_at = now
         state.has_process = process_id is not None
         is_running = state.has_process and record.phase != Phase.SUSPENDED
-        state.call_count = record.charged_count if is_running else 0
-        state.unverified_count = record.get_unverified_count() if is_running else 0
+        if is_running:
+            state.read_counts(now)
+        else:
+            state.clear_counts()
         is_requested = is_running and now < record.requested_until
         state.requested_count = record.requested_count if is_requested else 0
         record.is_resuming = now < state.resumed_at + state.suspended_hidden_work_s
@@ -223,9 +251,11 @@ class Enforcer:
         record, asked_at = state.record, self._get_time()
         is_agent_alive = self._is_agent_alive()
         active_count = await state.engine.fetch_active_count(max(0.001, deadline - asked_at))
-        state.call_count = record.charged_count if active_count is None else active_count
-        if active_count is not None:
-            state.unverified_count = 0
+        if active_count is None:
+            state.read_counts(self._get_time())
+        else:
+            state.clear_counts()
+            state.call_count = active_count
         if active_count == 0:
             record.verified_at = asked_at
         if is_agent_alive:
@@ -290,7 +320,8 @@ class Enforcer:
         self._change_phase(state, Phase.SUSPENDED, signal.SIGSTOP)
         remaining_s = state.get_hidden_work_end() - self._get_time()
         state.suspended_hidden_work_s = min(remaining_s, HIDDEN_WORK_TIMEOUT_S)
-        state.call_count = state.unverified_count = state.requested_count = 0
+        state.clear_counts()
+        state.requested_count = 0
         state.has_hidden_work, state.suspended_at = False, self._get_time()
 
     def _has_unattended_calls(self, state: _EngineState, now: float) -> bool:

@@ -9,6 +9,7 @@ from pathlib import Path
 import psutil
 
 from hearthline.config import ConfigError
+from hearthline.node.abandoned_work import add_abandoned_slots, count_abandoned_slots
 from hearthline.node.config import EngineConfig, NodeConfig
 from hearthline.node.engine_record import Phase, encode_error
 from hearthline.node.http import parse_endpoint
@@ -126,7 +127,9 @@ class EngineProcess:
             # The counts say nothing about a process that the record does not know.
             default_count = 1 if record.process_id == process.pid else self._config.slots or 1
             record.process_id, record.phase = process.pid, Phase.SUSPENDED
-            slot_count = max(record.charged_count, record.get_unverified_count())
+            abandoned_count = count_abandoned_slots(self._config, record, self._runtime.get_time())
+            engine_slots = record.slots or self._config.slots
+            slot_count = add_abandoned_slots(record.charged_count, abandoned_count, engine_slots)
             record.suspended_count = slot_count or default_count
             record.has_ignored_cancel = False
             _logger.warning("the stop timer suspended an engine", extra={"url": self._config.url})

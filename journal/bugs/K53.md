@@ -1,0 +1,17 @@
+# K53: A home can exceed its budget without a watchdog, after a freeze, or with wrong watts
+
+**Status:** open
+
+**Found by:** the project's records
+
+**Symptom:** Work outlives a cut with `watchdog = "off"` and a hung agent or engine, and for up to 0.5 s after a frozen machine resumes. Watts that are configured too low exceed any budget.
+
+**Cause:** In each case the node lacks the control or the information.
+
+**Fix:** None. With "off" the node has no process to signal, and HTTP cannot stop an engine that ignores it; the only remedy is to remove the setting, which fake engines in a shared process need. A frozen machine runs no code, and at the thaw the kernel decides whether the engine or the watchdog runs first. The panel reports no draw, so wrong watts look the same as right ones; that needs a meter.
+
+**Test:** `tests/known_issues/test_homes.py`, for the first case.
+
+**Cost:** None.
+
+**Failed attempts:** None was run.
