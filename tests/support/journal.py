@@ -20,6 +20,7 @@ import psutil
 import tomli_w
 
 from hearthline.config import load_config
+from hearthline.journal.checksums import remove_checksum
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.etcd.maintenance import call_method
 from hearthline.journal.store import (
@@ -262,7 +263,7 @@ class ReplicaGroup:
             response = await call_method(group.get_endpoint("a"), b"cluster/member/list", {}, dict)
         return [item["peerURLs"][0] for item in response["members"] if not item.get("isLearner")]
 
-    async def read_replica(self, name: str, prefix: bytes) -> dict[bytes, bytes]:
+    async def read_replica(self, name: str, prefix: bytes) -> dict[bytes, bytes | None]:
         """Read one replica's own data, once it has caught up with the leader."""
         selection = select_prefix(prefix, limit=0)
         parameters = {"key": selection.start, "range_end": selection.end}
@@ -271,7 +272,13 @@ class ReplicaGroup:
             response = await wait_for_result(
                 lambda: call_method(endpoint, b"kv/range", parameters, _Range, timeout_s=10)
             )
-        return {entry.key: entry.value for entry in response.kvs}
+        return {each.key: remove_checksum(each.key, each.value) for each in response.kvs}
+
+    async def put_without_checksum(self, key: bytes, value: bytes) -> None:
+        """Write as release 0.7.0 does, so that only a comparison of replicas shows damage."""
+        async with Group(self.config) as group:
+            endpoint, parameters = group.get_endpoint("a"), {"key": key, "value": value}
+            await wait_for_result(lambda: call_method(endpoint, b"kv/put", parameters, dict))
 
     async def open_store(
         self, quota_bytes: int = 1 << 30, router_id: str = "", names: Sequence[str] = ()

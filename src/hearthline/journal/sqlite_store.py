@@ -15,7 +15,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Self, TypeVar
 
+from msgspec.structs import replace
+
 from hearthline.config import ConfigError
+from hearthline.journal.checksums import add_checksum, verify_result
 from hearthline.journal.commit_scheduler import CommitScheduler
 from hearthline.journal.sqlite_file import SqliteFile
 from hearthline.journal.sqlite_repair import is_damage, rebuild_entries
@@ -71,8 +74,15 @@ class SqliteStore:
         await asyncio.to_thread(self._file.connection.close)
 
     async def _send_batch(self, batch: list[Transaction]) -> list[Result | Exception]:
-        is_urgent = batch[0].is_urgent
-        return await self._run_in_thread(lambda: self._commit_or_split(batch), is_urgent=is_urgent)
+        """There is no other copy, so a damaged value is returned as an undecodable one."""
+        stored = [
+            replace(each, puts=[(key, add_checksum(key, value)) for key, value in each.puts])
+            for each in batch
+        ]
+        results = await self._run_in_thread(
+            lambda: self._commit_or_split(stored), is_urgent=batch[0].is_urgent
+        )
+        return [verify_result(each)[0] if isinstance(each, Result) else each for each in results]
 
     async def _run_in_thread(self, function: Callable[[], _T], *, is_urgent: bool = False) -> _T:
         """Call `function` again while another process holds the write lock, until the timeout."""

@@ -20,13 +20,20 @@ from tests.support.journal import (
 )
 from tests.support.waiting import wait_for_result
 
-FREQUENT_CHECKS_COMMAND = (
-    sys.executable,
-    "-c",
-    "import runpy, hearthline.journal.supervisor.member as member;"
-    "member.DATA_CHECK_INTERVAL_S = 1; member._DATA_CHECK_INTERVAL_FACTOR = 1;"
-    "runpy.run_module('hearthline', run_name='__main__')",
-)
+
+def create_supervisor_command(check_interval_s):
+    return (
+        sys.executable,
+        "-c",
+        "import runpy, hearthline.journal.supervisor.member as member;"
+        f"member.DATA_CHECK_INTERVAL_S = {check_interval_s};"
+        "member._DATA_CHECK_INTERVAL_FACTOR = 1;"
+        "runpy.run_module('hearthline', run_name='__main__')",
+    )
+
+
+FREQUENT_CHECKS_COMMAND = create_supervisor_command(check_interval_s=1)
+NO_PERIODIC_CHECKS_COMMAND = create_supervisor_command(check_interval_s=3600)
 
 
 async def wait_for_durable_index(group, name):
@@ -41,10 +48,13 @@ async def wait_for_durable_index(group, name):
     await asyncio.sleep(WITNESS_DELAY_S)
 
 
-async def store_value(group, load, name):
+async def store_value(group, load, name, has_checksum=False):
     """Return a random value of `b"key"`, and the database of replica `name` that now holds it."""
     value, path = os.urandom(32), group.directory / name / "etcd/member/snap/db"
-    await wait_for_result(lambda: load.store.transact(Transaction(puts=[(b"key", value)])))
+    if has_checksum:
+        await wait_for_result(lambda: load.store.transact(Transaction(puts=[(b"key", value)])))
+    else:
+        await group.put_without_checksum(b"key", value)
     await load.wait_for_writes(100)  # Later commits then leave its page alone.
     await wait_for_result(lambda: value in path.read_bytes())
     await asyncio.sleep(WITNESS_DELAY_S)

@@ -1,7 +1,6 @@
 """The operator's commands for a journal that has lost most of its disks, on real replicas."""
 
 import asyncio
-import os
 
 import pytest
 from click.testing import CliRunner
@@ -13,6 +12,7 @@ from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.journal.stores import open_store
 from hearthline.journal.supervisor import operations
 from hearthline.journal.witness.messages import Phase
+from tests.journal.replicas.test_damaged_disks import NO_PERIODIC_CHECKS_COMMAND, store_value
 from tests.support.journal import WITNESS_DELAY_S, assert_recovered, corrupt_value
 from tests.support.waiting import wait_for_result
 
@@ -88,23 +88,14 @@ async def test_router_stops_at_a_rollback_that_no_history_shows(start_group):
 
 
 async def test_status_fails_if_one_value_differs_between_voters(start_group):
-    group, load = await start_group()
-    value = os.urandom(32)
-    await wait_for_result(lambda: load.store.transact(Transaction(puts=[(b"key", value)])))
-    assert (await operations.describe_group(group.config)).is_healthy
-    path = group.directory / "b/etcd/member/snap/db"
-    await load.wait_for_writes(100)  # Later commits then leave its page alone.
-    await wait_for_result(lambda: value in path.read_bytes())
-    group.kill("c")  # No majority can then replace the damaged disk.
+    """Every replica votes, so only the difference can cause the exit code."""
+    group, load = await start_group(commands=dict.fromkeys("abc", NO_PERIODIC_CHECKS_COMMAND))
+    value, path = await store_value(group, load, "b")
+    assert (await group.run_command("a", "status")).returncode == 0
     corrupt_value(path, value)
-
-    async def is_difference_reported():
-        """Without a leader, as just after the kill, `status` compares nothing."""
-        status = await group.run_command("a", "status")
-        assert status.returncode == 1
-        return "data differ" in status.stderr
-
-    await wait_for_result(is_difference_reported)
+    status = await group.run_command("a", "status")
+    assert (status.returncode, "data differ" in status.stderr) == (1, True)
+    assert [(await group.fetch_status(name)).phase for name in "abc"] == [Phase.VOTER] * 3
 
 
 async def test_sqlite_journal_is_restored_under_a_running_router(tmp_path):

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from hearthline.journal.checksums import add_checksum
 from hearthline.journal.store import PRESENT, Entry, KeyRange, Result, Transaction
 
 _GREATER = 1
@@ -81,7 +82,8 @@ def decode_batch(body: bytearray) -> list[Result]:
 
 def _convert_transaction(transaction: Transaction) -> object:
     success: list[object] = [
-        {"request_put": {"key": key, "value": value}} for key, value in transaction.puts
+        {"request_put": {"key": key, "value": add_checksum(key, value)}}
+        for key, value in transaction.puts
     ]
     for key in transaction.deletes:
         success.append({"request_delete_range": {"key": key}})

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import time
 
+from hearthline.journal import keys
 from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.etcd.maintenance import REWRITE_TIMEOUT_S, MemberStatus, compact_history
 from hearthline.journal.store import (
@@ -26,8 +27,6 @@ _INTERVAL_FACTOR = 4
 """The pause after a compaction, as a multiple of its duration."""
 _NEAR_QUOTA_SHARE = 0.7
 _RECLAIM_KEY = b"\0reclaim"
-_DUE_TIME_KEY = b"\0compacted-at"
-"""The wall time before which no client starts a periodic compaction."""
 
 
 class Compactor:
@@ -59,17 +58,19 @@ class Compactor:
             # A timeout leaves the compaction running, and lengthens the next interval and timeout.
             with contextlib.suppress(StoreUnavailableError):
                 await self._compact(endpoint, revision, self._interval_s)
-            await self._put(_DUE_TIME_KEY, b"%f" % (time.time() + self._interval_s))
+            await self._put(keys.COMPACTION_DUE_TIME, b"%f" % (time.time() + self._interval_s))
 
     async def _claim_turn(self) -> bool:
         """Return whether no other client's turn is in force. etcd would queue each compaction."""
-        entries = (await self._store.transact(Transaction(reads=[_DUE_TIME_KEY]))).entries
+        entries = (
+            await self._store.transact(Transaction(reads=[keys.COMPACTION_DUE_TIME]))
+        ).entries
         now = time.time()
         if entries and now < float(entries[0].value) <= now + 2 * MAX_INTERVAL_S:
             return False
         claim = Transaction(
-            [(_DUE_TIME_KEY, entries[0].revision if entries else ABSENT)],
-            [(_DUE_TIME_KEY, b"%f" % (now + 2 * self._interval_s))],
+            [(keys.COMPACTION_DUE_TIME, entries[0].revision if entries else ABSENT)],
+            [(keys.COMPACTION_DUE_TIME, b"%f" % (now + 2 * self._interval_s))],
         )
         return (await self._store.transact(claim)).is_applied
 

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from hearthline.journal.checksums import verify_result
 from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S
 from hearthline.journal.commit_scheduler import CommitScheduler, create_failed_future
 from hearthline.journal.etcd import maintenance
@@ -112,7 +113,29 @@ class EtcdStore:
             results = iter(await self._send_batch(remainder) if remainder else ())
             return [error if transaction.puts else next(results) for transaction in batch]
 
-    async def _send_batch(self, batch: list[Transaction]) -> list[Result]:
+    async def _send_batch(self, batch: list[Transaction]) -> Sequence[Result | Exception]:
+        """A transaction that reads a damaged value is repeated on the next members."""
+        results: dict[int, Result | Exception] = {}
+        indexes = list(range(len(batch)))
+        for _ in range(len(self._endpoints)):
+            try:
+                stored_results, responder = await self._send_to_members([batch[i] for i in indexes])
+            except StoreUnavailableError:
+                if not results:
+                    raise
+                break
+            for index, stored in zip(indexes, stored_results, strict=True):
+                results[index], is_damaged = verify_result(stored)
+                if is_damaged:
+                    results[index] = StoreUnavailableError(
+                        f"{responder.url}: a journal entry differs from its checksum"
+                    )
+            if not (indexes := [i for i in indexes if isinstance(results[i], Exception)]):
+                break
+            self._demote_endpoint(responder)
+        return list(results.values())
+
+    async def _send_to_members(self, batch: list[Transaction]) -> tuple[list[Result], Endpoint]:
         size_bytes = sum(len(value) for transaction in batch for _, value in transaction.puts)
         transfer_s = (
             size_bytes / _MIN_THROUGHPUT_BYTES_PER_S + batch[0].is_bulk * _BULK_PROCESSING_S
@@ -147,7 +170,7 @@ class EtcdStore:
                         self._record_latency(self._loop.time() - sent_at - transfer_s)
                         if is_retry:
                             self._prefer_endpoint(responder)
-                        return results
+                        return results, responder
                 self._demote_endpoint(endpoint)
                 is_retry = True
                 if not done:

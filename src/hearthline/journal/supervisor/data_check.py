@@ -4,32 +4,34 @@ A member applies no write while it hashes its data, so the members are asked one
 """
 
 import enum
+import logging
 import random
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import msgspec
 
 from hearthline.config import ConfigError
 from hearthline.journal.etcd.maintenance import fetch_status
-from hearthline.journal.store import StoreUnavailableError
-from hearthline.journal.supervisor import membership
+from hearthline.journal.store import StoreFullError, StoreUnavailableError
+from hearthline.journal.supervisor import checksum_scan, membership
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.consistency import Digest, fetch_digest, wait_while_responsive
 from hearthline.journal.supervisor.group import Group
 from hearthline.journal.supervisor.rules import count_majority
 from hearthline.journal.supervisor.state import PeerReport
 
+_logger = logging.getLogger(__name__)
 _MAX_ATTEMPT_COUNT = 2
 """A compaction can overtake a comparison."""
 
 
 class Verdict(enum.Enum):
     INTACT = enum.auto()
-    """Another replica has the same data, or there is no other voter."""
+    """A majority has the same data, or each replica that could be compared, or no other votes."""
     DAMAGED = enum.auto()
-    """A majority of the replicas agree on other data."""
+    """An entry differs from its checksum, or a majority of the replicas agree on other data."""
     DISPUTED = enum.auto()
-    """Some replica has other data, and none has the same."""
+    """Some replica has other data, and no majority has the same."""
     UNKNOWN = enum.auto()
 
 
@@ -42,6 +44,23 @@ class DataCheck:
     ) -> None:
         self._config, self._group, self._get_reports = config, group, get_reports
 
+    async def verify_checksums(self) -> Verdict:
+        """Damage that every voter shares has no intact copy, so it counts against none of them."""
+        own_name = self._config.name
+        endpoint = self._group.get_endpoint(own_name)
+        try:
+            if not (entries := await checksum_scan.find_damaged_entries(endpoint)):
+                return Verdict.INTACT
+            for name in () if await self._is_sole_voter() else self._list_other_names():
+                if not await self._compare_pair_with_retry(own_name, name):
+                    return Verdict.DAMAGED
+            await checksum_scan.invalidate_entries(endpoint, entries)
+        except StoreFullError:
+            return Verdict.INTACT  # Only a router clears a space alarm, so the member must serve.
+        except StoreUnavailableError as error:
+            _logger.warning("cannot verify the checksums", extra={"error": str(error)})
+        return Verdict.UNKNOWN
+
     async def check_own_data(self) -> Verdict:
         """A compaction can disturb one hash, so `DAMAGED` takes two comparisons."""
         verdict = await self._compare_with_others()
@@ -50,47 +69,80 @@ class DataCheck:
     async def check_source(self, source_name: str, other_names: Iterable[str]) -> None:
         """Raise `StoreUnavailableError` unless the data of `source_name` may be copied.
 
-        That needs equal data on one of the replicas `other_names`, if any of them serves.
+        That needs equal data on one of the replicas `other_names`, if any of them serves, and
+        otherwise valid checksums.
         """
         results = {}
         for name in await self._group.probe_members(set(other_names) - {source_name}):
-            for _ in range(_MAX_ATTEMPT_COUNT):
-                results[name] = await self._compare_pair(source_name, name)
-                if results[name]:
-                    return
+            results[name] = await self._compare_pair_with_retry(source_name, name)
+            if results[name]:
+                return
         if differing_names := [name for name in results if results[name] is False]:
             names = ", ".join(differing_names)
             raise StoreUnavailableError(f"the data of {source_name} and of {names} differ")
         if results:
             raise StoreUnavailableError(f"cannot compare the data of {source_name} with another's")
+        if await checksum_scan.find_damaged_entries(self._group.get_endpoint(source_name)):
+            raise StoreUnavailableError(f"the data of {source_name} differ from their checksums")
+
+    async def is_equal_to_all(self) -> bool:
+        """Return whether every other replica has the same data."""
+        for name in reversed(self._list_other_names()):
+            if not await self._compare_pair(self._config.name, name):
+                return False
+        return True
+
+    async def _is_sole_voter(self) -> bool:
+        members = await membership.list_members(self._group.get_endpoint(self._config.name))
+        return sum(not member.is_learner for member in members) == 1
 
     async def _compare_with_others(self) -> Verdict:
-        own_name, differing_names = self._config.name, []
+        equal_count, differing_names = 1, []
+        majority = count_majority(len(self._config.replicas))
         try:
-            members = await membership.list_members(self._group.get_endpoint(own_name))
+            if await self._is_sole_voter():
+                return Verdict.INTACT
+            for name in self._list_other_names():
+                is_equal = await self._compare_pair(self._config.name, name)
+                if (equal_count := equal_count + bool(is_equal)) >= majority:
+                    return Verdict.INTACT
+                if is_equal is False:
+                    differing_names.append(name)
+            if not differing_names:
+                return Verdict.INTACT if equal_count > 1 else Verdict.UNKNOWN
+            while len(differing_names) >= majority:
+                name, *differing_names = differing_names
+                names = [name, *[n for n in differing_names if await self._compare_pair(name, n)]]
+                if len(names) >= majority and await self._is_authoritative(names):
+                    return Verdict.DAMAGED
         except StoreUnavailableError:
             return Verdict.UNKNOWN
-        if sum(not member.is_learner for member in members) == 1:
-            return Verdict.INTACT
-        for name in self._list_other_names():
-            if is_equal := await self._compare_pair(own_name, name):
-                return Verdict.INTACT
-            if is_equal is False:
-                differing_names.append(name)
-        majority = count_majority(len(self._config.replicas))
-        for index, name in enumerate(
-            differing_names[: max(0, len(differing_names) - majority + 1)]
-        ):
-            results = [await self._compare_pair(name, n) for n in differing_names[index + 1 :]]
-            if 1 + results.count(True) >= majority:
-                return Verdict.DAMAGED
-        return Verdict.DISPUTED if differing_names else Verdict.UNKNOWN
+        return Verdict.DISPUTED
+
+    async def _is_authoritative(self, names: Sequence[str]) -> bool:
+        """Return whether the equal data of the replicas `names` may replace this replica's.
+
+        A copy shares the damage of its source, so two of them must be independent.
+        """
+        reports = self._get_reports()
+        present = [reports[name] for name in names if name in reports]
+        serving_names = [each.name for each in present if each.is_voter]
+        if sum(not each.is_unconfirmed_copy for each in present) < 2 or not serving_names:
+            return False
+        endpoint = self._group.get_endpoint(serving_names[0])
+        return not await checksum_scan.find_damaged_entries(endpoint)
 
     def _list_other_names(self) -> list[str]:
         """In random order, except that those which are likely to respond come first."""
         names, reports = [each.name for each in self._config.other_replicas], self._get_reports()
         likely_names = {name for name, each in reports.items() if each.is_voter or each.is_private}
         return sorted(names, key=lambda name: (name not in likely_names, random.random()))
+
+    async def _compare_pair_with_retry(self, first_name: str, second_name: str) -> bool | None:
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            if is_equal := await self._compare_pair(first_name, second_name):
+                break
+        return is_equal
 
     async def _compare_pair(self, first_name: str, second_name: str) -> bool | None:
         """Return whether the two replicas have the same data, or None if that is unknown."""

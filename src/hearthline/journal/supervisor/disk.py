@@ -5,7 +5,7 @@ etcd/       etcd's data
 replaced/   a stale `etcd/`, until the replica votes again
 archived/   each earlier `etcd/` that may hold commits which the group lacks, for the operator
 restore/    the input and output of an unfinished restore
-scratch/    an empty etcd's data, while the cause of a failed start is tested
+scratch/    a temporary etcd's data, to test a failed start or to verify a copy of the database
 peer-tls/   the credential of the epoch in which etcd last started
 revoked.crl the revoked credentials, for etcd
 lock        held by the supervisor

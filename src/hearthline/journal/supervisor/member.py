@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -16,7 +16,10 @@ from hearthline.journal.etcd.maintenance import (
 )
 from hearthline.journal.store import StoreFullError, StoreUnavailableError
 from hearthline.journal.supervisor import membership, rules
+from hearthline.journal.supervisor.checksum_scan import CHECKSUM_MISMATCH_REASON
 from hearthline.journal.supervisor.data_check import DataCheck, Verdict
+from hearthline.journal.supervisor.disk_monitor import parse_metrics
+from hearthline.journal.supervisor.durable_index import DurableIndexTracker
 from hearthline.journal.supervisor.etcd_process import (
     NO_OVERRIDES,
     Overrides,
@@ -44,10 +47,13 @@ _logger = logging.getLogger(__name__)
 _DATA_CHECK_INTERVAL_FACTOR = 100
 """The least mean time between two comparisons, as a multiple of their duration."""
 _DISPUTE_INTERVAL_S = 1.0
+_DISPUTE_REASON = "its data differ from another replica's, and no independent majority agrees yet"
 _BARRIER_INTERVAL_S = 0.15
 _MEMBERSHIP_INTERVAL_S = 2.0
 _POLL_INTERVAL_S = 0.05
 _START_CHECK_INTERVAL_S = 1.0
+_SNAPSHOT_COUNT_METRIC = "etcd_snap_db_fsync_duration_seconds_count"
+"""Rises when etcd has received a database from the leader, before it installs it."""
 
 
 class MemberRunner:
@@ -58,6 +64,7 @@ class MemberRunner:
         self._has_command = has_command
         self._runtime = Runtime()
         self._start_timeout_s = START_TIMEOUT_S
+        self._snapshot_count = 0.0
 
     @property
     def _endpoint(self) -> Endpoint:
@@ -97,6 +104,7 @@ class MemberRunner:
                 spawn_task(self._add_ticks(report_tick)),
                 spawn_task(self._apply_rules(state.epoch)),
                 spawn_task(self._detect_failed_start()),
+                spawn_task(self._follow_metrics()),
             ]
             if replica.is_private:
                 checks.append(spawn_task(self._check_data_once()))
@@ -148,8 +156,8 @@ class MemberRunner:
         return await self._record_log_progress()
 
     async def _record_log_progress(self) -> str:
-        """Advance `position` and `durable_index`. A private member also acknowledges writes."""
-        replica, previous_index = self._replica, 0
+        """Advance `position`, and make etcd sync its log. A private member votes too."""
+        replica = self._replica
         while True:
             status = await fetch_status(self._endpoint)
             # `_mark_data_damaged` clears `position`, which must then stay None.
@@ -160,12 +168,25 @@ class MemberRunner:
                     await commit_barrier(self._endpoint, REQUEST_TIMEOUT_S)
                     if not replica.is_private:
                         replica.committed_at = self._runtime.get_time()
-                    # etcd syncs a commit index only with a later entry, here the previous barrier.
-                    # It can apply that entry before the sync ends, but not the next one.
-                    index = max(previous_index, self._exchange.state.durable_index)
-                    self._exchange.state = replace(self._exchange.state, durable_index=index)
-                    previous_index = status.raft_index
             await asyncio.sleep(_BARRIER_INTERVAL_S)
+
+    async def _follow_metrics(self) -> str:
+        """Record `durable_index`, and that the database has become a copy of the leader's."""
+        replica, tracker = self._replica, DurableIndexTracker()
+        self._snapshot_count = 0
+        while True:
+            text = await replica.group.fetch_metrics(replica.config.name)
+            tracker.add_metrics(text)
+            index = max(self._exchange.state.durable_index, tracker.durable_index)
+            self._exchange.state = replace(self._exchange.state, durable_index=index)
+            self._record_snapshots(text)
+            await asyncio.sleep(_BARRIER_INTERVAL_S)
+
+    def _record_snapshots(self, metrics_text: str) -> None:
+        (snapshot_count,) = parse_metrics(metrics_text, _SNAPSHOT_COUNT_METRIC) or [0]
+        if snapshot_count > self._snapshot_count:
+            self._snapshot_count = snapshot_count
+            self._exchange.state = replace(self._exchange.state, is_unconfirmed_copy=True)
 
     def _record_status(self, status: MemberStatus) -> None:
         self._replica.etcd_status, position = status, (status.raft_term, status.raft_index)
@@ -192,37 +213,65 @@ class MemberRunner:
     async def _check_data_once(self) -> str:
         replica = self._replica
         await self._wait_for_commit()
-        replica.set_phase(Phase.STARTING, "comparing its data with another replica's")
-        while (verdict := await self._data_check.check_own_data()) is not Verdict.INTACT:
-            if verdict is Verdict.DAMAGED:
-                return self._mark_data_damaged()
-            if verdict is Verdict.DISPUTED:
-                reason = "its data differ from another replica's, and no majority agrees yet"
-                replica.set_phase(Phase.STARTING, reason)
-                await asyncio.sleep(_DISPUTE_INTERVAL_S)
-            await asyncio.sleep(_POLL_INTERVAL_S)
+        for check, activity, damage_reason in self._list_data_checks():
+            replica.set_phase(Phase.STARTING, activity)
+            while (verdict := await check()) is not Verdict.INTACT:
+                if verdict is Verdict.DAMAGED:
+                    return self._mark_data_damaged(damage_reason)
+                if verdict is Verdict.DISPUTED:
+                    replica.set_phase(Phase.STARTING, _DISPUTE_REASON)
+                    await asyncio.sleep(_DISPUTE_INTERVAL_S)
+                await asyncio.sleep(_POLL_INTERVAL_S)
+        await self._confirm_copy()
         replica.is_data_checked = True
         return "restarting etcd at its client address, because its data is intact"
 
     async def _check_data_periodically(self) -> str:
+        while self._replica.phase is not Phase.VOTER:
+            await asyncio.sleep(_POLL_INTERVAL_S)
         interval_s = DATA_CHECK_INTERVAL_S
         while True:
+            await self._confirm_copy()
             await asyncio.sleep(self._runtime.add_jitter(interval_s))
-            if not self._replica.is_voting():
-                continue
-            started_at = self._runtime.get_time()
-            if (verdict := await self._data_check.check_own_data()) is Verdict.DAMAGED:
-                return self._mark_data_damaged()
-            if verdict is Verdict.INTACT:
-                duration_s = self._runtime.get_time() - started_at
-                interval_s = max(DATA_CHECK_INTERVAL_S, _DATA_CHECK_INTERVAL_FACTOR * duration_s)
+            duration_s = 0.0
+            for check, _, damage_reason in self._list_data_checks():
+                started_at = self._runtime.get_time()
+                if (verdict := await check()) is Verdict.DAMAGED:
+                    return self._mark_data_damaged(damage_reason)
+                if verdict is Verdict.INTACT:
+                    duration_s += self._runtime.get_time() - started_at
+            interval_s = max(DATA_CHECK_INTERVAL_S, _DATA_CHECK_INTERVAL_FACTOR * duration_s)
 
-    def _mark_data_damaged(self) -> str:
-        _logger.error("this replica's data differ from the majority's")
-        state = self._exchange.state.mark_stale("its data differ from the majority's")
-        # `has_forked` archives the data, in case the majority shares a damaged copy.
-        self._exchange.state = replace(state, position=None, has_forked=True)
-        return "stopped etcd, because its data differ from the majority's"
+    def _list_data_checks(self) -> list[tuple[Callable[[], Awaitable[Verdict]], str, str]]:
+        """Return each check, its description for `status`, and the reason if it finds damage."""
+        return [
+            (
+                self._data_check.verify_checksums,
+                "verifying its checksums",
+                CHECKSUM_MISMATCH_REASON,
+            ),
+            (
+                self._data_check.check_own_data,
+                "comparing its data with another replica's",
+                "its data differ from the majority's",
+            ),
+        ]
+
+    async def _confirm_copy(self) -> None:
+        """A copy that equals every other database is as good a witness as its source."""
+        self._record_snapshots(await self._replica.group.fetch_metrics(self._replica.config.name))
+        snapshot_count = self._snapshot_count
+        if (
+            self._exchange.state.is_unconfirmed_copy
+            and await self._data_check.is_equal_to_all()
+            and snapshot_count == self._snapshot_count
+        ):
+            self._exchange.state = replace(self._exchange.state, is_unconfirmed_copy=False)
+
+    def _mark_data_damaged(self, reason: str) -> str:
+        _logger.error("this replica's database is damaged", extra={"reason": reason})
+        self._exchange.state = self._exchange.state.mark_damaged(reason)
+        return f"stopped etcd, because {reason}"
 
     async def _remove_unlisted_voters(self) -> str:
         """The first replica does so, once all vote and have the same list of replicas."""

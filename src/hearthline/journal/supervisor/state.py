@@ -66,6 +66,7 @@ class PeerReport(msgspec.Struct, frozen=True):
     """Whether the sender's etcd runs with a client address that only its supervisor knows."""
     is_recovering: bool = False
     """Whether an operator is forcing a recovery from the sender's disk."""
+    is_unconfirmed_copy: bool = False
 
 
 class ReplicaState(msgspec.Struct, frozen=True):
@@ -91,6 +92,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
     """A commit index that etcd has synced to its log, so that an intact log replays up to it."""
     authority_fingerprints: frozenset[str] = frozenset()
     """Of the journal authorities whose credentials could obtain the secret of `epoch`."""
+    is_unconfirmed_copy: bool = False
+    """Whether the database came from a leader's snapshot, and has not equalled all others since."""
 
     @property
     def histories(self) -> Histories:
@@ -127,6 +130,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
             self.should_rejoin,
             is_voter,
             tuple(fsync_samples_s),
+            is_unconfirmed_copy=self.is_unconfirmed_copy,
         )
 
     def receive_histories(self, histories: Histories, is_verified: bool) -> Self:
@@ -165,6 +169,10 @@ class ReplicaState(msgspec.Struct, frozen=True):
 
     def mark_stale(self, reason: str) -> Self:
         return replace(self, stale_reason=self.stale_reason or reason)
+
+    def mark_damaged(self, reason: str) -> Self:
+        """`has_forked` archives the data, in case the others' is damaged too."""
+        return replace(self.mark_stale(reason), position=None, has_forked=True)
 
     def add_tick(self) -> Self:
         return replace(self, history=self.history and self.history.add_tick())

@@ -20,7 +20,14 @@ from msgspec.structs import replace
 
 from hearthline.config import ConfigError
 from hearthline.journal.store import StoreUnavailableError
-from hearthline.journal.supervisor import isolation, membership, rules, snapshots, temporary_quorum
+from hearthline.journal.supervisor import (
+    checksum_scan,
+    isolation,
+    membership,
+    rules,
+    snapshots,
+    temporary_quorum,
+)
 from hearthline.journal.supervisor.data_check import DataCheck
 from hearthline.journal.supervisor.etcd_process import (
     RESTART_FLAGS,
@@ -116,8 +123,8 @@ class Supervisor:
                 _logger.warning("recovering from the database alone", extra={"reason": warning})
             data_directory = directory / "etcd"
             await snapshots.restore_database(config, path, data_directory, has_checksum=not warning)
-            await self._install_generation(data_directory)
-            return warning
+            checksum_warning = await self._install_generation(data_directory)
+            return "; ".join(filter(None, (warning, checksum_warning)))
 
     async def restore(self, chunks: AsyncIterable[bytes]) -> None:
         """Make a backup the start of a new generation. An invalid backup changes nothing."""
@@ -195,6 +202,9 @@ class Supervisor:
         timeout_s = (1 + replica.failed_start_count) * _REPLAY_STALL_TIMEOUT_S
         replay = await self._replay_log(min(timeout_s, _MAX_REPLAY_STALL_TIMEOUT_S), should_stop)
         if replay.is_complete:
+            may_lead = self._config.other_replicas and not view.serving_names
+            if may_lead and not (replica.is_data_checked or exchange.state.stale_reason):
+                await self._verify_stopped_database()
             replica.log_check, replica.readable_index = rules.LogCheck.PASSED, math.inf
         elif progress := replay.progress:
             replica.log_check = rules.LogCheck.PENDING
@@ -213,6 +223,22 @@ class Supervisor:
             replica.log_check, replica.readable_index = rules.LogCheck.PENDING, None
             replica.set_phase(Phase.WAITING, f"etcd exited with code {replay.exit_code}")
         return await self._count_failed_start(replay.exit_code)
+
+    async def _verify_stopped_database(self) -> None:
+        """Keep a damaged database out of an election. A leader sends its own to lagging members."""
+        replica, exchange = self._replica, self._exchange
+        replica.set_phase(Phase.WAITING, "verifying its checksums")
+        try:
+            is_damaged = await checksum_scan.is_stopped_database_damaged(
+                self._config, self._disk, replica.group
+            )
+        except (ConfigError, StoreUnavailableError) as error:
+            # The disk may have no room for a copy. The member is scanned again before it serves.
+            _logger.warning("cannot verify a copy of the database", extra={"error": str(error)})
+            return
+        if is_damaged:
+            exchange.state = exchange.state.mark_damaged(checksum_scan.CHECKSUM_MISMATCH_REASON)
+            await exchange.save_state()
 
     async def _replay_log(
         self, stall_timeout_s: float, should_stop: Callable[[], bool] = lambda: False
@@ -295,14 +321,27 @@ class Supervisor:
         state = exchange.state.join_group(join_index, source, draw_entropy())
         await self._start_member(replace(state, has_plain_peer_url=is_plain), flags)
 
-    async def _install_generation(self, data_directory: Path) -> None:
+    async def _install_generation(self, data_directory: Path) -> str:
+        """Return a warning, or "". A damaged entry would stop each replica that copies it."""
         exchange = self._exchange
+        try:
+            if self._replica.revocations:
+                await self._replica.revocations.prepare_start()
+            count = await checksum_scan.invalidate_restored_entries(
+                self._config, self._disk, self._replica.group, data_directory
+            )
+            warning = f"{count} of its entries were damaged, and are lost" if count else ""
+        except StoreUnavailableError as error:
+            warning = f"its checksums could not be verified: {error}"
+        if warning:
+            _logger.warning("the new journal may be incomplete", extra={"reason": warning})
         exchange.state = exchange.state.mark_stale("a restore was interrupted")
         await exchange.save_state()
         await asyncio.to_thread(self._disk.install_data, data_directory)
         epoch = create_first_epoch(get_generation(exchange.state.histories), draw_entropy())
         state = exchange.state.start_generation(epoch, draw_entropy())
         await self._start_member(state, RESTART_FLAGS)
+        return warning
 
     async def _start_member(self, state: ReplicaState, flags: Sequence[str]) -> None:
         """A new member has no past to compare, so the next step starts it."""

@@ -1,0 +1,84 @@
+"""A checksum of each stored key and value, because neither etcd nor SQLite verifies its pages.
+
+Releases up to 0.7.0 ignore the bytes after a value's first zstd frame. So a store puts an
+uncompressed value into a frame, and appends the checksum as a skippable frame. Its readers get
+the original bytes back.
+"""
+
+import struct
+import zlib
+
+import msgspec
+import zstandard
+from msgspec.structs import replace
+
+from hearthline.journal import keys
+from hearthline.journal.records import CorruptValueError, decode_value
+from hearthline.journal.store import Entry, Result
+
+_TRAILER = struct.Struct("<8sI")
+_VERBATIM_HEADER = b"\x58\x2a\x4d\x18\x04\0\0\0"
+_FRAMED_HEADER = b"\x57\x2a\x4d\x18\x04\0\0\0"
+"""The value was put into a frame, which a reader removes."""
+_COMPRESSED_VERSIONS = {b"\x01": b"\x81", b"\x02": b"\x82"}
+_UNCOMPRESSED_VERSIONS = {value: key for key, value in _COMPRESSED_VERSIONS.items()}
+_COMPRESSED_PREFIXES = tuple(each + zstandard.FRAME_HEADER for each in _UNCOMPRESSED_VERSIONS)
+_compressor = zstandard.ZstdCompressor(level=-1000, write_checksum=True)
+"""At this level, zstd only copies a small value."""
+_decompressor = zstandard.ZstdDecompressor()
+
+
+def add_checksum(key: bytes, value: bytes) -> bytes:
+    """Return the bytes to store for `value` under `key`."""
+    version, header = value[:1], _VERBATIM_HEADER
+    if key == keys.COMPACTION_DUE_TIME or (key, version) == (keys.FORMAT_1_REGISTRY, b"\x02"):
+        return value  # Release 0.7.0 reads these two without `decode_value`.
+    if version in _COMPRESSED_VERSIONS:
+        value = _COMPRESSED_VERSIONS[version] + _compressor.compress(value[1:])
+        header = _FRAMED_HEADER
+    return value + _create_trailer(key, value, header)
+
+
+def remove_checksum(key: bytes, stored: bytes) -> bytes | None:
+    """Return the original value, or None if `key` or `stored` is damaged."""
+    value, trailer = stored[: -_TRAILER.size], stored[-_TRAILER.size :]
+    if (header := trailer[:-4]) not in (_VERBATIM_HEADER, _FRAMED_HEADER):
+        # An earlier release wrote it, or the damage includes the trailer.
+        return None if _has_damaged_frame(stored) else stored
+    if trailer != _create_trailer(key, value, header):
+        return None
+    if header == _VERBATIM_HEADER:
+        return value
+    return _UNCOMPRESSED_VERSIONS[value[:1]] + _decompressor.decompress(value[1:])
+
+
+def mark_undecodable(stored: bytes) -> bytes:
+    """Prefix format version 0, which `decode_value` refuses. The bytes remain for the operator."""
+    return b"\0" + stored
+
+
+def verify_result(result: Result) -> tuple[Result, bool]:
+    """Return `result` with its original values, and whether one of them is damaged."""
+    if not result.entries:
+        return result, False
+    entries, is_damaged = [], False
+    for entry in result.entries:
+        if (value := remove_checksum(entry.key, entry.value)) is None:
+            value, is_damaged = mark_undecodable(entry.value), True
+        entries.append(Entry(entry.key, value, entry.revision))
+    return replace(result, entries=entries), is_damaged
+
+
+def _create_trailer(key: bytes, value: bytes, header: bytes) -> bytes:
+    # Release 0.7.0 copies a value to `keys.CORRUPT` together with its trailer.
+    checksum = zlib.crc32(value, zlib.crc32(header + key.removeprefix(keys.CORRUPT)))
+    return _TRAILER.pack(header, checksum)
+
+
+def _has_damaged_frame(stored: bytes) -> bool:
+    if stored.startswith(_COMPRESSED_PREFIXES):
+        try:
+            decode_value(stored, msgspec.Raw)
+        except CorruptValueError:
+            return True
+    return False

@@ -1,0 +1,161 @@
+"""A damaged key or value reaches no router, and replaces no intact database."""
+
+import contextlib
+
+import pytest
+
+from hearthline.journal.records import CorruptValueError, decode_value
+from hearthline.journal.store import StoreUnavailableError, Transaction
+from hearthline.journal.supervisor import operations
+from hearthline.journal.witness.messages import Phase
+from tests.journal.replicas.test_damaged_disks import (
+    FREQUENT_CHECKS_COMMAND,
+    NO_PERIODIC_CHECKS_COMMAND,
+    store_value,
+)
+from tests.support.journal import ReplicaGroup, assert_recovered, corrupt_value, start_router_load
+from tests.support.waiting import wait_for_result
+
+READ = Transaction(reads=[b"key"])
+
+
+@pytest.fixture
+async def start_lagging_group(tmp_path):
+    """Return an async function that starts a group in which `c` needs a snapshot from `a`."""
+
+    def list_snapshots():
+        return set((tmp_path / "a/etcd/member/snap").glob("*.snap"))
+
+    async def start(has_checksum):
+        group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3)))
+        group.commands["a"] = NO_PERIODIC_CHECKS_COMMAND
+        group.wrap_etcd("a", 'set -- "$@" --snapshot-count=50')
+        await group.bootstrap()
+        load = await start_router_load(group, max_delay_s=0)
+        stack.push_async_callback(load.close)
+        value, path = await store_value(group, load, "a", has_checksum)
+        await group.read_replica("c", b"key")
+        group.kill("c")
+        await load.wait_for_writes(100)
+        for _ in range(3):  # The first can be for an old index, and the last not yet in the log.
+            previous_paths = list_snapshots()
+            await wait_for_result(lambda paths=previous_paths: list_snapshots() - paths)
+        return group, load, value, path
+
+    async with contextlib.AsyncExitStack() as stack:
+        yield start
+
+
+async def list_archive_flags(group):
+    return [(await group.fetch_status(name)).has_archived_data for name in group.names]
+
+
+async def test_one_damaged_database_does_not_overwrite_the_intact_replicas(start_lagging_group):
+    """There is no race: only `a` can be elected, and its log starts after the end of `c`'s."""
+    group, load, value, path = await start_lagging_group(has_checksum=True)
+    group.kill("a", "b")
+    corrupt_value(path, value)
+    group.start("a", "c")
+    assert await group.wait_for_vote_or_reason("a", "differ") is Phase.WAITING
+    group.start("b")
+    await assert_recovered(group, load)
+    for name in group.names:
+        assert await group.read_replica(name, b"key") == {b"key": value}
+    assert await list_archive_flags(group) == [True, False, False]
+
+
+async def test_snapshot_and_its_source_do_not_outvote_the_third_replica(start_lagging_group):
+    group, load, value, path = await start_lagging_group(has_checksum=False)
+    await load.close()
+    group.kill("a", "b")
+    corrupt_value(path, value)
+    witness = await group.open_store(router_id="router")
+    group.start("a", "c")
+    await group.wait_for_voters()
+    await witness.close()
+    group.start("b")
+    assert await group.wait_for_vote_or_reason("b", "no independent majority") is Phase.STARTING
+    assert (await group.run_command("a", "status")).returncode == 1
+
+    group.kill("a", "c")
+    await operations.force_recovery(group.get_config("b"))
+    group.start("a", "c")
+    load.resume(await group.open_store(router_id="router"))
+    await assert_recovered(group, load)
+    assert await group.read_replica("a", b"key") == {b"key": value}
+
+
+async def test_snapshot_from_a_leader_that_was_damaged_while_serving_is_refused(
+    start_lagging_group,
+):
+    group, _, value, path = await start_lagging_group(has_checksum=True)
+    group.kill("a")  # After a restart, etcd has no entries from before its last snapshot.
+    group.start("a")
+    await group.wait_for_voters()
+    group.kill("b")
+    await group.wait_for_phase("a", Phase.WAITING, "no write has committed")
+    corrupt_value(path, value)
+    group.start("c")
+    assert await group.wait_for_vote_or_reason("c", "differ from their checksums") is Phase.WAITING
+    group.start("b")
+    assert await group.wait_for_vote_or_reason("b", "no independent majority") is Phase.STARTING
+
+
+@pytest.mark.parametrize("has_checksum", [False, True])
+async def test_two_equal_damaged_databases_of_five_are_replaced(start_group, has_checksum):
+    group, load = await start_group(5)
+    value, _ = await store_value(group, load, "d", has_checksum)
+    group.kill(*group.names)
+    for name in "de":
+        corrupt_value(group.directory / name / "etcd/member/snap/db", value)
+    group.start("c", "d", "e")
+    for name in "de":
+        assert await group.wait_for_vote_or_reason(name, "differ") is not Phase.VOTER
+    group.start("a", "b")
+    await assert_recovered(group, load)
+    for name in group.names:
+        assert await group.read_replica(name, b"key") == {b"key": value}
+    assert await list_archive_flags(group) == [False, False, False, True, True]
+
+
+@pytest.mark.parametrize("damaged_part", ["key", "value"])
+async def test_entry_that_is_damaged_on_a_serving_replica_is_read_elsewhere(
+    start_group, damaged_part
+):
+    group, load = await start_group(commands={"b": NO_PERIODIC_CHECKS_COMMAND})
+    key, value = b"a key to damage", b"a value to damage"
+    await wait_for_result(lambda: load.store.transact(Transaction(puts=[(key, value)])))
+    _, path = await store_value(group, load, "b")
+    corrupt_value(path, key if damaged_part == "key" else value)
+    read = Transaction(reads=[key])
+
+    async def is_read_refused():
+        with pytest.raises(StoreUnavailableError) as error:
+            await store.transact(read)
+        return "differs from its checksum" in str(error.value)
+
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((store := await group.open_store(names="b")).close)
+        await wait_for_result(is_read_refused)
+        stack.push_async_callback((store := await group.open_store(names="bca")).close)
+        result = await wait_for_result(lambda: store.transact(read))
+    assert [(each.key, each.value) for each in result.entries] == [(key, value)]
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_entry_without_an_intact_copy_becomes_undecodable(start_group, replica_count):
+    commands = {"a": FREQUENT_CHECKS_COMMAND}
+    group, load = await start_group(replica_count, commands=commands)
+    value, _ = await store_value(group, load, "a", has_checksum=True)
+    group.kill(*group.names)
+    for name in group.names:
+        corrupt_value(group.directory / name / "etcd/member/snap/db", value)
+    group.start(*group.names)
+    if replica_count > 1:
+        for name in group.names:
+            await group.wait_for_phase(name, Phase.WAITING, "differ from their checksums")
+        assert "1 of its entries" in await operations.force_recovery(group.config)
+    result = await wait_for_result(lambda: load.store.transact(READ))
+    with pytest.raises(CorruptValueError):
+        decode_value(result.entries[0].value, object)
+    await assert_recovered(group, load)

@@ -1,0 +1,56 @@
+import contextlib
+import sqlite3
+
+import pytest
+
+from hearthline.journal import keys
+from hearthline.journal.checksums import add_checksum, remove_checksum
+from hearthline.journal.config import JournalConfig
+from hearthline.journal.records import CorruptValueError, decode_value, encode_value
+from hearthline.journal.registry_log import FORMAT_2_MARKER
+from hearthline.journal.store import Transaction
+from hearthline.journal.stores import open_store
+
+KEY = b"outcome/1"
+TEXTS = ["", "small", "large " * 200]
+
+
+def list_bit_flips(data):
+    return [(int.from_bytes(data) ^ 1 << bit).to_bytes(len(data)) for bit in range(8 * len(data))]
+
+
+@pytest.mark.parametrize("text", TEXTS, ids=len)
+def test_no_flipped_bit_gives_another_value(text):
+    stored = add_checksum(KEY, encode_value(text))
+    for damaged in list_bit_flips(stored):
+        value = remove_checksum(KEY, damaged)
+        assert value is None or decode_value(value, str) == text
+    assert {remove_checksum(key, stored) for key in list_bit_flips(KEY)} == {None}
+    assert remove_checksum(KEY, stored[:-16] + bytes(16)) is None
+
+
+@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("text", TEXTS, ids=len)
+def test_values_are_readable_with_and_without_checksums(text, version):
+    value = encode_value(text, version)
+    stored = add_checksum(KEY, value)
+    assert decode_value(stored, str) == text  # As in release 0.7.0.
+    assert remove_checksum(KEY, stored) == remove_checksum(KEY, value) == value
+    assert remove_checksum(keys.CORRUPT + KEY, stored) == value
+
+
+def test_values_that_earlier_releases_do_not_decode_are_stored_unchanged():
+    assert add_checksum(keys.FORMAT_1_REGISTRY, FORMAT_2_MARKER) == FORMAT_2_MARKER
+    assert add_checksum(keys.COMPACTION_DUE_TIME, b"1.5") == b"1.5"
+
+
+async def test_damaged_sqlite_value_is_not_decoded_to_another_text(tmp_path):
+    store = await open_store(JournalConfig(path := tmp_path / "journal"))
+    await store.transact(Transaction(puts=[(KEY, encode_value("pay 100"))]))
+    with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+        (stored,) = connection.execute("SELECT value FROM entries").fetchone()
+        connection.execute("UPDATE entries SET value = ?", [stored.replace(b"100", b"900")])
+    result = await store.transact(Transaction(reads=[KEY]))
+    await store.close()
+    with pytest.raises(CorruptValueError):
+        decode_value(result.entries[0].value, str)
