@@ -20,6 +20,8 @@ from hearthline.journal.supervisor.group import REQUEST_TIMEOUT_S, Group
 from hearthline.journal.supervisor.rules import may_remove_voter
 
 _CATCH_UP_DELAY_S = 0.05
+_PENDING_NUMBER = 0xFF
+"""The `retirement_number` of a voter that is still choosing one, as in the bakery algorithm."""
 
 
 class _Member(msgspec.Struct, frozen=True):
@@ -90,15 +92,15 @@ async def add_learner(
     voter: Endpoint, config: SupervisorConfig, peer_url: str
 ) -> tuple[int, list[str]]:
     """Replace this replica's member. Return the join index, and the flags for the first start."""
-    members = await list_members(voter)
-    for member in members:
+    for member in await list_members(voter):
         if member.get_replica_name(config) == config.name:
-            number = min(1 + max(each.retirement_number for each in members), 0xFF)
-            host = ipaddress.IPv4Address(127 << 24 | number << 16 | member.member_id & 0xFFFF)
-            retired_url = format_peer_url(f"{host}:0")  # Unique, and nothing listens on port 0.
-            await _call_cluster(voter, b"update", ID=member.member_id, peerURLs=[retired_url])
+            members = await _retire_member(voter, member, _PENDING_NUMBER)
+            numbers = {0, *(each.retirement_number for each in members)} - {_PENDING_NUMBER}
+            await _retire_member(voter, member, min(1 + max(numbers), _PENDING_NUMBER - 1))
     members = await _call_cluster(voter, b"add", peerURLs=[peer_url], isLearner=True)
-    if may_remove_voter(sum(not member.is_learner for member in members), len(config.replicas)):
+    is_order_final = all(member.retirement_number != _PENDING_NUMBER for member in members)
+    voter_count = sum(not member.is_learner for member in members)
+    if is_order_final and may_remove_voter(voter_count, len(config.replicas)):
         for member in _list_unlisted_voters(members, config)[:1]:
             members = await _call_cluster(voter, b"remove", ID=member.member_id)
     status = await call_method(voter, b"maintenance/status", {}, MemberStatus)
@@ -126,6 +128,12 @@ async def promote_if_caught_up(group: Group, name: str) -> None:
             await _call_cluster(endpoint, b"promote", ID=own.header.member_id)
             return
         await asyncio.sleep(_CATCH_UP_DELAY_S)
+
+
+async def _retire_member(voter: Endpoint, member: _Member, number: int) -> Sequence[_Member]:
+    host = ipaddress.IPv4Address(127 << 24 | number << 16 | member.member_id & 0xFFFF)
+    retired_url = format_peer_url(f"{host}:0")  # Unique, and nothing listens on port 0.
+    return await _call_cluster(voter, b"update", ID=member.member_id, peerURLs=[retired_url])
 
 
 def _list_unlisted_voters(members: Sequence[_Member], config: SupervisorConfig) -> list[_Member]:
