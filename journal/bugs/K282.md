@@ -1,6 +1,12 @@
 # K282: One damaged database can spread to all three replicas
 
-**Status:** open. It loses acknowledged data with one damaged disk of three. The fix of [K90](K90.md) added the eviction of the intact replica.
+**Status:** partly fixed. The reported sequence now heals without an operator, and a copy and its source no longer evict the third replica. These remain:
+
+- A leader that is damaged while it serves can send a snapshot before its next check. So can one whose disk had no room for the copy that is verified before an election.
+  Both replicas then stop. Of three, the intact one needs `force-recovery`.
+- Damage that no checksum covers (see [K90](K90.md)) is served by the source and its copy. The third keeps its data and `status` exits 1, but an operator must choose.
+  If the third is far enough behind to get a snapshot too, etcd overwrites it, and the data is lost.
+- By reading, a replica is not marked as a copy if it is killed within about 0.4 s of the snapshot's arrival, or runs 0.7.0.
 
 **Found by:** an independent model-run test.
 
@@ -11,20 +17,23 @@ The third, with the only good copy, was then called damaged and overwritten. Two
 `supervisor/data_check.py` counts that copy as an independent opinion, so the two are intact and outvote the third. `check_source` guards only rejoins and backups.
 By reading, the same holds for a leader that is disputed or is damaged between two comparisons, and with five replicas two equal damaged copies are never replaced.
 
-**Fix:** None. The design that we would build has two parts:
+**Fix:** Four parts.
 
-1. Record in `state.db`, and report to the peers, that a database came from another replica's snapshot. Until a third replica has matched it, a copy and its source count as one opinion.
-   Nothing is then evicted or served on the strength of a copy. The mark must be durable before etcd installs the snapshot, and replicas of 0.7.0 do not report it.
-2. Keep the lagging replica's old database until then, or store a checksum with each value, so that something can decide between the source and the third replica.
+1. Each entry has a checksum ([K90](K90.md)), so a replica is judged on its own data (`supervisor/checksum_scan.py`). If no replica serves, it scans a restored copy of its database before it can vote.
+   It scans its running member before it serves, and periodically. A damaged one stops and rejoins.
+2. A replica records `is_unconfirmed_copy` when etcd's metrics show a received snapshot, until it has equalled all others. An eviction by hash needs two replicas without that mark, and valid checksums in the majority.
+3. A comparison continues until a majority is equal, so two equal damaged databases of five no longer confirm each other.
+4. Damage that all voters share, or that a restore installs, is replaced by an undecodable value. Otherwise every replica would stop for it.
 
-Part 1 alone makes two intact replicas wait for the third whenever one has caught up by snapshot, which breaks the promise that a majority serves. After real damage, it leaves a tie that only an operator can resolve.
+**Test:** `tests/journal/replicas/test_damaged_entries.py`, on real replicas. Damage without a checksum is an expected failure in `tests/known_issues/test_replicas.py`.
 
-**Test:** `test_one_damaged_database_does_not_overwrite_the_intact_replicas` in `tests/known_issues/test_replicas.py`, an expected failure on real replicas.
+**Cost:** Each start and each periodic check reads the whole database through etcd's gateway, and a start without a leader also copies and reads it once more. This was not measured on a large database.
+Five replicas hash two pairs instead of one. With one replica of three down, a damaged entry on a second stops the journal, which used to serve on.
 
-**Cost:** None yet.
+**Failed attempts:** None was built. We rejected these by reading:
 
-**Failed attempts:** None was built: the bug was found in the round's last half hour, too late to test a change to the replicas' stored state. We rejected three smaller changes by reading:
-
+- Letting a damaged member vote until an intact one leads. etcd has no voter that cannot lead, and as the leader it overwrites whoever lags.
+- Keeping a copy and its source from serving. Two intact replicas would then wait for the third after each snapshot.
 - Hashing in isolation, before the election. Without a leader etcd does not serve its client address, and replicas that have compacted to different revisions have no comparable hash.
 - Keeping an unchecked member from leading. After a power cut all are unchecked, and beside a lagging member only the damaged one can be elected.
 - Never evicting a replica for its hash. The two damaged replicas would still serve wrong data, and a single damaged one would no longer be repaired.

@@ -1,6 +1,6 @@
 # K5: An undecodable value failed its requests although other replicas were intact
 
-**Status:** partly fixed.
+**Status:** fixed for values with a checksum. Values under 512 bytes that 0.7.0 wrote have none, which is part of [K90](K90.md).
 
 **Found by:** the project's records.
 
@@ -8,11 +8,10 @@
 
 **Cause:** A router believes the one member that it reads from.
 
-**Fix:** The comparisons of [K90](K90.md) keep a damaged database from serving after a restart, and replace one that is damaged later. A router that reads the value before that still fails its requests,
-and so does one whose only copy is damaged, as with SQLite.
+**Fix:** A router verifies the checksum of [K90](K90.md), and reads a damaged entry from the next member. A request fails only if no copy is intact, as with SQLite.
 
-**Test:** `tests/journal/replicas/test_damaged_disks.py`. The remainder is an expected failure in `tests/known_issues/test_replicas.py`.
+**Test:** `test_entry_that_is_damaged_on_a_serving_replica_is_read_elsewhere` in `tests/journal/replicas/test_damaged_entries.py`.
 
-**Cost:** See K90.
+**Cost:** See K90. With a single etcd replica, reads of a damaged entry give 503 until its supervisor's next check.
 
-**Failed attempts:** Reading again from a second member was not tried. It would not help with a damaged key, which reads as an absent one.
+**Failed attempts:** None.

@@ -1,6 +1,6 @@
 # K88: A replica with a damaged log was elected without acknowledged writes
 
-**Status:** fixed, except for damage within a log's last 0.5 s, which is [K3](K3.md), or within what it wrote while its commits took over 2 s, which is [K287](K287.md).
+**Status:** fixed, except for damage within a log's last 0.5 s, which is [K3](K3.md).
 
 **Found by:** an independent model-run test.
 
@@ -17,4 +17,4 @@ The index is in `state.db`, whose own rollback the witnesses detect.
 **Cost:** etcd loads its database once more at each start. Each replica commits an empty entry every 0.15 s. The first start after an upgrade has no index to check.
 
 **Failed attempts:** None was built. We rejected the recorded `position` as the bound: etcd reports a commit index before it syncs it, so an intact disk would
-look damaged after a kill. The index counts only after two later entries have been applied. We also rejected parsing etcd's start-up log, which is no interface.
+look damaged after a kill. The index counts only after a later fsync. We also rejected parsing etcd's start-up log, which is no interface.

@@ -12,10 +12,13 @@
 A rejoining replica first takes etcd's only learner slot, which serves as a lock. It removes a voter only if the quorum stays a majority of the configured replicas.
 Otherwise its old member stays as a voter that is down, under an unreachable URL, and the next rejoin removes it. The data moves only after that.
 
-**Test:** `tests/journal/replicas/test_membership.py`. The recovery model checks that each write is on a majority of the disks.
+**Test:** `tests/journal/replicas/test_membership.py`, and `tests/journal/test_concurrent_rejoins.py` for every order of two rejoins' calls. The recovery model checks that each write is on a majority of the disks.
 
 **Cost:** An etcd that hangs on its data is no longer replaced without an operator. A supervisor that is paused before its removal can send it after another has taken its slot,
-so each removes the member that was retired first. One race remains, by reasoning: with five replicas, two that retire at the same moment, and such a pause, can leave three voters until one is promoted.
+so each removes the member that was retired first.
+Two that retired at the same moment could disagree on that order, and leave three voters of five. A member now first takes a pending number, as in the bakery algorithm, and no rejoin removes a voter while one is pending.
+A supervisor that dies between the two calls leaves an extra voter that is down, until every replica votes.
+By reasoning, the order can still change if the paused replica is a replacement with a new name, whose predecessor has no number.
 
 **Failed attempts:** Promoting the new member before removing the old one has no such race, but three replicas then have a quorum of three for a moment, and a lost disk in that moment needs an operator. We did not build it.
 In 2,000 seeds the model never reached two overlapping rejoins, so only the test on real processes covers the bound.

@@ -1,7 +1,7 @@
 # K90: A replica with a damaged database answered clients
 
-**Status:** partly fixed. Damage that appears while etcd serves is read until the next comparison, and for as long as no majority is up to outvote it.
-Worse, a damaged leader can copy its database to a lagging replica, and the two then replace the intact one, which loses data: [K282](K282.md), open.
+**Status:** partly fixed. No checksum covers a missing entry, etcd's revisions, or the keys and values under 512 bytes that 0.7.0 wrote.
+Such damage that appears while etcd serves is read until a majority outvotes it. With SQLite, a key that is damaged in the index reads as absent.
 
 **Found by:** an independent model-run test.
 
@@ -13,10 +13,13 @@ Worse, a damaged leader can copy its database to a lagging replica, and the two 
 Only then does it restart at its address. It repeats the comparison about every 30 s, or every 100 times its duration. If a majority agrees on other data, it archives its own and rejoins.
 A rejoin and a backup first compare their source with another replica.
 
-**Test:** `tests/journal/replicas/test_damaged_disks.py`. The remainder is an expected failure in `tests/known_issues/test_replicas.py`.
+Both stores also append a CRC-32 of the key and the value (`journal/checksums.py`). A router repeats a transaction that has read a damaged entry on the next member, and otherwise fails it as unavailable.
+SQLite returns an undecodable value. Earlier releases ignore what follows a zstd frame, so the format needs no gate.
+
+**Test:** `tests/journal/test_checksums.py`, and `test_damaged_disks.py` and `test_damaged_entries.py` in `tests/journal/replicas/`. The remainder is an expected failure in `tests/known_issues/test_replicas.py`.
 
 **Cost:** One more start of etcd for each start of a supervisor, and hashes of two databases for each comparison. A member applies no write while it hashes, so members hash in turn.
-Two replicas that start with different data both wait for a third. A replica now needs `etcdctl` to start.
+Two replicas that start with different data both wait for a third. A replica now needs `etcdctl` to start. Each value grows by 12 or 25 bytes.
 
 **Failed attempts:** `--experimental-initial-corrupt-check` was rejected unbuilt: it cannot tell which side is damaged, and skips peers that have compacted further.
 The first version hung when a peer restarted during its hash, because `etcdctl` retries until its timeout. The call now ends when that member's metrics stop.

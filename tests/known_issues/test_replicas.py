@@ -8,11 +8,14 @@ from msgspec.structs import replace
 from hearthline.journal.store import Transaction
 from hearthline.journal.supervisor import rules
 from hearthline.journal.witness.messages import Phase
+from tests.journal.replicas import test_damaged_entries
 from tests.journal.replicas.test_damaged_disks import store_value
 from tests.journal.replicas.test_forced_recovery import roll_back_unwitnessed
 from tests.journal.test_recovery_rules import create_states, decide_action
 from tests.support.journal import ReplicaGroup, corrupt_value, start_router_load
 from tests.support.waiting import wait_for_result
+
+start_lagging_group = test_damaged_entries.start_lagging_group
 
 
 @pytest.fixture
@@ -58,3 +61,16 @@ def test_bare_majority_with_one_router_starts_within_15_seconds():
     a, b, _ = create_states()
     b = replace(b, router_machines=frozenset("xyz"))
     assert isinstance(decide_action(a, [b], router_machines={"x"}, uptime_s=15), rules.Announce)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="K282: a leader and its snapshot serve damage that no checksum covers",
+)
+async def test_copied_damage_without_checksum_is_not_served(start_lagging_group):
+    group, _, value, path = await start_lagging_group(has_checksum=False)
+    group.kill("a", "b")
+    corrupt_value(path, value)
+    group.start("a", "c")
+    assert await group.wait_for_vote_or_reason("c", "differ") is not Phase.VOTER
