@@ -1,0 +1,5 @@
+# K15: Audits miss some cheating
+
+**Status:** a limit, not fixed
+
+See [K14](K14.md).

@@ -1,0 +1,10 @@
+# K29: A router that does not run refuses late
+
+**Status:** a limit, not fixed
+
+**Found by:** the project's records
+
+**Why it remains:** A process that gets no CPU sends nothing, and no other process holds its clients' connections. What remains in its control is to accept
+no request whose deadline passed during the stall, so it answers `router_stalled`.
+
+**Failed attempts:** None was built; this is an argument, not a measurement.

@@ -1,0 +1,5 @@
+# K39: Some machines must be trusted
+
+**Status:** a limit, not fixed
+
+See [K36](K36.md).

@@ -1,0 +1,10 @@
+# K55: A moved generation restarts
+
+**Status:** a limit, not fixed
+
+**Found by:** the project's records
+
+**Why it remains:** Two GPUs do not produce the same tokens, even with one seed, and an engine's sampler and grammar state cannot be exported.
+Continuing from the streamed text would join the output of two attempts, which the second promise forbids.
+
+**Failed attempts:** None was built; this is an argument, not a measurement.

@@ -1,0 +1,10 @@
+# K6: A restore loses the writes after its backup
+
+**Status:** a limit, not fixed
+
+**Found by:** the project's records
+
+**Why it remains:** A restore is for the loss of every replica's disk. The later writes were on those disks only. With one disk left, `force-recovery` keeps what it holds.
+A synchronous copy outside the metro would be one more replica, and its loss would have the same effect.
+
+**Failed attempts:** None was built; this is an argument, not a measurement.

@@ -1,0 +1,9 @@
+# K8: SQLite has one disk
+
+**Status:** a limit, not fixed
+
+**Found by:** the project's records
+
+**Why it remains:** Data on one disk cannot outlive that disk. The replicated journal is the fix, and the first promise names it.
+
+**Failed attempts:** None was built; this is an argument, not a measurement.
