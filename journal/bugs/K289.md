@@ -10,6 +10,9 @@
 
 **Fix:** After any output, the answer is a completion with the finish reason `length`, as in K274.
 
+One run on overloaded cores ended in `attempt_abandoned` instead, and two idle runs of the same request in `length`. The likely cause, not confirmed, is the
+stall timeout: llama-server sends nothing while it generates invalid bytes, which took over 4 s when idle. A longer run of them may still make a stream free.
+
 **Test:** `test_answer_that_llama_server_cannot_parse_is_truncated` in `tests/node/test_engine_errors.py`
 
 **Cost:** As in K274. A malformed tool call is no longer tried on a second home. Any other error after output is still a refusal or a move, and unbilled.

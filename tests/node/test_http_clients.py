@@ -292,7 +292,7 @@ def test_invalid_url_is_a_configuration_error(url):
 
 async def test_silence_beside_another_calls_output_is_no_progress():
     engine, listener = create_engine("http://127.0.0.1:1"), Mock()
-    engine.send_request = Mock()
+    engine.send_request = lambda request, call: setattr(call, "connection", Mock())
     body = b'{"model": "m", "messages": [{"role": "user", "content": "Hi"}]}'
     engine.start_call(body, listener).handle_text("a", 1)
     engine.start_call(body, Mock()).handle_text("a", 1)
