@@ -247,3 +247,10 @@ def test_background_response_is_cancelled(client, other_client):
     assert (events[-1].type, error.code) == ("response.failed", "request_cancelled")
     retrieved = client.responses.retrieve(response_id)
     assert (retrieved.status, retrieved.output) == ("cancelled", [])
+
+
+@pytest.mark.parametrize("temperatures", [(1, 1.0), (1.0, 1)])
+def test_repeat_may_write_a_number_in_another_form(client, temperatures):
+    request = build_chat_request(3, extra_headers=create_key_header())
+    first, repeat = (client.chat.completions.create(**request, temperature=t) for t in temperatures)
+    assert first == repeat

@@ -34,6 +34,7 @@ class BucketClaim(msgspec.Struct, array_like=True, frozen=True, gc=False):
     expires_journal_s: float
     batch_number: int | None = None
     """After `expires_journal_s`, the claim lasts until this batch expires with the outcome."""
+    canonical_hash: bytes = b""
 
     @property
     def expiry_key(self) -> bytes | None:
@@ -96,7 +97,11 @@ async def plan_bucket_puts(
         claim = decode_entry(entry, IdempotencyClaim) if entry else None
         if claim and key in buckets and len(buckets[key]) < MAX_BUCKET_CLAIMS:
             buckets[key][each[:_STORED_HASH_BYTES]] = BucketClaim(
-                claim.request_id, claim.body_hash, journal_time_s + lifetime_s, batch_number
+                claim.request_id,
+                claim.body_hash,
+                journal_time_s + lifetime_s,
+                batch_number,
+                claim.canonical_hash,
             )
             added_hashes.setdefault(key, []).append(each)
     return [BucketPut(key, encode_value(buckets[key]), each) for key, each in added_hashes.items()]

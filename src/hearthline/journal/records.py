@@ -273,6 +273,7 @@ class PendingUsage(Stored, frozen=True):
 class IdempotencyClaim(Stored, frozen=True):
     request_id: str
     body_hash: bytes
+    canonical_hash: bytes = b""
 
 
 def extend_history(

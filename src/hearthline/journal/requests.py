@@ -101,15 +101,15 @@ class RequestJournal(OutcomeStore):
         max_delay_s: float = 0.0,
         conditions: Sequence[tuple[bytes, int]] = (),
         bucket_read: asyncio.Future[Result] | None = None,
+        canonical_hash: bytes = b"",
     ) -> asyncio.Future[VersionedRecord]:
         """Commit a new request, and claim its idempotency key if it has one.
 
         `conditions` are further pairs of a key and its required revision, or `ABSENT`.
         `bucket_read` is from `prefetch_bucket`. The write checks that it is still current.
         """
-        operation = self._create_request(
-            work, record, body_hash, max_delay_s, conditions, bucket_read
-        )
+        claim = IdempotencyClaim(work.info.request_id, body_hash, canonical_hash)
+        operation = self._create_request(work, record, claim, max_delay_s, conditions, bucket_read)
         return start_operation(self._store, operation)
 
     def prefetch_bucket(self, idempotency_hash: bytes) -> asyncio.Future[Result]:
@@ -234,7 +234,7 @@ class RequestJournal(OutcomeStore):
                 await claims.delete_corrupt_bucket(self._store, entry)
             moved = claims.find_bucket_claim(bucket or {}, idempotency_hash)
             if moved and await self._is_claim_current(moved):
-                return IdempotencyClaim(moved.request_id, moved.body_hash)
+                return IdempotencyClaim(moved.request_id, moved.body_hash, moved.canonical_hash)
             return None
         if claim := decode_entry(entry, IdempotencyClaim):
             return claim
@@ -260,7 +260,7 @@ class RequestJournal(OutcomeStore):
         self,
         work: Work,
         record: Record,
-        body_hash: bytes,
+        claim: IdempotencyClaim,
         max_delay_s: float,
         other_conditions: Sequence[tuple[bytes, int]],
         bucket_read: asyncio.Future[Result] | None,
@@ -277,7 +277,7 @@ class RequestJournal(OutcomeStore):
         reads = [record_key, pack_key, *dict(other_conditions)]
         if key_hash:
             bucket_key = claims.get_bucket_key(key_hash)
-            puts.append((claim_key, encode_value(IdempotencyClaim(info.request_id, body_hash))))
+            puts.append((claim_key, encode_value(claim)))
             reads += claim_key, bucket_key
             try:
                 result = yield bucket_read or self.prefetch_bucket(key_hash)

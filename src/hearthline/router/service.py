@@ -207,12 +207,12 @@ class RouterService:
             claim = await self.forwarder.owner.find_claim(submission)
         except RequestError as error:
             raise self._create_refusal(error.failure, submission.tenant) from None
-        if not claim or claim.body_hash != submission.body_hash:
+        if not claim or not _is_same_body(claim, submission):
             return None
         return await self.open_repeat(submission, claim)
 
     async def open_repeat(self, submission: Submission, claim: IdempotencyClaim) -> RequestHandle:
-        if claim.body_hash != submission.body_hash:
+        if not _is_same_body(claim, submission):
             raise self._create_refusal(failures.KEY_REUSED, submission.tenant)
         query = Query(
             Operation.DESCRIBE, submission.tenant, claim.request_id, key_hash=submission.key_hash
@@ -338,6 +338,12 @@ class _Handle:
                 raise
         query = Query(Operation.FETCH, self.info.tenant, self.info.request_id)
         return await self._service.resolve_outcome(query, is_new_call=False)
+
+
+def _is_same_body(claim: IdempotencyClaim, submission: Submission) -> bool:
+    """Release 0.7.0 neither computes nor keeps `canonical_hash`."""
+    first, repeat = (each.canonical_hash or each.body_hash for each in (claim, submission))
+    return first == repeat or claim.body_hash == submission.body_hash
 
 
 def _check_cursor(cursor: Cursor, outcome: Outcome) -> None:

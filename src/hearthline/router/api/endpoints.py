@@ -3,7 +3,6 @@
 import abc
 import asyncio
 import functools
-import hashlib
 import logging
 from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple, NotRequired, TypeAlias, TypedDict
@@ -18,6 +17,7 @@ from hearthline.protocol.events import get_event_size
 from hearthline.router import failures
 from hearthline.router.admission.control import check_context
 from hearthline.router.api import inputs
+from hearthline.router.api.body_hashes import BodyHashes, hash_body
 from hearthline.router.api.connection import Request
 from hearthline.router.api.errors import INTERNAL_ERROR, attribute_failure
 from hearthline.router.api.event_stream import EventStream, Renderer
@@ -43,7 +43,7 @@ class Refusal(NamedTuple):
     """It depends on the catalogue or on stored responses, so a repeat must not get it."""
 
     failure: Failure
-    body_hash: bytes
+    hashes: BodyHashes
     route: Route
     is_streaming: bool
 
@@ -179,7 +179,8 @@ class Endpoints(abc.ABC):
                 mode=Mode.BLOCKING,
                 received_at=self._runtime.get_time(),
                 idempotency_key=idempotency_key,
-                body_hash=refusal.body_hash,
+                body_hash=refusal.hashes.literal,
+                canonical_hash=refusal.hashes.canonical,
                 key_hash=hash_api_key(request),
                 route=refusal.route,
             )
@@ -252,7 +253,8 @@ class Endpoints(abc.ABC):
             if not (headers.idempotency_key and _has_hashable_messages(parsed)):
                 raise
             route = _compute_route(tenant, parsed)
-            return Refusal(error.failure, self._hash_request(fields), route, is_streaming)
+            return Refusal(error.failure, hash_body(self.path, fields), route, is_streaming)
+        hashes = hash_body(self.path, fields) if headers.idempotency_key else BodyHashes()
         needs_digest = headers.idempotency_key or self._service.is_forwarding
         submission = Submission(
             tenant=tenant,
@@ -265,7 +267,8 @@ class Endpoints(abc.ABC):
             include_usage=parsed.include_usage,
             api_context=parsed.api_context,
             idempotency_key=headers.idempotency_key,
-            body_hash=self._hash_request(fields) if headers.idempotency_key else b"",
+            body_hash=hashes.literal,
+            canonical_hash=hashes.canonical,
             key_hash=hash_api_key(request),
             route=_compute_route(tenant, parsed) if needs_digest else Route(metro=parsed.metro),
             history=parsed.history,
@@ -286,10 +289,6 @@ class Endpoints(abc.ABC):
         if model.context_tokens and (failure := check_context(prompt, model.context_tokens)):
             raise RequestError(failure)
         return prompt
-
-    def _hash_request(self, fields: dict[str, Any]) -> bytes:
-        """Hash the request's meaning: key order and white space do not matter."""
-        return hashlib.sha256(msgspec.json.encode((self.path, fields), order="sorted")).digest()
 
     async def _wait_for_outcome(self, handle: RequestHandle) -> Response:
         info = handle.info

@@ -48,6 +48,7 @@ class Attempt:
     __slots__ = (
         "_get_time",
         "_handle",
+        "_inherited_event_count",
         "_is_provisional",
         "_listener",
         "_output_bytes",
@@ -60,6 +61,7 @@ class Attempt:
         "events",
         "gpu_index",
         "has_schema",
+        "may_have_been_streamed",
         "node",
         "number",
         "predicted_at",
@@ -91,6 +93,9 @@ class Attempt:
         """Otherwise `Events.is_provisional` is ignored, or a node could delay any stream."""
         self._is_provisional = False
         self.age_at_adoption_s = 0.0
+        self.may_have_been_streamed = False
+        """By an earlier owner. A reference then gives the replayed events, which are not billed."""
+        self._inherited_event_count = 0
         self.started_at, self.predicted_at, self.ended_at = now, predicted_at, math.inf
         self.stall_detector = StallDetector(node, now, predicted_at)
         self._handle = handle
@@ -144,7 +149,7 @@ class Attempt:
         return Progress(*counts, math.ceil(1000 * gpu_s), self.list_relayed_events())
 
     def list_relayed_events(self) -> list[Event]:
-        return self.events[: self._relayed_event_count]
+        return self.events[: max(self._relayed_event_count, self._inherited_event_count)]
 
     def handle_reply(self, reply: NodeReply) -> None:
         if type(reply) is Events:
@@ -171,6 +176,9 @@ class Attempt:
             if (accepted := self._accept_event(event, is_last=False)) is None:
                 return
             self.events.append(accepted)
+        if self.may_have_been_streamed:
+            self.may_have_been_streamed = self._get_time() < self.started_at + _MAX_REPLAY_S
+            self._inherited_event_count = len(self.events)
         if not token_count:  # A protocol 1 node reports no counts before the end.
             self.token_count += _estimate_tokens(events)
         elif self.token_count < token_count <= self._output_bytes:

@@ -90,6 +90,7 @@ class OwnedRequest:
         body_hash: bytes = b"",
         conditions: Sequence[tuple[bytes, int]] = (),
         receipt: Receipt | None = None,
+        canonical_hash: bytes = b"",
     ) -> None:
         self.info = work.info
         self.state = state
@@ -106,7 +107,7 @@ class OwnedRequest:
         self._work = work
         self._work_bytes = 0
         self._ticket = ticket
-        self._body_hash = body_hash
+        self._body_hash, self._canonical_hash = body_hash, canonical_hash
         self._conditions = conditions
         self._bucket_read: asyncio.Future[Result] | None = None
         self._pending_events: list[events.RequestEvent] = []
@@ -371,6 +372,9 @@ class OwnedRequest:
             self._attempt = Attempt(
                 node, handle, self, dependencies.runtime.get_time, now, math.inf
             )
+            self._attempt.may_have_been_streamed = (
+                self.info.mode is not Mode.BLOCKING and not state.is_flex
+            )
             assigned_s = state.record.assigned_journal_s
             if assigned_s is None and state.record.attempt == 1 and not self.info.is_flex:
                 assigned_s = self.info.created_journal_s
@@ -449,6 +453,7 @@ class OwnedRequest:
             delay_s,
             self._conditions,
             self._bucket_read,
+            self._canonical_hash,
         )
         self._start_write(send, self._handle_record)
 

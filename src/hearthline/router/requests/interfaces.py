@@ -48,6 +48,8 @@ class Submission(msgspec.Struct, frozen=True):
     """It came on a connection that this router had offered to keep alive before its drain."""
     is_retry: bool = False
     """The client has said that it sent the request before."""
+    canonical_hash: bytes = b""
+    """`body_hash` with `1.0` written as `1`, if that differs."""
 
 
 class Cursor(msgspec.Struct):

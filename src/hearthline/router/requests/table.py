@@ -106,7 +106,14 @@ class RequestTable:
         pool = dependencies.fleet.get_pool(submission.model)
         work = Work(info, submission.prompt, history, pool.max_context_tokens if pool else 0)
         request = OwnedRequest(
-            dependencies, self.by_id, work, state, ticket, submission.body_hash, conditions
+            dependencies,
+            self.by_id,
+            work,
+            state,
+            ticket,
+            submission.body_hash,
+            conditions,
+            canonical_hash=submission.canonical_hash,
         )
         if submission.is_flex:
             ticket.wait_for_commit_turn(lambda: request.handle_event(events.Submitted()))

@@ -9,6 +9,7 @@ from hearthline.journal.routing import Route
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.router import failures
+from hearthline.router.api.body_hashes import hash_body
 from hearthline.router.api.connection import Request
 from hearthline.router.api.endpoints import (
     BuildSubmission,
@@ -66,7 +67,7 @@ class ResponsesEndpoints(Endpoints):
             options = parse_options(fields)
             if isinstance(items, Failure):
                 route = Route(metro=conversation.metro)
-                return Refusal(items, self._hash_request(fields), route, bool(options.stream))
+                return Refusal(items, hash_body(self.path, fields), route, bool(options.stream))
             is_sequential = not self._service.has_format_1
             parsed = translate_request(fields, options, items, has_sequential_items=is_sequential)
             parsed.metro = conversation.metro
