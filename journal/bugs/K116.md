@@ -1,6 +1,6 @@
 # K116: A repeat with `1` for `1.0` gets 422
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
@@ -8,9 +8,11 @@
 
 **Cause:** The body's hash covers the decoded Python value, which distinguishes them.
 
-**Fix:** None yet. The claim needs a second, canonical hash.
+**Fix:** A claim also stores a canonical hash, if that differs. A claim or a router of 0.7.0 has none, so it may still need the same form, as do integers from 1e16.
 
-**Test:** `tests/known_issues/test_api.py::test_bodies_that_are_equal_as_json_have_one_hash`
+**Test:** `tests/api/test_body_hashes.py`, and `test_repeat_may_write_a_number_in_another_form` in `tests/e2e/test_main_job.py`
+
+**Cost:** One more scan of a keyed body that contains `.0`, and 32 bytes in its claim.
 
 **Failed attempts:** Changing the hash was rejected: during an upgrade, every repeat with `temperature: 1.0` would get 422 from a claim of the other
 release.
