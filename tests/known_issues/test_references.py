@@ -16,7 +16,7 @@ def test_reference_after_a_move_has_the_text_that_was_streamed():
         submission = asyncio.ensure_future(submit_request(cluster, owner.host.name, 900))
         await asyncio.sleep(2)
         for home in cluster.homes.values():
-            home.kill()
+            home.host.is_partitioned = True
         request_id = (await submission).request_id
         read = owner.process.start_task(owner.router.service.read_output("tenant", request_id))
         await asyncio.sleep(1)
