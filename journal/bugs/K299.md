@@ -1,7 +1,17 @@
-# K299: `logprobs` of multibyte text are incomplete or wrong
+# K299: for multibyte text, `logprobs` lacks tokens on llama-server and has wrong `bytes` on Ollama
 
 **Status:** open
 
-**Found by:** an independent model-run test, which repeated it with a passing control.
+**Found by:** an independent model-run test on real engines
 
-**Fix and test:** None was tried, for lack of time.
+**Symptom:** llama-server gave 6 entries for 16 tokens. Ollama gave U+FFFD's bytes for each partial character.
+
+**Cause:** The agent forwards the engines' entries unchanged.
+
+**Fix:** None. To try: send null for `bytes` that Ollama has lost. The missing entries may be a limit of llama-server.
+
+**Test:** `test_logprobs_have_no_bytes_that_the_content_lacks` in `tests/known_issues/test_engine_finds.py`, an expected failure without a real engine
+
+**Cost:** None.
+
+**Failed attempts:** None; no fix was attempted.

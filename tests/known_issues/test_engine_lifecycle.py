@@ -1,0 +1,107 @@
+"""Engines at the exit of the agent and the watchdog, and at their own restart."""
+
+import asyncio
+import contextlib
+import os
+import pwd
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+from unittest.mock import AsyncMock, Mock
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from hearthline.node import main as node_main
+from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.node.engine_record import Phase
+from hearthline.node.kinds.ollama import OllamaAdapter
+from hearthline.node.watchdog.processes import ExternalEngine
+from hearthline.router.config import ModelConfig, RouterConfig
+from hearthline.runtime import Runtime, read_lease_clock
+from tests.node.test_managed_engines import has_exited
+from tests.support.managed_home import ManagedHome
+from tests.support.node import build_engine_config, build_node_config
+from tests.support.waiting import wait_until
+
+FULL_DISK_OLLAMA_SCRIPT = """#!/bin/sh
+case $1 in
+    serve) sleep 5 ;;
+    create) echo 'Error: no space left on device'; exit 1 ;;
+    *) echo 'imported:latest' ;;
+esac
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K300: it gets no SIGCONT")
+def test_suspended_engine_with_a_charged_call_runs_after_a_clean_exit(tmp_path, monkeypatch):
+    engine = build_engine_config(pid_path=tmp_path / "engine.pid")
+    config = build_node_config(state_directory=tmp_path, engines=(engine,), watchdog="external")
+    watched = ExternalEngine(config, engine, Runtime(read_lease_clock))
+    record = watched.record
+    monkeypatch.setattr(node_main, "check_engines", Mock())
+    monkeypatch.setattr(node_main, "_create_network", Mock())
+    monkeypatch.setattr(node_main, "_run_agent", AsyncMock(side_effect=asyncio.CancelledError))
+    with psutil.Popen(["cat"], stdin=subprocess.PIPE) as process, contextlib.ExitStack() as stack:
+        stack.callback(process.kill)
+        engine.pid_path.write_text(f"{process.pid}\n")
+        record.process_id = watched.find_process_id()
+        record.phase, record.charged_count = Phase.SUSPENDED, 1
+        process.suspend()
+        wait_until(watched.is_stopped)
+        with pytest.raises(asyncio.CancelledError):
+            asyncio.run(node_main.serve_node(config))
+        watched.close(is_record_current=True)
+        assert not watched.is_stopped()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K304: a failed import ends it")
+def test_managed_ollama_with_an_imported_model_restarts_on_a_full_disk(tmp_path):
+    program_path, model_path = tmp_path / "ollama", tmp_path / "model.gguf"
+    program_path.write_text(FULL_DISK_OLLAMA_SCRIPT)
+    program_path.chmod(0o755)
+    model_path.touch()
+    config = build_engine_config(
+        kind="ollama", model="imported", model_path=model_path, program=str(program_path)
+    )
+    arguments = OllamaAdapter(config).build_command().arguments
+    # The command signals its own process group, so it needs a new session.
+    assert subprocess.run(arguments, start_new_session=True, timeout=60).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K305: the engine is killed at once")
+def test_stream_finishes_after_sigterm_to_the_agents_process_group(create_cluster, tmp_path):
+    script_path = Path(__file__).parents[1] / "support" / "mock_engine.py"
+    program_path = tmp_path / "ollama"
+    program_path.write_text(f'#!/bin/sh\nexec "{sys.executable}" "{script_path}" ollama "$@"\n')
+    program_path.chmod(0o755)
+
+    def adjust_config(member_id, config):
+        if isinstance(config, RouterConfig):
+            return replace(config, models={"mock-ollama": ModelConfig()})
+        if not isinstance(config, NodeConfig):
+            return config
+        engine = EngineConfig(
+            kind="ollama",
+            model="mock-ollama",
+            model_path=script_path,
+            program=str(program_path),
+            url=config.engines[0].url,
+            idle_watts=50,
+            active_watts=300,
+        )
+        user_name = pwd.getpwuid(os.geteuid()).pw_name
+        return replace(config, engines=(engine,), engine_user=user_name, watchdog="spawn")
+
+    cluster = create_cluster(node_count=1, router_count=1, adjust_config=adjust_config)
+    home = ManagedHome(cluster, "local-node-0")
+    with home.create_chat("buffer", stream=True) as stream:
+        wait_until(lambda: home.record.charged_count)
+        engine_process = psutil.Process(home.record.process_id)
+        os.killpg(home.node.pid, signal.SIGTERM)
+        time.sleep(3)  # The mock answers after 4 s. Without its engine, the request would wait.
+        assert not has_exited(engine_process)
+        assert "stop" in [choice.finish_reason for chunk in stream for choice in chunk.choices]
