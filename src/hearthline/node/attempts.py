@@ -37,12 +37,15 @@ _ATTEMPT_OVERHEAD_BYTES = 2048
 
 AttemptKey: TypeAlias = tuple[str, int]
 """The request ID and the attempt number."""
+_Stop: TypeAlias = tuple[StopReason, str, int]
+"""The `reason`, `message` and `token_count` of a `Stopped`."""
 
 
 class _Tombstone(NamedTuple):
     revision: int
     reason: StopReason
     message: str
+    token_count: int
     expires_at: float
 
 
@@ -89,8 +92,8 @@ class AttemptTable:
             self._retained[attempt.key] = attempt
             self._retained_bytes += _estimate_memory_bytes(attempt)
         else:
-            reason, message = attempt.stop_reason, attempt.stop_message
-            self._add_tombstone(attempt.key, attempt.revision, reason, message, now)
+            stop = attempt.stop_reason, attempt.stop_message, attempt.job.token_count
+            self._add_tombstone(attempt.key, attempt.revision, stop, now)
 
     def claim_attempt(self, link: Link, message: Adopt | Cancel, now: float) -> None:
         """Obey `message` unless a higher revision has claimed the attempt."""
@@ -107,7 +110,7 @@ class AttemptTable:
                 attempt.replay_output()
                 return
             if self._drop_retained(key):
-                self._add_tombstone(key, message.revision, StopReason.CANCELLED, "", now)
+                self._add_tombstone(key, message.revision, (StopReason.CANCELLED, "", 0), now)
             attempt.stop(StopReason.CANCELLED)
 
     def confirm_attempt(self, key: AttemptKey) -> None:
@@ -258,21 +261,17 @@ class AttemptTable:
     def _list_active(self) -> list[Attempt]:
         return [attempt for attempt in self._charged.values() if attempt.is_active()]
 
-    def _claim_tombstone(
-        self, key: AttemptKey, message: Adopt | Cancel, now: float
-    ) -> tuple[StopReason, str]:
-        reason, text = StopReason.UNKNOWN, ""
+    def _claim_tombstone(self, key: AttemptKey, message: Adopt | Cancel, now: float) -> _Stop:
+        stop = StopReason.UNKNOWN, "", 0
         if isinstance(message, Cancel):
-            reason = StopReason.CANCELLED
+            stop = StopReason.CANCELLED, "", 0
         elif (tombstone := self._tombstones.get(key)) and tombstone.reason != StopReason.CANCELLED:
-            reason, text = tombstone.reason, tombstone.message
-        self._add_tombstone(key, message.revision, reason, text, now)
-        return reason, text
+            stop = tombstone.reason, tombstone.message, tombstone.token_count
+        self._add_tombstone(key, message.revision, stop, now)
+        return stop
 
-    def _add_tombstone(
-        self, key: AttemptKey, revision: int, reason: StopReason, message: str, now: float
-    ) -> None:
-        self._tombstones[key] = _Tombstone(revision, reason, message, now + RETENTION_S)
+    def _add_tombstone(self, key: AttemptKey, revision: int, stop: _Stop, now: float) -> None:
+        self._tombstones[key] = _Tombstone(revision, *stop, now + RETENTION_S)
         self._tombstones.move_to_end(key)
         if len(self._tombstones) > MAX_TOMBSTONE_COUNT:
             self._tombstones.popitem(last=False)

@@ -3,11 +3,12 @@
 import logging
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import NamedTuple
 
 from hearthline.protocol import parameters
 from hearthline.protocol.link import Link
-from hearthline.protocol.messages import Directory, Prefix
+from hearthline.protocol.messages import Directory, GpuInfo, Prefix
 from hearthline.router.decay import DecayingSum
 from hearthline.router.fleet.loop_lag import LoopLag
 from hearthline.router.fleet.node_link import Gpu, NodeLink
@@ -21,8 +22,18 @@ GRAY_LOG_MESSAGE = "link turned gray"
 HEALED_LOG_MESSAGE = "link healed"
 
 _CHECKED_LINK_COUNT = 8
+_REDIAL_TIMEOUT_S = 30.0
 
 _logger = logging.getLogger(__name__)
+
+
+class UnlinkedNode(NamedTuple):
+    """A node whose link has closed within `_REDIAL_TIMEOUT_S`, so that it may be restarting."""
+
+    node_id: str
+    is_local: bool
+    gpus: list[GpuInfo]
+    expires_at: float
 
 
 class Fleet:
@@ -43,6 +54,8 @@ class Fleet:
         self._runtime = runtime
         self._has_prefix_affinity = prefix_affinity
         self._links: dict[NodeLink, None] = {}
+        self._unlinked_nodes: dict[str, UnlinkedNode] = {}
+        """By node ID, oldest first."""
         self._reputations = defaultdict[str, Reputation](Reputation)
         self._prefixes = PrefixIndex()
         self._known_models: set[str] = set()
@@ -64,6 +77,7 @@ class Fleet:
 
     def add_node(self, node: NodeLink) -> None:
         previous, self.nodes[node.node_id] = self.nodes.get(node.node_id), node
+        self._unlinked_nodes.pop(node.node_id, None)
         if previous:
             previous.link.close("the node opened a newer link")
             self.update_node(previous)
@@ -77,6 +91,12 @@ class Fleet:
         del self._links[node]
         if self.nodes.get(node.node_id) is node:
             del self.nodes[node.node_id]
+            self._unlinked_nodes[node.node_id] = UnlinkedNode(
+                node.node_id,
+                node.is_local,
+                [gpu.info for gpu in node.gpus],
+                self._runtime.get_time() + _REDIAL_TIMEOUT_S,
+            )
             self.update_node(node)
 
     def set_withheld(self, node_id: str, reason: str, is_withheld: bool) -> None:
@@ -142,7 +162,15 @@ class Fleet:
             pool.reference.refresh_statistics(now)
         return pool
 
+    def iterate_unlinked_nodes(self) -> Iterator[UnlinkedNode]:
+        """Yield those that are not withheld."""
+        nodes = self._unlinked_nodes.values()
+        return (node for node in nodes if node.node_id not in self.withholding_reasons)
+
     def handle_tick(self, now: float) -> None:
+        unlinked_nodes = self._unlinked_nodes
+        while unlinked_nodes and (oldest := next(iter(unlinked_nodes.values()))).expires_at <= now:
+            del unlinked_nodes[oldest.node_id]
         for node in self._links:
             if now >= node.tick_at or node.receivers:
                 node.handle_tick(now)

@@ -59,11 +59,12 @@ class Demand:
 
     def is_eligible(self, gpu: Gpu, context_tokens: int) -> bool:
         """`context_tokens` is the result of `get_context_tokens`."""
-        return (
-            gpu.info.context_tokens >= context_tokens
-            and gpu.node.node_id not in self.excluded_node_ids
-            and (self.may_spill or gpu.node.is_local)
-        )
+        node = gpu.node
+        is_allowed = self.allows_node(node.node_id, node.is_local)
+        return is_allowed and gpu.info.context_tokens >= context_tokens
+
+    def allows_node(self, node_id: str, is_local: bool) -> bool:
+        return node_id not in self.excluded_node_ids and (self.may_spill or is_local)
 
 
 def compute_deadline_s(pool: Pool | None, prompt_tokens: int, mode: Mode) -> float:

@@ -10,6 +10,7 @@ from hearthline.protocol.messages import StopReason
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import NodeLink
+from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.events import AttemptLost, Completed
@@ -66,6 +67,9 @@ class Blame:
             return self._record_refusal(loss, node, work, demand, now)
         if loss.stop_reason is StopReason.PREEMPTED and not info.is_flex:
             loss = replace(loss, cause="engine_failed", stop_reason=StopReason.ENGINE_FAILED)
+        if loss.cause in CRASH_CAUSES:
+            has_other_node = self.has_other_node(demand, (node.node_id,), must_be_usable=True)
+            loss = replace(loss, has_other_node=has_other_node)
         if loss.cause in _NODE_FAULTS:
             reputation.record_fault(now)
         elif loss.stop_reason in (StopReason.REJECTED, StopReason.OUTPUT_TOO_LARGE):
@@ -106,11 +110,14 @@ class Blame:
         """Return the nodes that have failed the request, provided that another could take it.
 
         A broken engine is idle and so attracts the retry, and one home alone must not be able to
-        use up the attempts or to report both crashes.
+        use up the attempts or to report every crash. With `has_waited`, the other nodes may stay
+        busy, so only a node that has reported two crashes is avoided.
         """
         history = record.abandoned_attempts
         causes = CRASH_CAUSES if has_waited else _AVOIDED_CAUSES
         node_ids = tuple(lost.node_id or "" for lost in history if lost.cause in causes)
+        if has_waited:
+            node_ids = tuple(node_id for node_id in node_ids if node_ids.count(node_id) > 1)
         is_avoidable = node_ids and self.has_other_node(demand, node_ids, must_be_usable=True)
         return node_ids if is_avoidable else ()
 
@@ -119,17 +126,24 @@ class Blame:
     ) -> bool:
         """Return whether the search for `demand` may offer a node that is not in `node_ids`.
 
-        Without `must_be_usable`, a node also counts while it lacks power or a healthy engine.
+        Without `must_be_usable`, a node also counts while it lacks power or a healthy engine, and
+        shortly after its link has closed.
         """
-        if not (pool := self._fleet.get_pool(demand.model)):
-            return False
+        pool = self._fleet.get_pool(demand.model) or Pool()
         demand = dataclasses.replace(
             demand, excluded_node_ids=(*demand.excluded_node_ids, *node_ids)
         )
         context_tokens = demand.get_context_tokens(pool)
-        return any(
+        if any(
             demand.is_eligible(gpu, context_tokens) and (not must_be_usable or pool.is_usable(gpu))
             for gpu in pool.iterate_gpus()
+        ):
+            return True
+        return not must_be_usable and any(
+            info.model == demand.model and info.context_tokens >= context_tokens
+            for node in self._fleet.iterate_unlinked_nodes()
+            if demand.allows_node(node.node_id, node.is_local)
+            for info in node.gpus
         )
 
     def _record_refusal(

@@ -240,9 +240,9 @@ class OwnedRequest:
             is_overdue = now - self._ticket.demand.started_at > _CREATION_TIMEOUT_S
             if is_overdue and refusal is failures.JOURNAL_UNAVAILABLE:
                 self.handle_event(events.Failed(refusal))
-        is_refusal_due = self.state.phase is Phase.WAITING and now > self.state.timeout_at
+        has_refusal = self.state.phase is Phase.WAITING and self.state.timeout_at < math.inf
         blame = self._dependencies.blame
-        if is_refusal_due and blame.has_other_node(self.build_demand(), must_be_usable=True):
+        if has_refusal and blame.has_other_node(self.build_demand(), must_be_usable=True):
             self.handle_event(events.OtherNodeSeen())
         self.handle_event(tick)
         if self.state.phase is Phase.RUNNING and self._attempt and self._attempt.was_relayed:
@@ -297,10 +297,14 @@ class OwnedRequest:
                 self.info.idempotency_hash
             )
         if retries := self.state.retries:
+            has_waited = self._search is not None
+            if has_waited and not retries.refusal:  # No timeout would end a wait for another node.
+                demand = dataclasses.replace(demand, excluded_node_ids=())
             avoided_ids = self._dependencies.blame.list_avoided_nodes(
-                demand, self.state.record, has_waited=self._search is not None
+                demand, self.state.record, has_waited=has_waited
             )
-            self._search_restart_at = now + _AVOIDANCE_INTERVAL_S if avoided_ids else math.inf
+            is_temporary = avoided_ids or (demand.excluded_node_ids and not retries.refusal)
+            self._search_restart_at = now + _AVOIDANCE_INTERVAL_S if is_temporary else math.inf
             demand = dataclasses.replace(
                 demand,
                 deadline_at=math.inf if has_run(self.state.record) else demand.deadline_at,

@@ -55,7 +55,10 @@ class AttemptLost(_Value, frozen=True):
     is_node_distrusted: bool = False
     """The node's last refusal was wrong, and it has completed nothing since."""
     has_other_node: bool = True
-    """After a refusal: whether a node that could serve the request has not refused it yet."""
+    """After a refusal: whether a node that could serve the request has not refused it yet.
+
+    After a crash: whether another node that could serve it is usable.
+    """
     larger_context_tokens: int = 0
     """After a context overflow: the least context worth trying, if some node has it."""
     token_count: int = 0

@@ -49,10 +49,21 @@ def has_run(record: Record) -> bool:
     return any(lost.cause != "rejected" for lost in record.abandoned_attempts)
 
 
+def _drop_refusals(record: Record) -> Record:
+    """Drop the current node's refusals, whose repeats would displace the rest of the history."""
+    history = tuple(
+        lost
+        for lost in record.abandoned_attempts
+        if lost.node_id != record.node_id or lost.cause not in _REFUSAL_CAUSES
+    )
+    return replace(record, abandoned_attempts=history)
+
+
 class RetryHistory:
     """What a request's lost attempts have shown. An adopter recovers no refusal."""
 
     __slots__ = (
+        "_crash_node_id",
         "_crash_token_count",
         "_has_generated",
         "_reclaimed_node_ids",
@@ -67,6 +78,7 @@ class RetryHistory:
         crashes = [lost for lost in record.abandoned_attempts if lost.cause in CRASH_CAUSES]
         self.crash_count = len(crashes)
         self._crash_token_count = crashes[-1].token_count if crashes else None
+        self._crash_node_id = crashes[-1].node_id if crashes else None
         self._has_generated = any(
             _disproves_refusals(lost.cause, lost.token_count) for lost in record.abandoned_attempts
         )
@@ -89,9 +101,12 @@ class RetryHistory:
         """Return the record of the next attempt, which has no node yet, or the outcome."""
         if _disproves_refusals(loss.cause, loss.token_count):
             self._has_generated, self.refusal = True, None
+        is_repeated = is_refusal(loss) and record.node_id in self.refusing_node_ids
         if failure := self._find_request_fault(record, loss):
             return failure
-        started_count = record.started_count - self._is_exempt(record, loss)
+        if is_repeated := is_repeated and not loss.token_count:
+            record = _drop_refusals(record)
+        started_count = record.started_count - (is_repeated or self._is_exempt(record, loss))
         if started_count >= MAX_STARTED_ATTEMPTS:
             if self.refusal and len(self.refusing_node_ids) > 1:
                 return self.refusal
@@ -116,12 +131,15 @@ class RetryHistory:
             return is_first_cut
         return loss.stop_reason in (StopReason.REJECTED, StopReason.PREEMPTED)
 
-    def _record_crash(self, loss: AttemptLost) -> bool:
+    def _record_crash(self, node_id: str | None, loss: AttemptLost) -> bool:
         """Return whether the request is to blame."""
         count, previous = loss.token_count, self._crash_token_count
         is_reproduced = previous is not None and (
             count == previous or max(count, previous) <= CRASH_START_TOKENS
         )
+        if node_id == self._crash_node_id and loss.has_other_node:
+            is_reproduced = False  # The engine may be broken, and another can show that.
+        self._crash_node_id = node_id
         self.crash_count, self._crash_token_count = self.crash_count + 1, loss.token_count
         is_presumed = loss.is_tenant_blocked and loss.cause == _CRASH_CAUSE
         return is_reproduced or self.crash_count >= MAX_CRASH_COUNT or is_presumed
@@ -129,17 +147,19 @@ class RetryHistory:
     def _find_request_fault(self, record: Record, loss: AttemptLost) -> Failure | None:
         if _is_confirmed_overflow(loss):
             return failures.OUTPUT_TOO_LARGE
-        if loss.cause in CRASH_CAUSES and self._record_crash(loss):
+        if loss.cause in CRASH_CAUSES and self._record_crash(record.node_id, loss):
             return failures.ENGINE_CRASHED
         if not is_refusal(loss):
             return None
         if loss.larger_context_tokens > self.min_context_tokens:
             self.min_context_tokens = loss.larger_context_tokens
             return None
-        self.refusing_node_ids += (record.node_id or "",)
+        if (node_id := record.node_id or "") not in self.refusing_node_ids:
+            self.refusing_node_ids += (node_id,)
         is_invalid_output = loss.stop_reason is StopReason.INVALID_OUTPUT
         if not is_invalid_output:
-            self.blamed_node_ids += (record.node_id or "",)
+            if node_id not in self.blamed_node_ids:
+                self.blamed_node_ids += (node_id,)
             if self._has_generated and not loss.token_count:
                 return None
         if is_invalid_output:

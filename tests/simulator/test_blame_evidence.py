@@ -1,0 +1,204 @@
+"""One home's crash or refusal neither strands nor fails a valid request."""
+
+import asyncio
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.protocol.messages import StopReason
+from hearthline.router.requests.state import SECOND_OPINION_TIMEOUT_S
+from hearthline.testbed.history import Call, RequestRecord
+from hearthline.testbed.load.transport import CallRecorder
+from hearthline.testbed.scenario import Metro
+from tests.simulator.test_blame import intercept_runs, report_crash
+from tests.support.simulator import METRO, create_cluster, create_request, make_call, submit_request
+
+
+def test_request_returns_to_its_restarted_home_while_the_other_is_full():
+    cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=1),))
+    (router_id,), (crashing_id, _) = cluster.routers, cluster.homes
+    crashing_engine, busy_engine = (home.engines[0] for home in cluster.homes.values())
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        fleet = cluster.routers[router_id].router.fleet
+        fleet.set_withheld(crashing_id, "test", True)
+        while len(busy_engine.outputs) < busy_engine.config.slots:
+            await submit_request(cluster, router_id, 7000, is_background=True)
+            await asyncio.sleep(0.3)
+        fleet.set_withheld(crashing_id, "test", False)
+        record = await submit_request(cluster, router_id, 300, is_background=True)
+        await asyncio.sleep(1)
+        report_crash(crashing_engine)
+        await asyncio.sleep(2)
+        crashing_engine.start()
+        return await make_call(cluster, record, "fetch", router_id, 60)
+
+    assert cluster.scheduler.run(run_script()).result == "completed"
+
+
+def test_one_refusal_is_not_final_while_the_other_agent_restarts(monkeypatch):
+    cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=1),))
+    (router_id,), (refusing_id, healthy_id) = cluster.routers, cluster.homes
+
+    def refuse_run(engine, label, connection):
+        if is_refused := engine in cluster.homes[refusing_id].engines:
+            connection.refuse(StopReason.INVALID_REQUEST, "refused by the test")
+        return is_refused
+
+    intercept_runs(monkeypatch, refuse_run)
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        cluster.agents[healthy_id].kill()
+        cluster.scheduler.main_process.call_later(3, cluster.agents[healthy_id].start)
+        await asyncio.sleep(1)
+        record = await submit_request(cluster, router_id, 10, is_background=True)
+        return await make_call(cluster, record, "fetch", router_id, 60)
+
+    assert cluster.scheduler.run(run_script()).result == "completed"
+
+
+def test_unrelated_crash_before_an_adoption_does_not_fail_the_request():
+    cluster = create_cluster(metros=(Metro(METRO, nodes=3, routers=2),))
+    owner_id, adopter_id = cluster.routers
+    engines = [home.engines[0] for home in cluster.homes.values()]
+
+    async def wait_for_engine(min_token_count):
+        async with asyncio.timeout(60):
+            while True:
+                for engine in engines:
+                    outputs = engine.outputs.values()
+                    if any(each.record.token_count >= min_token_count for each in outputs):
+                        return engine
+                await asyncio.sleep(0.05)
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        record = await submit_request(cluster, owner_id, 600, is_background=True)
+        report_crash(await wait_for_engine(1))
+        engine = await wait_for_engine(250)
+        await cluster.kill("router", owner_id)
+        report_crash(engine)
+        await asyncio.sleep(10)
+        return await make_call(cluster, record, "fetch", adopter_id, 60)
+
+    assert cluster.scheduler.run(run_script()).result == "completed"
+
+
+def create_two_homes():
+    cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=1),))
+    return cluster, *cluster.routers, *cluster.homes
+
+
+def stop_runs(monkeypatch, cluster, home_id, reason, *, until_s=math.inf):
+    """The home ends each run with `reason` until `until_s`. Returns the run counts."""
+    ends_at = cluster.runtime.get_time() + until_s
+
+    def stop_run(engine, label, connection):
+        is_stopped = label == "r0" and engine in cluster.homes[home_id].engines
+        if is_stopped := is_stopped and cluster.runtime.get_time() < ends_at:
+            connection.refuse(reason, "stopped by the test")
+        return is_stopped
+
+    return intercept_runs(monkeypatch, stop_run)
+
+
+async def occupy_home(cluster, router_id, free_id, busy_id, output_tokens, *, slot_count=None):
+    (engine,), fleet = cluster.homes[busy_id].engines, cluster.routers[router_id].router.fleet
+    await cluster.wait_until_ready()
+    fleet.set_withheld(free_id, "test", True)
+    while len(engine.outputs) < (slot_count or engine.config.slots):
+        await submit_background(cluster, router_id, create_request(1, 0, output_tokens))
+        await asyncio.sleep(0.3)
+    fleet.set_withheld(free_id, "test", False)
+
+
+async def submit_background(cluster, router_id, request, **options):
+    call = Call("submit", router_id, cluster.runtime.get_wall_time())
+    record = RequestRecord(request.label, METRO, "tenant", 1, 1, False, 0, 0, calls=[call])
+    recorder = CallRecorder(record, call, cluster.runtime.get_wall_time)
+    await cluster.transport.submit(
+        router_id, request, request.label, recorder, is_background=True, **options
+    )
+    return record
+
+
+def test_flex_request_returns_to_its_restarted_home_while_the_other_has_a_stream(monkeypatch):
+    cluster, router_id, crashing_id, busy_id = create_two_homes()
+    stop_runs(monkeypatch, cluster, crashing_id, StopReason.ENGINE_CRASHED, until_s=10)
+
+    async def run_script():
+        await occupy_home(cluster, router_id, crashing_id, busy_id, 7000, slot_count=1)
+        record = await submit_background(
+            cluster, router_id, replace(create_request(), is_flex=True)
+        )
+        return await make_call(cluster, record, "fetch", router_id, 30)
+
+    assert cluster.scheduler.run(run_script()).result == "completed"
+
+
+def test_home_that_always_crashes_fails_no_request_while_the_other_is_full(monkeypatch):
+    cluster, router_id, crashing_id, busy_id = create_two_homes()
+    run_counts = stop_runs(monkeypatch, cluster, crashing_id, StopReason.ENGINE_CRASHED)
+
+    async def run_script():
+        await occupy_home(cluster, router_id, crashing_id, busy_id, 3000)
+        record = await submit_request(cluster, router_id, 10, is_background=True)
+        return await make_call(cluster, record, "fetch", router_id, 600)
+
+    assert cluster.scheduler.run(run_script()).result == "completed"
+    assert run_counts["r0"] == 3
+
+
+def test_refusal_does_not_stand_because_the_busy_home_restarts_at_its_timeout(monkeypatch):
+    cluster, router_id, refusing_id, busy_id = create_two_homes()
+    stop_runs(monkeypatch, cluster, refusing_id, StopReason.INVALID_REQUEST)
+
+    async def run_script():
+        await occupy_home(cluster, router_id, refusing_id, busy_id, 7000)
+        record = await submit_request(cluster, router_id, 10, is_background=True)
+        await asyncio.sleep(SECOND_OPINION_TIMEOUT_S - 2)
+        cluster.agents[busy_id].kill()
+        await asyncio.sleep(4)
+        cluster.agents[busy_id].start()
+        return await make_call(cluster, record, "fetch", router_id, 600)
+
+    assert cluster.scheduler.run(run_script()).result == "completed"
+
+
+def test_refusal_is_final_at_once_after_the_other_home_has_left(monkeypatch):
+    cluster, router_id, refusing_id, absent_id = create_two_homes()
+    stop_runs(monkeypatch, cluster, refusing_id, StopReason.INVALID_REQUEST)
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        cluster.agents[absent_id].kill()
+        await asyncio.sleep(SECOND_OPINION_TIMEOUT_S + 1)
+        record = await submit_request(cluster, router_id, 10, is_background=True)
+        return await make_call(cluster, record, "fetch", router_id, 1)
+
+    assert cluster.scheduler.run(run_script()).error_code == "invalid_request"
+
+
+@pytest.mark.parametrize("refusal_s", [5, 200])
+def test_only_home_is_asked_again_after_it_refused_a_request_that_had_output(
+    monkeypatch, refusal_s
+):
+    cluster = create_cluster(metros=(Metro(METRO, nodes=1, routers=2),))
+    (owner_id, adopter_id), (home_id,) = cluster.routers, cluster.homes
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        record = await submit_request(cluster, owner_id, 600, is_background=True)
+        await asyncio.sleep(2)
+        stop_runs(monkeypatch, cluster, home_id, StopReason.INVALID_REQUEST, until_s=refusal_s)
+        (output,) = cluster.homes[home_id].engines[0].outputs.values()
+        output.connection.refuse(StopReason.ENGINE_FAILED, "stopped by the test")
+        if refusal_s > 150:
+            await asyncio.sleep(150)
+            await cluster.kill("router", owner_id)
+        return await make_call(cluster, record, "fetch", adopter_id, 120)
+
+    assert cluster.scheduler.run(run_script()).result == "completed"
