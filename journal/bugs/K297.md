@@ -1,17 +1,17 @@
 # K297: on llama-server, an empty prompt reports and is billed the completion tokens of the slot's previous request, even another tenant's
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
 **Symptom:** Empty answers were billed 41 to 44 tokens, the counts of another tenant's requests.
 
-**Cause:** llama-server returns a stale counter for a prompt of 0 tokens, and the agent accepts it.
+**Cause:** llama-server returns a stale counter for a prompt of 0 tokens, and the agent accepted it.
 
-**Fix:** None. To try: refuse the request, and any usage with 0 prompt tokens.
+**Fix:** The agent refuses a request whose only message is an empty one of the assistant. If a template renders any other request as no token, the usage shows it, and that is a refusal too.
 
-**Test:** `test_empty_prompt_reports_no_stale_usage` in `tests/known_issues/test_engine_finds.py`, an expected failure without a real engine
+**Test:** `tests/node/test_empty_prompts.py`, and `test_empty_prefill_changes_no_answer_and_is_no_prompt` on the real llama-server
 
-**Cost:** None.
+**Cost:** Such a request gets 400 instead of an empty answer.
 
-**Failed attempts:** None; no fix was attempted.
+**Failed attempts:** None.

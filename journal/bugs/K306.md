@@ -1,17 +1,17 @@
 # K306: on llama-server, an empty last message of the assistant puts the role's name in the answer
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
 **Symptom:** The answer began with `assistant` and a line break.
 
-**Cause:** The agent forwards the empty message. The prompt's token count suggests that llama-server then omits the generation prompt.
+**Cause:** For an empty last message of the assistant, llama-server omits the generation prompt, as `/apply-template` shows.
 
-**Fix:** None. To try: omit that message in `adapt_request`.
+**Fix:** The agent omits that message. After another message of the assistant it stays, and llama-server refuses the request as before.
 
-**Test:** `test_empty_prefill_is_omitted` in `tests/known_issues/test_engine_finds.py`, an expected failure without a real engine
+**Test:** `tests/node/test_empty_prompts.py`, and `test_empty_prefill_changes_no_answer_and_is_no_prompt` on the real llama-server
 
 **Cost:** None.
 
-**Failed attempts:** None; no fix was attempted.
+**Failed attempts:** None.

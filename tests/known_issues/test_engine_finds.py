@@ -1,6 +1,5 @@
 """The agent's part of bugs that were found on real engines."""
 
-import contextlib
 import json
 from asyncio import sleep
 from unittest.mock import AsyncMock, patch
@@ -8,11 +7,9 @@ from unittest.mock import AsyncMock, patch
 import pytest
 
 from hearthline.node.health import HealthMonitor
-from hearthline.node.kinds.generic import create_refusal
 from hearthline.node.kinds.json_schema import SchemaChecker
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.scenario import Metro
-from tests.node.test_llama_slots import create_llama_adapter
 from tests.node.test_watchdog import create_managed_home
 from tests.simulator.test_bills import (
     OWNER_ROUTER,
@@ -20,47 +17,10 @@ from tests.simulator.test_bills import (
     run_and_read_bills,
     submit,
 )
-from tests.support.engine_calls import adapt_request, build_request, encode_stream, run_request
+from tests.support.engine_calls import adapt_request
 from tests.support.failed_answers import fail_answers
 from tests.support.node import FULL_WATTS, build_engine_config, run_in_virtual_time
 from tests.support.simulator import METRO, create_cluster
-
-EMPTY_PREFILL = {"role": "assistant", "content": ""}
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K296: an empty prompt unlocks the slot's cache"
-)
-def test_empty_prompt_does_not_unlock_the_cache():
-    adapter = create_llama_adapter()
-    with contextlib.suppress(type(create_refusal(""))):
-        for _ in range(4):
-            request = build_request(messages=[dict(EMPTY_PREFILL)], cache_salt="a")
-            _, decoder = adapter.adapt_request(request)
-            list(decoder.decode_chunks(b'data: {"choices": [{"finish_reason": "length"}]}\n\n'))
-            decoder.close()
-    assert not adapter.adapt_request(build_request(cache_salt="a"))[0]["cache_prompt"]
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="K297: an empty prompt gets the previous request's usage",
-)
-async def test_empty_prompt_reports_no_stale_usage():
-    usage = {"prompt_tokens": 0, "completion_tokens": 41, "total_tokens": 41}
-    stream = encode_stream({"choices": [{"finish_reason": "length"}], "usage": usage})
-    recorder = await run_request("llama-server", lambda _: stream, messages=[EMPTY_PREFILL])
-    assert not recorder.finish or recorder.finish[1]["completion_tokens"] != 41
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K306: an empty prefill reaches llama-server"
-)
-def test_empty_prefill_is_omitted():
-    message = {"role": "user", "content": "Hi"}
-    body, _ = adapt_request("llama-server", messages=[message, dict(EMPTY_PREFILL)])
-    assert body["messages"] == [message]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K298: `format` is not checked")

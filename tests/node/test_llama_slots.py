@@ -7,7 +7,7 @@ from tests.support.engine_calls import build_request
 from tests.support.node import build_engine_config
 
 DOCUMENT = "word " * 200
-PROGRESS = b'data: {"choices": [], "prompt_progress": {}}\n\n'
+PROGRESS = b'data: {"choices": [], "prompt_progress": {"processed": 9}}\n\n'
 
 
 def create_llama_adapter():

@@ -292,3 +292,16 @@ def test_reclaim_stops_a_long_prefill(home):
     home.set_power(is_on=True)
     home.wait_until_available()
     assert home.create_chat(QUESTION, max_tokens=1)
+
+
+def test_empty_prefill_changes_no_answer_and_is_no_prompt(home):
+    if home.config.engines[0].kind == "ollama":
+        pytest.skip("Ollama always adds the generation prompt")
+    question, prefill = {"role": "user", "content": QUESTION}, {"role": "assistant", "content": ""}
+    expected, completion = (
+        home.create_chat("", messages=messages, temperature=0, max_tokens=3)
+        for messages in ([question], [question, prefill])
+    )
+    assert completion.choices[0].message == expected.choices[0].message
+    with pytest.raises(openai.BadRequestError, match="empty message"):
+        home.create_chat("", messages=[prefill])

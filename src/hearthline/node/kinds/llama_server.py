@@ -55,8 +55,12 @@ class _Decoder(OpenAiStreamDecoder):
 
     def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
         for chunk in super().decode_chunks(received):
-            if chunk and "choices" in chunk:
-                self._slot.record_start()
+            match chunk:
+                case {"usage": {"prompt_tokens": 0}}:
+                    # It has run nothing, and reports the count of the slot's previous request.
+                    raise create_refusal("the model's chat template renders `messages` as no token")
+                case {"prompt_progress": {"processed": int(token_count)}} if token_count > 0:
+                    self._slot.record_start()
             match self._omits_top_logprobs and chunk:
                 case {"choices": [{"logprobs": {"content": list(entries)}}]}:
                     for entry in entries:
@@ -137,6 +141,7 @@ class LlamaServerAdapter(EngineAdapter):
         schemas = _adapt_schemas(request)
         self._adapt_reasoning(request)
         normalize_messages(request)
+        _remove_empty_prefill(request)
         normalize_seed(request)
         rename_field(request, "max_completion_tokens", "max_tokens")
         rename_field(request, "repetition_penalty", "repeat_penalty")
@@ -186,6 +191,18 @@ class LlamaServerAdapter(EngineAdapter):
             if not tools:
                 raise create_refusal(f"`tool_choice` names {name!r}, which is not in `tools`")
             request |= {"tools": tools, "tool_choice": "required"}
+
+
+def _remove_empty_prefill(request: JsonObject) -> None:
+    """For an empty last message of the assistant, llama-server omits the generation prompt."""
+    *others, last = request["messages"]
+    is_empty = not any(map(last.get, ("content", "reasoning_content", "tool_calls")))
+    if last["role"] != "assistant" or not is_empty:
+        return
+    if not others:
+        raise create_refusal("`messages` has only an empty message of the assistant")
+    if others[-1]["role"] != "assistant":  # It refuses two, and would continue the earlier one.
+        request["messages"] = others
 
 
 def _get_prefill(request: JsonObject) -> str:
