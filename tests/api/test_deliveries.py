@@ -9,9 +9,19 @@ from hearthline.journal.records import Receipt, UsageRecord
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from hearthline.router.api.connection import ClientConnection
-from tests.support.api import MESSAGES, MODEL, REQUEST_ID, ScriptedService
+from hearthline.router.requests.readers import write_new_events
+from tests.support.api import (
+    MESSAGES,
+    MODEL,
+    REQUEST_ID,
+    ScriptedService,
+    build_chunk,
+    build_text_events,
+)
 
 CHAT = "/v1/chat/completions"
+RESPONSES = "/v1/responses"
+TOKENS_PER_EVENT = 3
 REQUEST = {"model": MODEL, "messages": MESSAGES}
 
 
@@ -25,8 +35,8 @@ class UnbilledService(ScriptedService):
 
 
 @pytest.fixture
-def service():
-    return UnbilledService()
+def service(request):
+    return getattr(request, "param", UnbilledService)()
 
 
 async def wait_for_handlers(api_server):
@@ -81,4 +91,78 @@ async def test_stream_that_its_client_closes_has_a_partial_receipt(http, service
     async with asyncio.timeout(20):
         while not service.receipts:
             await asyncio.sleep(0.01)
-    assert service.receipts == [Receipt(attempt=1)]
+    assert service.receipts == [Receipt(attempt=1, token_count=2)]
+
+
+class CountingService(UnbilledService):
+    """Relays each event as the node reports it, with `TOKENS_PER_EVENT` tokens."""
+
+    async def follow(self, tenant, request_id, cursor, sink):
+        for event_count in range(1, len(self.events)):
+            cursor.token_count = TOKENS_PER_EVENT * event_count
+            write_new_events(cursor, sink, self.attempt, self.events[:event_count])
+        return await self.fetch(tenant, request_id)
+
+
+class FinishedService(UnbilledService):
+    async def follow(self, tenant, request_id, cursor, sink):
+        return await self.fetch(tenant, request_id)
+
+
+def build_call_events(index, name, fragment_count):
+    first = {"index": index, "id": name, "function": {"name": name, "arguments": "{"}}
+    fragment = {"index": index, "function": {"arguments": " "}}
+    calls = [first, *[fragment] * (fragment_count - 1)]
+    return [build_chunk({"tool_calls": [call]}) for call in calls]
+
+
+async def wait_for_receipt(service):
+    async with asyncio.timeout(20):
+        while not service.receipts:
+            await asyncio.sleep(0.01)
+    return service.receipts[0]
+
+
+@pytest.mark.parametrize("service", [CountingService], indirect=True)
+@pytest.mark.parametrize("is_cancelled", [False, True])
+@pytest.mark.parametrize(
+    ("path", "first_name", "written_event_count"),
+    [(RESPONSES, "function", 5), (RESPONSES, "custom", 2), (CHAT, "function", 45)],
+)
+async def test_receipt_omits_tool_calls_that_the_renderer_holds(
+    http, service, is_cancelled, path, first_name, written_event_count
+):
+    *text_events, last_event = build_text_events("Hel", "lo")
+    calls = build_call_events(0, first_name, 3) + build_call_events(1, "function", 40)
+    service.events = [*text_events, *calls, last_event]
+    tools = [{"type": name, "name": name} for name in ("function", "custom")]
+    request = REQUEST if path == CHAT else {"model": MODEL, "input": "Hello", "tools": tools}
+    service.is_finished.clear()
+    response = await http.post(path, json=request | {"stream": True})
+    await service.is_waiting.wait()
+    if is_cancelled:
+        service.failure = failures.CANCELLED
+        service.is_finished.set()
+        await response.read()
+    response.close()
+    assert (await wait_for_receipt(service)).token_count == TOKENS_PER_EVENT * written_event_count
+
+
+@pytest.mark.parametrize("service", [FinishedService], indirect=True)
+@pytest.mark.parametrize("path", [CHAT, RESPONSES])
+@pytest.mark.parametrize(("text", "token_count"), [("one two ", 2), ("委员会星期一开会", 2)])
+@pytest.mark.parametrize("starting_after", [-1, 50_000])
+async def test_closed_stream_of_a_finished_outcome_has_a_receipt_for_its_text(
+    http, service, path, text, token_count, starting_after
+):
+    """The stream has over 40 MB, so no socket accepts all of it."""
+    await (await http.post(CHAT, json=REQUEST | {"stream": True})).read()
+    await wait_for_receipt(service)
+    service.events, service.receipts = build_text_events(*[text] * 250_000), []
+    query = f"stream=true&attempt=1&starting_after={starting_after}"
+    response = await http.get(f"{path}/{REQUEST_ID}?{query}")
+    received_count = (await response.content.readexactly(500_000)).count(text.encode())
+    response.close()
+    receipt = await wait_for_receipt(service)
+    assert received_count > 1000 and not receipt.is_complete
+    assert starting_after + received_count - 10 <= receipt.token_count / token_count < 250_000

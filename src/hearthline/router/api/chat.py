@@ -46,9 +46,10 @@ def parse_chat_request(fields: dict[str, Any]) -> ParsedRequest:
 class ChatRenderer:
     """One `chat.completion.chunk` for each event, numbered with the event's sequence number."""
 
-    __slots__ = ("_head", "_include_usage", "_starting_after", "_text_head")
+    __slots__ = ("_head", "_include_usage", "_starting_after", "_text_head", "partial_token_count")
 
     def __init__(self, info: RequestInfo, starting_after: int) -> None:
+        self.partial_token_count: int | None = None
         self._include_usage = info.include_usage
         self._starting_after = starting_after
         envelope = {

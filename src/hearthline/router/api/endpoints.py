@@ -35,6 +35,7 @@ from hearthline.router.requests.interfaces import (
     Submission,
     get_info,
 )
+from hearthline.router.requests.output_tokens import estimate_output_tokens
 from hearthline.router.requests.readers import write_new_events
 from hearthline.runtime import Runtime
 
@@ -311,7 +312,7 @@ class Endpoints(abc.ABC):
         info = get_info(state)
         headers, renderer = _get_acknowledgement(info), self._create_renderer(info, starting_after)
         try:
-            stream = EventStream(request.writer, headers, renderer, self._runtime)
+            stream = EventStream(request.writer, headers, renderer, cursor, self._runtime)
         except ConnectionError:
             if handle:
                 handle.abandon()
@@ -323,16 +324,16 @@ class Endpoints(abc.ABC):
             frames, outcome = await self._relay_events(state, cursor, stream, renderer, handle)
             while frames is None:
                 renderer = self._create_renderer(info, starting_after)
-                stream.replace_renderer(renderer)
                 cursor = Cursor(is_fresh=True)
+                stream.replace_renderer(renderer, cursor)
                 frames, outcome = await self._relay_events(info, cursor, stream, renderer, None)
             is_broken = outcome is None
             await stream.finish(frames)
+            cursor.token_count = stream.written_token_count
             receipt = build_receipt(outcome, cursor) if outcome else None
         except (asyncio.CancelledError, ConnectionError):
             if not is_broken:
-                written_count = cursor.token_count * stream.written_sequence
-                receipt = Receipt(cursor.attempt, written_count // max(1, cursor.next_sequence))
+                receipt = Receipt(cursor.attempt, stream.written_token_count)
             raise
         finally:
             stream.close()
@@ -440,6 +441,9 @@ async def _render_remainder(
 ) -> bytes:
     """Write the events that follow `cursor`, but return the last with the end, for one write."""
     attempt, events = outcome.attempt, outcome.events
+    if not (stream.has_output or cursor.token_count):  # The client has the events before `cursor`.
+        stream.written_token_count = estimate_output_tokens(events[: cursor.next_sequence])
+    cursor.token_count = 0  # An outcome has no count for each event.
     write_new_events(cursor, stream, attempt, events[:-1])
     await stream.flush()
     sequence = cursor.next_sequence

@@ -11,6 +11,8 @@ from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
 from hearthline.router.api.completions import BATCH_EVENT_COUNT
 from hearthline.router.api.response import WRITE_BUFFER_BYTES, ResponseWriter
+from hearthline.router.requests.interfaces import Cursor
+from hearthline.router.requests.output_tokens import estimate_output_tokens
 from hearthline.runtime import Runtime
 
 KEEP_ALIVE_INTERVAL_S = 5.0
@@ -29,6 +31,9 @@ _logger = logging.getLogger(__name__)
 
 class Renderer(Protocol):
     """Turns one attempt into the SSE frames of one API. Every replay gives the same frames."""
+
+    partial_token_count: int | None
+    """None unless output is held back. Otherwise the tokens of the last `render_events` result."""
 
     def render_start(self) -> bytes: ...
 
@@ -51,6 +56,7 @@ class EventStream:
     __slots__ = (
         "_backlog",
         "_backlog_task",
+        "_cursor",
         "_is_idle",
         "_keep_alive_timer",
         "_renderer",
@@ -58,24 +64,30 @@ class EventStream:
         "_transport",
         "_writer",
         "has_output",
-        "written_sequence",
+        "written_token_count",
     )
 
     def __init__(
-        self, writer: ResponseWriter, headers: dict[str, str], renderer: Renderer, runtime: Runtime
+        self,
+        writer: ResponseWriter,
+        headers: dict[str, str],
+        renderer: Renderer,
+        cursor: Cursor,
+        runtime: Runtime,
     ) -> None:
         """Send the head. The caller must call `close` afterwards."""
         writer.start_stream(_STREAM_HEADERS | headers)
         self._writer = writer
         self._transport = writer.transport
         self._renderer = renderer
+        self._cursor = cursor
         self._runtime = runtime
-        self._backlog: deque[tuple[int, int, Sequence[Event]]] = deque()
+        self._backlog: deque[tuple[int, int, Sequence[Event], int]] = deque()
         self._backlog_task: asyncio.Task[None] | None = None
         self.has_output = False
         """Whether an event has rendered a frame. A renderer may hold events back."""
-        self.written_sequence = 0
-        """The number of the first event that has not been written to the transport."""
+        self.written_token_count = 0
+        """Written to the transport. Between two counts of the node, the estimate errs low."""
         self._write(renderer.render_start())
         self._schedule_keep_alive()
 
@@ -85,18 +97,19 @@ class EventStream:
             and len(events) <= BATCH_EVENT_COUNT
             and self._transport.get_write_buffer_size() <= WRITE_BUFFER_BYTES
         ):
-            self._write_batch(attempt, sequence, events)
+            self._write_batch(attempt, sequence, events, self._cursor.token_count)
             return
         for start in range(0, len(events), BATCH_EVENT_COUNT):
             batch = events[start : start + BATCH_EVENT_COUNT]
-            self._backlog.append((attempt, sequence + start, batch))
+            token_count = self._cursor.token_count if start + len(batch) == len(events) else 0
+            self._backlog.append((attempt, sequence + start, batch, token_count))
         if self._backlog_task is None:
             self._backlog_task = self._runtime.spawn_task(self._write_backlog())
 
-    def replace_renderer(self, renderer: Renderer) -> None:
+    def replace_renderer(self, renderer: Renderer, cursor: Cursor) -> None:
         """Continue with another attempt. Call this after `flush`, and only without `has_output`."""
         renderer.render_start()
-        self._renderer, self.written_sequence = renderer, 0
+        self._renderer, self._cursor, self.written_token_count = renderer, cursor, 0
 
     async def flush(self) -> None:
         """Wait until every event is rendered, or the client is disconnected."""
@@ -115,13 +128,22 @@ class EventStream:
         if self._backlog_task is not None:
             self._backlog_task.cancel()
 
-    def _write_batch(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
+    def _write_batch(
+        self, attempt: int, sequence: int, events: Sequence[Event], token_count: int
+    ) -> None:
+        """`token_count` is the attempt's total up to the end of `events`, or 0 if it is unknown."""
         try:
             frames = self._renderer.render_events(attempt, sequence, events)
             self.has_output |= bool(frames)
             self._write(frames)
-            if not self._transport.is_closing():
-                self.written_sequence = sequence + len(events)
+            if self._transport.is_closing():
+                return
+            if (partial_token_count := self._renderer.partial_token_count) is not None:
+                self.written_token_count += partial_token_count
+            elif not token_count:
+                self.written_token_count += estimate_output_tokens(events)
+            elif token_count > self.written_token_count:
+                self.written_token_count = token_count
         except Exception:
             # The caller is a link's callback, which serves other streams too. An aborted
             # connection has no final chunk, so the client cannot mistake it for a completion.

@@ -25,6 +25,7 @@ from hearthline.protocol.messages import (
 from hearthline.router.fleet.node_link import NodeLink, NodeReply
 from hearthline.router.requests.events import AttemptLost, AttemptStopped, Completed
 from hearthline.router.requests.outcomes import Progress
+from hearthline.router.requests.output_tokens import estimate_output_tokens
 from hearthline.router.requests.readers import Stream, write_new_events
 from hearthline.router.requests.stalls import StallDetector
 from hearthline.router.requests.state import LINK_CLOSED
@@ -180,7 +181,7 @@ class Attempt:
             self.may_have_been_streamed = self._get_time() < self.started_at + _MAX_REPLAY_S
             self._inherited_event_count = len(self.events)
         if not token_count:  # A protocol 1 node reports no counts before the end.
-            self.token_count += _estimate_tokens(events)
+            self.token_count += estimate_output_tokens(events)
         elif self.token_count < token_count <= self._output_bytes:
             self.token_count = token_count
         self.relay_events()
@@ -212,11 +213,6 @@ class Attempt:
         reason = StopReason.OUTPUT_TOO_LARGE
         self.end(AttemptLost(reason.name.lower(), _TOO_LARGE_MESSAGE, reason))
         return None
-
-
-def _estimate_tokens(events: list[Event]) -> int:
-    """Every event holds at least one token, and so does every word."""
-    return sum(max(1, len(event.split())) if isinstance(event, str) else 1 for event in events)
 
 
 class Cancellation:

@@ -13,10 +13,11 @@ from hearthline.journal.records import Prompt
 
 _THAI_AND_LAO = r"\u0e00-\u0eff"
 _CHINESE_AND_JAPANESE = r"\u3040-\u9fff"
+UNSPACED_CHARACTERS = _THAI_AND_LAO + _CHINESE_AND_JAPANESE
 # These scripts have no spaces. The lengths exceed their mean token lengths in large vocabularies.
+UNSPACED_PIECE_PATTERN = rf"[{_THAI_AND_LAO}]{{1,8}}|[{_CHINESE_AND_JAPANESE}]{{1,4}}"
 _PIECE_PATTERN = re.compile(
-    rf"[0-9]{{1,3}}|[{_THAI_AND_LAO}]{{1,8}}|[{_CHINESE_AND_JAPANESE}]{{1,4}}"
-    rf"|[^\s0-9{_THAI_AND_LAO}{_CHINESE_AND_JAPANESE}]+"
+    rf"[0-9]{{1,3}}|{UNSPACED_PIECE_PATTERN}|[^\s0-9{UNSPACED_CHARACTERS}]+"
 )
 
 

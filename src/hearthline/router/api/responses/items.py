@@ -176,6 +176,8 @@ class OutputBuilder:
         is_sequential: bool,
     ) -> None:
         self.finish_reason: str | None = None
+        self.held_item_count = 0
+        """The items for which `add_events` has returned no event yet."""
         self._attempt_id = f"{request_id}_{attempt}"
         self._tool_aliases = tool_aliases
         self._is_sequential = is_sequential
@@ -215,6 +217,7 @@ class OutputBuilder:
                 self._close_text_items(output)
                 self._calls[index] = _CallItem(self._attempt_id, len(self._items))
                 self._items.append(self._calls[index])
+                self.held_item_count += 1
             self._add_call_fragment(self._calls[index], fragment, output)
 
     def _add_call_fragment(
@@ -229,6 +232,7 @@ class OutputBuilder:
         is_held = self._is_sequential and call is not next(iter(self._calls.values()))
         if name and arguments and not (call.status or call.tool.is_custom or is_held):
             output += call.open()
+            self.held_item_count -= 1
         output += call.append(arguments)
 
     def _add_text(self, item_type: type[_TextItem], text: str, output: list[StreamEvent]) -> None:
@@ -239,7 +243,9 @@ class OutputBuilder:
             self._close_text_items(output)
             item = self._text_items[item_type] = item_type(self._attempt_id, len(self._items))
             self._items.append(item)
-            if not (self._is_sequential and self._calls):
+            if self._is_sequential and self._calls:
+                self.held_item_count += 1
+            else:
                 output += item.open()
         output += item.append(text)
 

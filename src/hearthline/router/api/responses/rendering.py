@@ -15,6 +15,7 @@ from hearthline.router.api.errors import render_error
 from hearthline.router.api.responses.items import OutputBuilder, StreamEvent
 from hearthline.router.api.responses.translation import Context, Settings
 from hearthline.router.requests.interfaces import PartialOutput
+from hearthline.router.requests.output_tokens import estimate_output_tokens
 
 _INCOMPLETE_REASONS = {"length": "max_output_tokens", "content_filter": "content_filter"}
 _END_COMMENT = b": end\n\n"
@@ -32,6 +33,7 @@ class ResponsesRenderer:
     """
 
     def __init__(self, info: RequestInfo, starting_after: int) -> None:
+        self.partial_token_count: int | None = None
         self._info = info
         self._starting_after = starting_after
         self._next_number = 0
@@ -42,7 +44,12 @@ class ResponsesRenderer:
         return self._render_frames([("response.created", {"response": response})], None)
 
     def render_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> bytes:
-        return self._render_frames(self._get_builder(attempt).add_events(events), attempt)
+        builder = self._get_builder(attempt)
+        output, self.partial_token_count = builder.add_events(events), None
+        if builder.held_item_count:
+            deltas = (fields["delta"] for _, fields in output if "delta" in fields)
+            self.partial_token_count = estimate_output_tokens(deltas)
+        return self._render_frames(output, attempt)
 
     def render_completion(self, outcome: Outcome) -> bytes:
         events, response = _finish_response(outcome, self._get_builder(outcome.attempt))

@@ -1,0 +1,18 @@
+"""The token count of output for which the node has reported none. It errs low."""
+
+import re
+from collections.abc import Iterable
+
+from hearthline.protocol.events import Event
+from hearthline.router.requests.prompt_tokens import UNSPACED_CHARACTERS, UNSPACED_PIECE_PATTERN
+
+_PIECE_PATTERN = re.compile(rf"{UNSPACED_PIECE_PATTERN}|[^\s{UNSPACED_CHARACTERS}]+")
+
+
+def estimate_output_tokens(events: Iterable[Event]) -> int:
+    """Every event holds at least one token, and so does every word."""
+    return sum(max(1, _count_words(event)) if isinstance(event, str) else 1 for event in events)
+
+
+def _count_words(text: str) -> int:
+    return len(text.split() if text.isascii() else _PIECE_PATTERN.findall(text))
