@@ -31,7 +31,27 @@ async def test_damaged_file_fails_no_delete(tmp_path, caplog):
     assert "erasure log is unusable" in caplog.text
 
 
-def test_delete_outlasts_a_restart_of_every_router_and_a_restore(tmp_path):
+@pytest.mark.parametrize("should_restart", [False, True])
+async def test_damaged_file_is_recreated(tmp_path, should_restart):
+    log = FileErasureLog(path := tmp_path / "erasures.db")
+    await log.record_erasures([Erasure("r1", "acme", 1)])
+    path.write_bytes(b"x" * 4096)
+    log = FileErasureLog(path) if should_restart else log
+    await log.record_erasures([Erasure("r2", "acme", 1)])
+    assert list(FileErasureLog(path).entries) == (["r2"] if should_restart else ["r1", "r2"])
+
+
+async def test_failed_write_is_reported_and_repeated(tmp_path):
+    (directory := tmp_path / "state").touch()
+    log = FileErasureLog(path := directory / "erasures.db")
+    assert await log.record_erasures([Erasure("r1", "acme", 1)]) is False
+    directory.unlink()
+    assert await log.record_erasures([Erasure("r2", "acme", 1)])
+    assert list(FileErasureLog(path).entries) == ["r1", "r2"]
+
+
+@pytest.mark.parametrize("is_router_lost", [False, True])
+def test_delete_outlasts_a_restart_of_every_router_and_a_restore(tmp_path, is_router_lost):
     state_directory, backup_path = tmp_path / "cluster", tmp_path / "backup"
     with (
         start_cluster(state_directory, node_count=1) as cluster,
@@ -47,6 +67,9 @@ def test_delete_outlasts_a_restart_of_every_router_and_a_restore(tmp_path):
         back_up_sqlite(state_directory / "local.sqlite", backup_path)
         client.responses.delete(deleted_id)
     restore_sqlite(backup_path, state_directory / "local.sqlite", True)
+    if is_router_lost:
+        for path in state_directory.rglob("erasures-*.db"):
+            path.unlink()
     with (
         start_cluster(state_directory, node_count=1) as cluster,
         cluster.create_client(1) as client,

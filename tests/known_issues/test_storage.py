@@ -45,10 +45,10 @@ asyncio.run(write_key())
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="K91: a restore undoes a delete whose router is down",
+    reason="K91: a restore undoes a delete whose every copy is lost",
 )
-def test_restore_does_not_undo_a_delete():
-    assert delete_and_restore(is_router_lost=True) == "request_deleted"
+def test_delete_outlasts_the_loss_of_every_router():
+    assert delete_and_restore(are_logs_lost=True) == "request_deleted"
 
 
 @pytest.mark.xfail(

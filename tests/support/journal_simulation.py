@@ -2,6 +2,7 @@
 
 import asyncio
 
+from hearthline.journal.erasure_log import ErasureLogs
 from hearthline.journal.store import Transaction
 from hearthline.protocol.errors import RequestError
 from tests.support.simulator import METRO, create_cluster, submit_request
@@ -47,7 +48,14 @@ async def fetch_result(cluster, router_id, request_id, api_key=None):
     return await call_router(cluster, router_id, fetch_outcome)
 
 
-def delete_and_restore(*, should_restart=False, is_router_lost=False):
+def replace_machine(simulated):
+    """Restart a router with an empty `witness_directory`."""
+    simulated.kill()
+    simulated.erasure_logs = ErasureLogs()
+    simulated.start()
+
+
+def delete_and_restore(*, should_restart=False, is_router_lost=False, are_logs_lost=False):
     """Return what another router says about a completion that was deleted after the backup."""
     cluster, results = create_cluster(), []
     database, (router_id, other_id, _) = cluster.journals[METRO].database, cluster.routers
@@ -60,6 +68,8 @@ def delete_and_restore(*, should_restart=False, is_router_lost=False):
             cluster.routers[router_id].kill()
         if should_restart:
             cluster.routers[router_id].start()
+        for simulated in cluster.routers.values() if are_logs_lost else ():
+            replace_machine(simulated)
         restore_database(database, backup)
         await asyncio.sleep(5)
         results.append(await fetch_result(cluster, other_id, request_id))

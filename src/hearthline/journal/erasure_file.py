@@ -8,43 +8,78 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from hearthline.journal.erasure_log import MAX_REMEMBERED_ERASURES, Erasure, ErasureLog
+from hearthline.protocol.files import sync_directory
 
+_FILE_ERRORS = (OSError, ValueError, TypeError, sqlite3.Error)
 _SCHEMA = "CREATE TABLE IF NOT EXISTS erasures (request_id TEXT UNIQUE, tenant TEXT, cluster TEXT)"
 
 _logger = logging.getLogger(__name__)
 
 
 class FileErasureLog(ErasureLog):
-    """An error of the file is logged, and not raised."""
+    """An error of the file is logged. The next write repeats the entries of a failed one."""
 
     def __init__(self, path: Path) -> None:
         super().__init__()
         self._path = path
-        self._unsaved: list[Erasure] = []
-        """At most those of the calls of `record_erasures` since the last write began."""
-        self._write_lock = asyncio.Lock()
-        with _log_file_error(path), _open_database(path) as database:
-            rows = database.execute("SELECT * FROM erasures ORDER BY rowid")
-            for request_id, tenant, cluster_id in rows:
-                self.entries[request_id] = Erasure(request_id, tenant, int(cluster_id))
+        self._unsaved = ErasureLog()
+        self._call_count = self._synced_call_count = 0
+        self._write: asyncio.Task[bool] | None = None
+        self._is_damaged = False
+        try:
+            with _open_database(path) as database:
+                rows = database.execute("SELECT * FROM erasures ORDER BY rowid")
+                for request_id, tenant, cluster_id in rows:
+                    self.add_entries([Erasure(request_id, tenant, int(cluster_id))])
+        except _FILE_ERRORS as error:
+            self._record_error(error)
 
-    async def record_erasures(self, erasures: Sequence[Erasure]) -> None:
-        """Return once `erasures` are synced. Concurrent calls share one write."""
-        await super().record_erasures(erasures)
-        self._unsaved += erasures
-        async with self._write_lock:
-            batch, self._unsaved = self._unsaved, []
-            if batch:
-                try:
-                    await asyncio.to_thread(_write_erasures, self._path, batch)
-                except asyncio.CancelledError:
-                    self._unsaved[:0] = batch  # Its other callers must still wait for a sync.
-                    raise
+    async def record_erasures(self, erasures: Sequence[Erasure]) -> bool:
+        """Concurrent calls share one write, which a caller's cancellation does not interrupt."""
+        self.add_entries(erasures)
+        self._unsaved.add_entries(erasures)
+        self._call_count = call_count = self._call_count + 1
+        while self._synced_call_count < call_count:
+            if not self._write or self._write.done():
+                self._write = asyncio.create_task(self._write_unsaved())
+            if not await asyncio.shield(self._write):
+                return False
+        return True
+
+    async def _write_unsaved(self) -> bool:
+        """A damaged file is replaced by one with all `entries`."""
+        call_count, should_replace = self._call_count, self._is_damaged
+        batch, self._unsaved = self._unsaved, ErasureLog()
+        erasures = list((self if should_replace else batch).entries.values())
+        write = _replace_file if should_replace else _write_erasures
+        try:
+            await asyncio.to_thread(write, self._path, erasures)
+        except _FILE_ERRORS as error:
+            batch.add_entries(list(self._unsaved.entries.values()))
+            self._unsaved = batch
+            self._record_error(error)
+            return self._is_damaged and not should_replace and await self._write_unsaved()
+        self._synced_call_count, self._is_damaged = call_count, False
+        return True
+
+    def _record_error(self, error: Exception) -> None:
+        # A lock, a full disk and a failed system call leave the content intact.
+        self._is_damaged |= not isinstance(error, OSError | sqlite3.OperationalError)
+        extra = {"path": str(self._path), "error": str(error)}
+        _logger.warning("erasure log is unusable", extra=extra)
+
+
+def _replace_file(path: Path, erasures: Sequence[Erasure]) -> None:
+    new_path = path.with_name(f"{path.name}.new")
+    new_path.unlink(missing_ok=True)
+    _write_erasures(new_path, erasures)
+    new_path.replace(path)
+    sync_directory(path.parent)
 
 
 def _write_erasures(path: Path, erasures: Sequence[Erasure]) -> None:
     """A `cluster_id` is stored as text, because it can exceed SQLite's signed 64 bits."""
-    with _log_file_error(path), _open_database(path) as database:
+    with _open_database(path) as database:
         database.executemany(
             "INSERT INTO erasures VALUES (?, ?, ?) "
             "ON CONFLICT (request_id) DO UPDATE SET cluster = excluded.cluster",
@@ -65,11 +100,3 @@ def _open_database(path: Path) -> Iterator[sqlite3.Connection]:
         database.execute("PRAGMA synchronous = EXTRA")
         database.execute(_SCHEMA)
         yield database
-
-
-@contextlib.contextmanager
-def _log_file_error(path: Path) -> Iterator[None]:
-    try:
-        yield
-    except (OSError, ValueError, TypeError, sqlite3.Error) as error:
-        _logger.warning("erasure log is unusable", extra={"path": str(path), "error": str(error)})

@@ -1,10 +1,12 @@
-"""A router's latest deletes, kept outside the journal to repeat them after a restore."""
+"""The latest deletes, kept outside the journal to repeat them after a restore."""
 
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 MAX_REMEMBERED_ERASURES = 100_000
+"""In each `ErasureLog`."""
 
 
 class Erasure(NamedTuple):
@@ -18,8 +20,31 @@ class ErasureLog:
     def __init__(self) -> None:
         self.entries: OrderedDict[str, Erasure] = OrderedDict()
         """By request ID, oldest first."""
+        self.counts_by_cluster = Counter[int]()
 
-    async def record_erasures(self, erasures: Sequence[Erasure]) -> None:
-        self.entries.update((each.request_id, each) for each in erasures)
+    async def record_erasures(self, erasures: Sequence[Erasure]) -> bool:
+        """Return whether `erasures` are durable. `entries` has them in either case."""
+        self.add_entries(erasures)
+        return True
+
+    def add_entries(self, erasures: Sequence[Erasure]) -> None:
+        for erasure in erasures:
+            if replaced := self.entries.get(erasure.request_id):
+                self.counts_by_cluster[replaced.cluster_id] -= 1
+            self.entries[erasure.request_id] = erasure
+            self.counts_by_cluster[erasure.cluster_id] += 1
         while len(self.entries) > MAX_REMEMBERED_ERASURES:
-            self.entries.popitem(last=False)
+            self.counts_by_cluster[self.entries.popitem(last=False)[1].cluster_id] -= 1
+
+
+@dataclass(frozen=True)
+class ErasureLogs:
+    own: ErasureLog = field(default_factory=ErasureLog)
+    copies: ErasureLog = field(default_factory=ErasureLog)
+    """Of the other routers' deletes. They are separate so that they evict none of `own`."""
+
+    def has_erasure(self, request_id: str) -> bool:
+        return request_id in self.own.entries or request_id in self.copies.entries
+
+    def list_cluster_ids(self) -> tuple[int, ...]:
+        return tuple(sorted(self.own.counts_by_cluster + self.copies.counts_by_cluster))

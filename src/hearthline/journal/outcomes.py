@@ -13,7 +13,7 @@ from hearthline.journal.clock import MAX_STEP_S
 from hearthline.journal.config import DEFAULT_RETENTION_S
 from hearthline.journal.corruption import decode_entry
 from hearthline.journal.deliveries import Puts, apply_receipt, encode_pending_usage
-from hearthline.journal.erasure_log import Erasure, ErasureLog
+from hearthline.journal.erasure_log import Erasure, ErasureLogs
 from hearthline.journal.format_1_usage import (
     DeferredUsage,
     bill_deferred_usage,
@@ -134,15 +134,14 @@ class OutcomeStore:
         store: Store,
         state: JournalState,
         retention_s: float = DEFAULT_RETENTION_S,
-        erasure_log: ErasureLog | None = None,
+        erasure_logs: ErasureLogs | None = None,
     ) -> None:
         self.state = state
         self.space = JournalSpace(state, retention_s)
         self._store = store
         self._pack_locks = weakref.WeakValueDictionary[bytes, asyncio.Lock]()
         """By pack key: concurrent rewrites of one pack would only conflict."""
-        self._erasure_log = erasure_log or ErasureLog()
-        self._repeated_cluster_id = 0
+        self.erasure_logs = erasure_logs or ErasureLogs()
 
     async def read_outcome(self, request_id: str, tenant: str) -> Outcome | None:
         """`tenant` must own `request_id`, because it stands in for that of a corrupt value."""
@@ -151,7 +150,7 @@ class OutcomeStore:
             return None
         outcome = decode_entry(stored, Outcome)
         if outcome and outcome.info.tenant:
-            is_erased = request_id in self._erasure_log.entries
+            is_erased = self.erasure_logs.has_erasure(request_id)
             return _build_tombstone(outcome) if is_erased else outcome
         return build_corrupt_outcome(build_unknown_info(request_id, tenant))
 
@@ -196,29 +195,27 @@ class OutcomeStore:
             self._count_rewrite(before, after, len(stored.value), write)
         return True
 
-    async def erase_outcome(self, outcome: Outcome) -> None:
-        """Replace `outcome` with a tombstone, unless it has expired."""
-        if not self.space.has_rewrite_space(outcome.info.tenant):
+    async def erase_outcome(self, outcome: Outcome) -> Erasure:
+        """Replace `outcome` with a tombstone, unless it has expired. The caller logs the result."""
+        info = outcome.info
+        if not (outcome.is_deleted or self.space.has_rewrite_space(info.tenant)):
             raise StoreFullError("the tenant's deletes have used its share until a compaction")
-        await self._erase_and_record([outcome.info])
+        erasure = Erasure(info.request_id, info.tenant, self.state.cluster_id)
+        await self._erase_text(info)
+        return erasure
 
     async def repeat_erasures(self) -> None:
-        """Erase what this router erased before a restore, the latest first."""
-        if (cluster_id := self.state.cluster_id) == self._repeated_cluster_id:
-            return
-        undone = [
-            build_unknown_info(request_id, tenant)
-            for request_id, tenant, erased_id in reversed(self._erasure_log.entries.values())
-            if erased_id != cluster_id
-        ]
-        for index in range(0, len(undone), _CONCURRENT_ERASURE_COUNT):
-            await self._erase_and_record(undone[index : index + _CONCURRENT_ERASURE_COUNT])
-        self._repeated_cluster_id = cluster_id
-
-    async def _erase_and_record(self, infos: Sequence[RequestInfo]) -> None:
-        erasures = [Erasure(info.request_id, info.tenant, self.state.cluster_id) for info in infos]
-        await asyncio.gather(*map(self._erase_text, infos))
-        await self._erasure_log.record_erasures(erasures)
+        """Erase what was erased before a restore, the latest first."""
+        for log in (self.erasure_logs.own, self.erasure_logs.copies):
+            cluster_id = self.state.cluster_id
+            if not cluster_id or log.counts_by_cluster[cluster_id] == len(log.entries):
+                continue
+            undone = [e for e in reversed(log.entries.values()) if e.cluster_id != cluster_id]
+            for index in range(0, len(undone), _CONCURRENT_ERASURE_COUNT):
+                batch = undone[index : index + _CONCURRENT_ERASURE_COUNT]
+                infos = [build_unknown_info(each.request_id, each.tenant) for each in batch]
+                await asyncio.gather(*map(self._erase_text, infos))
+                await log.record_erasures([each._replace(cluster_id=cluster_id) for each in batch])
 
     async def _erase_text(self, info: RequestInfo) -> None:
         def erase_text(stored: Outcome, pending: PendingUsage | None) -> tuple[Outcome, Puts]:

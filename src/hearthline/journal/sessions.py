@@ -58,6 +58,8 @@ class Member(Stored, frozen=True):
     """Always written as True, because routers of release 0.6.0 stop packing otherwise."""
     format_version: int = 1
     """The newest journal format that the router supports."""
+    erasure_cluster_ids: tuple[int, ...] | None = None
+    """Of its logged deletes. None from release 0.7.0, which does not know `Method.ERASURE`."""
 
 
 class Membership:
@@ -82,6 +84,7 @@ class Membership:
         """Called with the registry's head and the start time of each heartbeat."""
         self.takeover_listeners: list[Callable[[], None]] = []
         """Called after any router's `announce_takeover`."""
+        self.list_erasure_cluster_ids: Callable[[], tuple[int, ...] | None] = lambda: None
         self._takeover_revision: int | None = None
         self._metro = metro
         self._refusal = ""
@@ -160,6 +163,7 @@ class Membership:
         known_id, state = self.session_id, self.journal_state
         session_id = known_id or self._next_session_id
         key = _get_key(session_id)
+        member = replace(self._member, erasure_cluster_ids=self.list_erasure_cluster_ids())
         should_read = (
             not known_id
             or known_id in self.list_watchers()
@@ -168,7 +172,7 @@ class Membership:
         result = await self._store.transact(
             Transaction(
                 conditions=[(key, PRESENT)] if known_id else [],
-                puts=[(key, encode_value(self._member))],
+                puts=[(key, encode_value(member))],
                 reads=[*_HEARTBEAT_KEYS, _SESSIONS] if should_read else _HEARTBEAT_KEYS,
                 max_delay_s=BATCH_DELAY_S,
                 is_quota_exempt=True,

@@ -55,6 +55,8 @@ class Method(enum.IntEnum):
     """Between metros: return the registry entries that differ from some digests."""
     ADMIN = 3
     """A query of the admin port."""
+    ERASURE = 4
+    """Within a metro: store or look up a delete. Sent only if the callee's session offers it."""
 
 
 class Invoke(Fields, frozen=True, tag=61):

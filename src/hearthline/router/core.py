@@ -6,7 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from hearthline.journal.erasure_log import ErasureLog
+from hearthline.journal.erasure_log import ErasureLogs
 from hearthline.journal.registry import GRANT_KINDS
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
@@ -25,6 +25,7 @@ from hearthline.router.audit.auditor import Auditor
 from hearthline.router.audit.examiner import Examiner
 from hearthline.router.audit.quarantines import Quarantines
 from hearthline.router.catalogue import Catalogue
+from hearthline.router.cluster.erasures import ErasureReplication
 from hearthline.router.cluster.forwarding.metros import RemoteMetros
 from hearthline.router.cluster.forwarding.table import TableReplica
 from hearthline.router.cluster.home_certificates import record_certificates
@@ -68,7 +69,7 @@ class Router:
         store: Store,
         network: Network,
         create_placer: type[Placer] = Placer,
-        erasure_log: ErasureLog | None = None,
+        erasure_logs: ErasureLogs | None = None,
     ) -> None:
         self.config = config
         self.runtime = runtime
@@ -91,8 +92,9 @@ class Router:
         self.registry = RegistryFollower(store, membership, runtime)
         self.registry.add_listener(self._apply_registry)
         self._journal = RequestJournal(
-            store, membership.journal_state, config.journal.retention_s, erasure_log
+            store, membership.journal_state, config.journal.retention_s, erasure_logs
         )
+        membership.list_erasure_cluster_ids = self._journal.erasure_logs.list_cluster_ids
         self.placer = create_placer(fleet, runtime, self.tenants.get_weight)
         self.peers = Peers(network, runtime)
         rate_limits = RateLimits(self.tenants.get_rate_limit)
@@ -150,6 +152,9 @@ class Router:
         )
         self._metros = RemoteMetros(config.metro, runtime, self.peers, self.forwarding)
         self.catalogue.list_remote_models = self._metros.list_models
+        erasures = ErasureReplication(
+            member.link_address, self._journal, membership, self.peers, runtime
+        )
         self._resolver = Resolver(
             config.metro,
             dependencies,
@@ -157,6 +162,7 @@ class Router:
             self.peers,
             self._metros,
             recovery,
+            erasures,
             config.journal.retention_s,
         )
         self.service = RouterService(
@@ -178,6 +184,7 @@ class Router:
         self.peers.handlers[Method.FORWARDING] = self.service.forwarder.owner.answer_invocation
         self.peers.handlers[Method.TRANSFER] = self._transfers.answer_transfer
         self.peers.handlers[Method.REGISTRY] = self._replication.answer_pull
+        self.peers.handlers[Method.ERASURE] = erasures.answer_invocation
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
 

@@ -14,6 +14,7 @@ from aiohttp.log import server_logger
 
 from hearthline.config import ConfigError
 from hearthline.journal.erasure_file import FileErasureLog
+from hearthline.journal.erasure_log import ErasureLogs
 from hearthline.journal.stores import create_replica_collector, open_store
 from hearthline.process import watch_stop_signals
 from hearthline.protocol.authority import check_identity
@@ -55,8 +56,11 @@ async def serve_router(
             attach_trust_cache(network.trust, state_directory / f"trust-{config.router_id}.json")
             store = await open_store(config.journal, config.router_id)
             stack.push_async_callback(store.close)
-            erasure_log = FileErasureLog(state_directory / f"erasures-{config.router_id}.db")
-            router = Router(config, runtime, store, network, create_placer, erasure_log)
+            erasure_logs = ErasureLogs(
+                FileErasureLog(state_directory / f"erasures-{config.router_id}.db"),
+                FileErasureLog(state_directory / f"copied-erasures-{config.router_id}.db"),
+            )
+            router = Router(config, runtime, store, network, create_placer, erasure_logs)
             router.metrics.registry.register(create_replica_collector(store))
             api_server, api_listener = await _serve_api(stack, router, _create_api_context(config))
             network.trust.is_recorded = lambda home: (

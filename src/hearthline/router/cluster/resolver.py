@@ -20,6 +20,7 @@ from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_request_id
 from hearthline.router import failures
+from hearthline.router.cluster.erasures import ErasureReplication
 from hearthline.router.cluster.forwarding.metros import RemoteMetros
 from hearthline.router.cluster.peers import Peers, PeerUnavailableError
 from hearthline.router.cluster.queries import Answer, Operation, Query
@@ -60,6 +61,7 @@ class Resolver:
         peers: Peers,
         metros: RemoteMetros,
         recovery: Recovery,
+        erasures: ErasureReplication,
         retention_s: float,
     ) -> None:
         self.active_count = 0
@@ -73,6 +75,7 @@ class Resolver:
         self._peers = peers
         self._metros = metros
         self._recovery = recovery
+        self._erasures = erasures
         self.retention_s = retention_s
         self._retention_s_by_metro: dict[str, float] = {}
         resolve_receipt = functools.partial(self.resolve_query, is_new_call=False)
@@ -153,11 +156,13 @@ class Resolver:
         if query.receipt:
             await self._journal.record_delivery(outcome, now, query.receipt)
             return
-        if outcome.is_deleted:
-            raise RequestError(failures.DELETED)
         if query.operation is Operation.DELETE:
-            await self._journal.erase_outcome(outcome)
-            return
+            # Also for a tombstone: the delete that wrote it may have failed before it was logged.
+            await self._erasures.erase_outcome(outcome)
+            if not outcome.is_deleted:
+                return
+        if outcome.is_deleted or await self._erasures.is_erased_elsewhere(query.request_id):
+            raise RequestError(failures.DELETED)
         if query.cursor and not outcome.failure:
             failure = find_cursor_conflict(
                 query.cursor, query.request_id, outcome.attempt, was_restarted=outcome.was_restarted

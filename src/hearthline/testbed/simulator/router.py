@@ -2,7 +2,7 @@
 
 import asyncio
 
-from hearthline.journal.erasure_log import ErasureLog
+from hearthline.journal.erasure_log import ErasureLogs
 from hearthline.protocol.link import Identity, Role
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
@@ -34,8 +34,8 @@ class SimulatedRouter(Program):
         self._fabric = fabric
         self._journal = journal
         self._create_placer = create_placer
-        self._erasure_log = ErasureLog()
-        """Stands for the file, which outlasts a process."""
+        self.erasure_logs = ErasureLogs()
+        """Stands for the files, which outlast a process."""
         self.clock_offset_s = clock_skew_s
         """Of the machine's wall clock. It may change at any time."""
         self.start()
@@ -49,7 +49,7 @@ class SimulatedRouter(Program):
         self.network = SimulatedNetwork(self._fabric, self.host, process, identity)
         store = SimulatedStore(self._journal, self.host, process)
         self.router = Router(
-            config, process.runtime, store, self.network, self._create_placer, self._erasure_log
+            config, process.runtime, store, self.network, self._create_placer, self.erasure_logs
         )
         self.network.listen(config.link_address, self.router.accept_link)
         process.call_soon(self.router.start)

@@ -1,0 +1,85 @@
+"""A confirmed delete outlasts a restore without the router that handled it."""
+
+import asyncio
+from unittest.mock import AsyncMock
+
+import pytest
+
+from hearthline.journal.erasure_log import ErasureLog
+from hearthline.journal.outcomes import OutcomeStore
+from hearthline.protocol.errors import RequestError
+from tests.support.journal_simulation import (
+    call_router,
+    delete_and_restore,
+    fetch_result,
+    replace_machine,
+    restore_database,
+    run_script,
+)
+from tests.support.simulator import METRO, create_cluster, submit_request
+
+
+async def delete_request(cluster, router_id, request_id):
+    """Return the error code, or None."""
+
+    async def delete_outcome(router):
+        try:
+            await router.service.delete("tenant", request_id)
+        except RequestError as error:
+            return error.failure.code
+
+    return await call_router(cluster, router_id, delete_outcome)
+
+
+def test_restore_does_not_undo_a_delete():
+    assert delete_and_restore(is_router_lost=True) == "request_deleted"
+
+
+def test_router_without_the_delete_asks_those_that_still_repeat_it(monkeypatch):
+    monkeypatch.setattr(OutcomeStore, "repeat_erasures", AsyncMock())
+    cluster = create_cluster()
+    database, (router_id, new_id, _) = cluster.journals[METRO].database, cluster.routers
+
+    async def run_steps():
+        request_ids = [(await submit_request(cluster, router_id)).request_id for _ in range(2)]
+        backup = dict(database.entries)
+        assert await delete_request(cluster, router_id, request_ids[0]) is None
+        replace_machine(cluster.routers[new_id])
+        restore_database(database, backup)
+        await asyncio.sleep(5)
+        results = [await fetch_result(cluster, new_id, each) for each in request_ids]
+        assert results == ["request_deleted", "completed"]
+
+    run_script(cluster, run_steps)
+
+
+def test_delete_that_no_majority_has_synced_fails_and_its_retry_is_logged(monkeypatch):
+    cluster = create_cluster()
+    database, (router_id, other_id, _) = cluster.journals[METRO].database, cluster.routers
+
+    async def run_steps():
+        request_id = (await submit_request(cluster, router_id)).request_id
+        backup = dict(database.entries)
+        with monkeypatch.context() as patch:
+            patch.setattr(ErasureLog, "record_erasures", AsyncMock(return_value=False))
+            assert await delete_request(cluster, router_id, request_id) == "journal_unavailable"
+        assert await delete_request(cluster, router_id, request_id) == "request_deleted"
+        restore_database(database, backup)
+        await asyncio.sleep(5)
+        assert await fetch_result(cluster, other_id, request_id) == "request_deleted"
+
+    run_script(cluster, run_steps)
+
+
+@pytest.mark.parametrize("dead_count", [1, 2])
+def test_dead_routers_fail_no_delete(dead_count):
+    cluster = create_cluster()
+    router_id, *other_ids = cluster.routers
+
+    async def run_steps():
+        request_id = (await submit_request(cluster, router_id)).request_id
+        for other_id in other_ids[:dead_count]:
+            cluster.routers[other_id].kill()
+        assert await delete_request(cluster, router_id, request_id) is None
+
+    run_script(cluster, run_steps)
