@@ -23,11 +23,6 @@ from tests.support.node import FULL_WATTS, build_engine_config, run_in_virtual_t
 from tests.support.simulator import METRO, create_cluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K298: `format` is not checked")
-def test_nonexistent_date_violates_its_format():
-    assert SchemaChecker({"type": "string", "format": "date"}).find_violation("2023-02-29")
-
-
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="K299: a partial character has the bytes of U+FFFD"
 )
@@ -67,3 +62,10 @@ def test_stream_that_stalls_after_output_is_not_free(monkeypatch):
 
     bills, _ = run_and_read_bills(cluster, run_script)
     assert bills[records[0].request_id][1] == count_received_tokens(records[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K324: no `pattern` is checked")
+def test_value_of_one_alternatives_grammar_does_not_pass_as_an_alternative_with_a_pattern():
+    first = {"properties": {"amount": {"maximum": 1}}}
+    second = {"properties": {"code": {"pattern": "^a$"}}}
+    assert SchemaChecker({"anyOf": [first, second]}).find_violation({"amount": 2, "code": "b"})

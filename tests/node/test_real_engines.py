@@ -16,6 +16,7 @@ import re
 import shutil
 import signal
 import time
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 
@@ -305,3 +306,31 @@ def test_empty_prefill_changes_no_answer_and_is_no_prompt(home):
     assert completion.choices[0].message == expected.choices[0].message
     with pytest.raises(openai.BadRequestError, match="empty message"):
         home.create_chat("", messages=[prefill])
+
+
+def test_formats_and_merged_patterns_are_enforced(home):
+    def create_answer(prompt, schema):
+        options = {"temperature": 0, "max_tokens": 60, "response_format": build_format(schema)}
+        return json.loads(home.create_chat(prompt, **options).choices[0].message.content)
+
+    for name in ("date", "date-time"):
+        schema = {"properties": {"date": {"format": name}}, "required": ["date"]}
+        answer = create_answer('Repeat: {"date": "2023-02-29T10:00:00Z"}', schema)
+        assert datetime.fromisoformat(answer["date"])
+    members = [
+        {"properties": {"city": {}}, "additionalProperties": False},
+        {"additionalProperties": {"pattern": r"^\d\d$"}},
+    ]
+    answer = create_answer(QUESTION, {"allOf": members, "required": ["city"]})
+    assert answer["city"].isdecimal()
+    schema = {"properties": {"a": {"format": "email", "pattern": "^Paris$"}}, "required": ["a"]}
+    with pytest.raises(openai.BadRequestError, match="violates `format`"):
+        create_answer(QUESTION, schema)
+
+
+def test_schema_with_a_property_named_ref_is_served_unless_it_is_strict(home):
+    response_format = build_format({"properties": {"$ref": {"type": "string"}}})
+    with pytest.raises(openai.BadRequestError, match="cannot have the name"):
+        home.create_chat(QUESTION, response_format=response_format)
+    del response_format["json_schema"]["strict"]
+    assert home.create_chat(QUESTION, response_format=response_format, max_tokens=3)

@@ -15,6 +15,7 @@ import msgspec
 
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.grammar_patterns import MAX_REPETITION_COUNT, PatternTranslator
+from hearthline.node.kinds.json_formats import FORMAT_CHECKS, GRAMMAR_PATTERNS, INEXACT_FORMATS
 from hearthline.node.kinds.json_schema import (
     Keywords,
     Schema,
@@ -45,6 +46,13 @@ _UNSUPPORTED_KEYWORDS = (
     *("$dynamicRef", "$recursiveRef"),
 )
 _UNMERGEABLE_KEYWORDS = ("pattern", "anyOf", "oneOf", "prefixItems", "additionalItems")
+_RELATED_KEYWORDS = {
+    "properties": "additionalProperties",
+    "additionalProperties": "properties",
+    "prefixItems": "items",
+    "items": "prefixItems",
+}
+"""Each changes the meaning of the other when they are in one schema."""
 _BOUND_KEYWORDS = ("minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum")
 _TYPE_KEYWORDS = {
     "object": {"properties", "additionalProperties", "required"},
@@ -53,18 +61,6 @@ _TYPE_KEYWORDS = {
     "number": {*_BOUND_KEYWORDS, "multipleOf"},
 }
 _ALL_TYPES = ["object", "array", "string", "number", "boolean", "null"]
-_HOSTNAME = r"([a-z0-9]+(-[a-z0-9]+)*\.)+[a-z]{2,20}"
-_OCTET = r"(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)"
-_FORMAT_PATTERNS = {
-    "email": rf"^[\w%+-]+(\.[\w%+-]+)*@{_HOSTNAME}$",
-    "hostname": rf"^(localhost|{_HOSTNAME})$",
-    "ipv4": rf"^({_OCTET}\.){{3}}{_OCTET}$",
-    "ipv6": "^(G(:G){7}|(G(:G){0,3})?::(G(:G){0,2})?)$".replace("G", "[0-9a-f]{1,4}"),
-    "duration": r"^P(\d+W|(\d+Y(\d+M(\d+D)?)?|\d+M(\d+D)?|\d+D)(X)?|X)$".replace(
-        "X", r"T(\d+H(\d+M(\d+S)?)?|\d+M(\d+S)?|\d+S)"
-    ),
-}
-"""The engine itself knows `date`, `time`, `date-time` and `uuid`. Other formats are annotations."""
 _PLAIN_NAME = re.compile(r"[A-Za-z0-9_ .-]{1,64}")
 
 
@@ -75,7 +71,8 @@ class SchemaTooLargeError(SchemaError):
 class SchemaRewriter:
     """Rewrites the schemas of one request, whose definitions share a namespace in the engine."""
 
-    def __init__(self, max_grammar_bytes: int) -> None:
+    def __init__(self, max_grammar_bytes: int, *, is_compiled: bool = True) -> None:
+        """Unless `is_compiled`, the engine never gets the rewritten schemas."""
         self.grammar_bytes = 0
         """An upper estimate of the grammars' size, which also bounds the work of the rewrite."""
         self.has_pattern = False
@@ -83,6 +80,7 @@ class SchemaRewriter:
         self.is_exact = True
         """Whether the last schema's grammar certainly allows no value that the schema forbids."""
         self._max_grammar_bytes = max_grammar_bytes
+        self._is_compiled = is_compiled
         self._name_count = self._pattern_characters = 0
         self._translations: dict[str, tuple[str, int]] = {}
         self._root: JsonObject = {}
@@ -133,6 +131,7 @@ class SchemaRewriter:
         fields = schema if isinstance(schema, dict) else {}
         rewritten = {key: fields[key] for key in _ANNOTATIONS if self._is_tool and key in fields}
         self._add_size(len(msgspec.json.encode(rewritten)))
+        rewritten = {key: value for key, value in rewritten.items() if not _has_ref_key(value)}
         hints: JsonObject = {}
         try:
             if depth > _MAX_DEPTH or name_bytes > _MAX_RULE_NAME_BYTES:
@@ -246,14 +245,37 @@ class SchemaRewriter:
                 members.append(resolve_reference(self._root, reference))
         for member in members:
             self.is_exact &= constraints.keys() <= {"type"}  # Any other merge may drop a bound.
-            other = self._get_constraints(member, hints)
-            for key, value in self._flatten_constraints(other, hints, depth + 1).items():
+            other = self._flatten_constraints(
+                self._get_constraints(member, hints), hints, depth + 1
+            )
+            own_members = self._constrain_members(constraints, other)
+            other |= self._constrain_members(other, constraints)
+            constraints |= own_members
+            for key, value in other.items():
                 own_value = constraints.setdefault(key, value)
                 if own_value is not value:
                     with self._skip_on_error({key: value}, hints):
                         constraints[key] = _merge_values(key, own_value, value)
                     self._add_size(len(own_value) if isinstance(own_value, list | dict) else 0)
         return constraints
+
+    def _constrain_members(self, constraints: JsonObject, other: JsonObject) -> JsonObject:
+        """Return the members of `constraints`, with the schema that `other` has for unnamed ones.
+
+        After a merge, `additionalProperties` and `items` would no longer apply to them.
+        """
+        members: JsonObject = {}
+        if isinstance(additional := other.get("additionalProperties"), dict) and additional:
+            names = other.get("properties", ())
+            members["properties"] = {
+                name: schema if name in names else {"allOf": [schema, additional]}
+                for name, schema in constraints.get("properties", {}).items()
+            }
+        if isinstance(items := other.get("items"), dict) and items and not other.get("prefixItems"):
+            schemas = constraints.get("prefixItems", ())
+            members["prefixItems"] = [{"allOf": [schema, items]} for schema in schemas]
+        self._add_size(_RULE_BYTES * sum(map(len, members.values())))
+        return {key: value for key, value in members.items() if value}
 
     def _rewrite_constraints(
         self, constraints: JsonObject, hints: JsonObject, name_bytes: int, depth: int
@@ -270,6 +292,8 @@ class SchemaRewriter:
                 with self._skip_on_error({"pattern": keywords.pattern}, hints):
                     raise SchemaError("`pattern` cannot be combined with `enum` or `const`")
             self._add_size(4 * len(msgspec.json.encode(choices)))
+            if self._is_compiled and _has_ref_key(choices):
+                raise SchemaError("a value of `enum` or `const` cannot have the key `$ref`")
             self.is_exact &= len(constraints.keys() - {"type"}) == 1 and all(
                 map(keywords.allows_type, keywords.enum or [keywords.const])
             )
@@ -321,6 +345,10 @@ class SchemaRewriter:
                 with self._skip_on_error({name: schema}, hints):
                     raise SchemaError("its property names are too long")
                 continue
+            if self._is_compiled and name == "$ref":
+                with self._skip_on_error({name: schema}, hints):
+                    raise SchemaError("a property cannot have the name `$ref`")
+                continue
             self._add_size(_RULE_BYTES + _PROPERTY_NAME_USE_COUNT * byte_count)
             properties[name] = self._rewrite_node(schema, byte_count, depth)
         rewritten = _select_keys(constraints, "required")
@@ -359,8 +387,10 @@ class SchemaRewriter:
         self.is_exact &= not (rewritten and (pattern is not None or keywords.format))
         if keywords.format:
             rewritten["format"] = keywords.format[:100]
+            is_overridden = pattern is not None and keywords.format in FORMAT_CHECKS
+            self.is_exact &= not is_overridden and keywords.format not in INEXACT_FORMATS
             if pattern is None and self._is_enforced:
-                pattern = _FORMAT_PATTERNS.get(keywords.format)
+                pattern = GRAMMAR_PATTERNS.get(keywords.format)
         if pattern is not None:
             with self._skip_on_error({"pattern": pattern}, hints):
                 text, repetition_count = self._translate_pattern(pattern)
@@ -415,12 +445,19 @@ def _coerce_schema(value: Any) -> Schema:
     return value if isinstance(value, dict | bool) else True
 
 
+def _has_ref_key(value: Any) -> bool:
+    """The engine takes every key `$ref` for a reference, even in a value."""
+    encoded = msgspec.json.encode(value)
+    return b'{"$ref":' in encoded or b',"$ref":' in encoded
+
+
 def _select_keys(fields: JsonObject, *keys: str) -> JsonObject:
     return {key: fields[key] for key in keys if key in fields}
 
 
 def _combine_schemas(constraints: JsonObject, schema: Schema) -> Schema:
-    if isinstance(schema, dict) and not any(key in schema for key in constraints):
+    related_keys = (_RELATED_KEYWORDS.get(key, key) for key in constraints)
+    if isinstance(schema, dict) and not any(key in schema for key in (*constraints, *related_keys)):
         return constraints | schema
     return constraints | {"allOf": [schema]}
 

@@ -1,6 +1,6 @@
 """The keywords of a tenant's JSON Schema, and the check of a value against them.
 
-The check runs no regular expression, so it takes every `pattern` as satisfied.
+The check runs no tenant's regular expression, so it takes every `pattern` as satisfied.
 """
 
 import operator
@@ -13,6 +13,7 @@ import msgspec
 from msgspec import UNSET, Meta
 
 from hearthline.node.interfaces import JsonObject
+from hearthline.node.kinds.json_formats import FORMAT_CHECKS, matches_format
 
 Schema: TypeAlias = JsonObject | bool
 TypeName: TypeAlias = Literal["string", "number", "integer", "boolean", "null", "object", "array"]
@@ -144,6 +145,9 @@ class SchemaChecker:
             subchecks.append((resolve_reference(self._root, keywords.ref), value))
         if isinstance(value, str):
             violation = _check_count("Length", len(value), keywords.min_length, keywords.max_length)
+            if keywords.format and keywords.format in FORMAT_CHECKS:
+                self._count_steps(1 + len(value) // 64)
+                violation = violation if matches_format(keywords.format, value) else "format"
         elif isinstance(value, list):
             violation = _check_count("Items", len(value), keywords.min_items, keywords.max_items)
             if keywords.unique_items and len(set(map(self._build_key, value))) < len(value):

@@ -95,7 +95,7 @@ class OutputSchemas:
 
     def require_checkable_tools(self) -> None:
         """For an engine that has no grammar for tools."""
-        rewriter = SchemaRewriter(_MAX_TOOL_GRAMMAR_BYTES)
+        rewriter = SchemaRewriter(_MAX_TOOL_GRAMMAR_BYTES, is_compiled=False)
         self._is_grammar_exact &= not self._strict_schemas
         for name, schema in self._strict_schemas.items():
             with _refuse_schema_errors(_name_tool(name)):

@@ -1,0 +1,76 @@
+"""The values of `format` that a schema enforces. Any other is an annotation."""
+
+import datetime
+import ipaddress
+import re
+from collections.abc import Callable
+
+_DOMAIN = r"([a-z0-9]+(-[a-z0-9]+)*\.)+[a-z]{2,20}"
+_OCTET = r"(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)"
+_YEAR = r"([1-9]\d\d\d|0[1-9]\d\d|00[1-9]\d|000[1-9])"
+_MULTIPLE_OF_FOUR = "(0[48]|[2468][048]|[13579][26])"
+_MONTH_AND_DAY = (
+    r"((0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31)"
+)
+_DATE = rf"({_YEAR}-{_MONTH_AND_DAY}|(\d\d{_MULTIPLE_OF_FOUR}|{_MULTIPLE_OF_FOUR}00)-02-29)"
+_HOUR_AND_MINUTE = r"([01]\d|2[0-3]):[0-5]\d"
+
+GRAMMAR_PATTERNS = {
+    "date": f"^{_DATE}$",
+    "date-time": rf"^{_DATE}T{_HOUR_AND_MINUTE}:[0-5]\d(\.\d\d\d)?(Z|[+-]{_HOUR_AND_MINUTE})$",
+    "email": rf"^[\w%+-]+(\.[\w%+-]+)*@{_DOMAIN}$",
+    "hostname": rf"^(localhost|{_DOMAIN})$",
+    "ipv4": rf"^({_OCTET}\.){{3}}{_OCTET}$",
+    "ipv6": "^(G(:G){7}|(G(:G){0,3})?::(G(:G){0,2})?)$".replace("G", "[0-9a-f]{1,4}"),
+    "duration": r"^P(\d+W|(\d+Y(\d+M(\d+D)?)?|\d+M(\d+D)?|\d+D)(X)?|X)$".replace(
+        "X", r"T(\d+H(\d+M(\d+S)?)?|\d+M(\d+S)?|\d+S)"
+    ),
+}
+"""The engine itself knows `time` and `uuid`. Its own dates have 31 days in every month."""
+INEXACT_FORMATS = frozenset({"hostname"})
+"""Their patterns allow a value that is too long."""
+
+_MAX_HOSTNAME_LENGTH = 253
+_FLAGS = re.ASCII | re.IGNORECASE
+_TIME = re.compile(rf"{_HOUR_AND_MINUTE}:([0-5]\d|60)(\.\d+)?(Z|[+-]{_HOUR_AND_MINUTE})", _FLAGS)
+_LABEL = re.compile(r"(?!-)[a-z0-9-]{1,63}(?<!-)", _FLAGS)
+_MAILBOX = re.compile(
+    r'(ATOM(\.ATOM)*+|"([ !#-\[\]-~]|\\[ -~])*+")@(LABEL(\.LABEL)*+|\[[!-Z^-~]++\])'.replace(
+        "ATOM", r"[\w!#$%&'*+/=?^`{|}~-]++"
+    ).replace("LABEL", "(?!-)[a-z0-9-]++(?<!-)"),
+    _FLAGS,
+)
+
+
+def _is_date(text: str) -> bool:
+    return datetime.date.fromisoformat(text).isoformat() == text
+
+
+def _is_date_time(text: str) -> bool:
+    return _is_date(text[:10]) and text[10:11] in ("T", "t") and bool(_TIME.fullmatch(text, 11))
+
+
+def _is_hostname(text: str) -> bool:
+    return len(text) <= _MAX_HOSTNAME_LENGTH and all(map(_LABEL.fullmatch, text.split(".")))
+
+
+FORMAT_CHECKS: dict[str, Callable[[str], object]] = {
+    "date": _is_date,
+    "time": _TIME.fullmatch,
+    "date-time": _is_date_time,
+    "duration": re.compile(GRAMMAR_PATTERNS["duration"], re.ASCII).fullmatch,
+    "uuid": re.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}", _FLAGS).fullmatch,
+    "email": _MAILBOX.fullmatch,
+    "hostname": _is_hostname,
+    "ipv4": ipaddress.IPv4Address,
+    "ipv6": lambda text: "%" not in text and ipaddress.IPv6Address(text),
+}
+"""Each takes linear time. For an invalid text, it returns a false value or raises `ValueError`."""
+
+
+def matches_format(name: str, text: str) -> bool:
+    """`name` is a key of `FORMAT_CHECKS`."""
+    try:
+        return bool(FORMAT_CHECKS[name](text))
+    except ValueError:
+        return False
