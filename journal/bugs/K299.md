@@ -1,17 +1,17 @@
 # K299: for multibyte text, `logprobs` lacks tokens on llama-server and has wrong `bytes` on Ollama
 
-**Status:** open
+**Status:** fixed for Ollama; open for llama-server
 
 **Found by:** an independent model-run test on real engines
 
 **Symptom:** llama-server gave 6 entries for 16 tokens. Ollama gave U+FFFD's bytes for each partial character.
 
-**Cause:** The agent forwards the engines' entries unchanged.
+**Cause:** Ollama replaces each byte of a partial character with U+FFFD before it computes `bytes`. llama-server sends nothing for a token that leaves a character incomplete; the entry of the character's last token has the whole character's text and only that token's probability.
 
-**Fix:** None. To try: send null for `bytes` that Ollama has lost. The missing entries may be a limit of llama-server.
+**Fix:** For Ollama, the agent takes the lost bytes from the content. They are null for an alternative, and if the entries do not spell the content.
 
-**Test:** `test_logprobs_have_no_bytes_that_the_content_lacks` in `tests/known_issues/test_engine_finds.py`, an expected failure without a real engine
+**Test:** `tests/node/test_ollama_logprobs.py`, with a recorded reply. The open part is `test_logprobs_have_an_entry_for_each_token` in `tests/known_issues/test_engine_finds.py`.
 
 **Cost:** None.
 
-**Failed attempts:** None; no fix was attempted.
+**Failed attempts:** We tried llama-server b9222's other interfaces. A chat completion without streaming had 6 entries for 12 tokens, and `/completion` with `return_tokens`, streamed or not, 27 for 29. The engine never sends those probabilities.

@@ -1,17 +1,17 @@
 # K301: a managed Ollama without a chat template takes the power of a healthy GPU
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
 **Symptom:** With two GPUs and a budget for one, all 14 requests in 70 s got 429.
 
-**Cause:** `fetch_limits` raises in `_require_model`, so `loaded_at` is not set, and the watchdog still counts a load.
+**Cause:** `fetch_limits` raised in `_require_model`, so `loaded_at` was not set, and the watchdog still counted a load. A load that Ollama refused had the same effect.
 
-**Fix:** None. To try: end the load when the engine answers and its model is refused.
+**Fix:** The start's load ends when Ollama reports that no model is loaded. It loads one only at the agent's request, which is counted separately.
 
-**Test:** `test_model_without_a_template_is_not_loading` in `tests/known_issues/test_engine_finds.py`, an expected failure without a real engine
+**Test:** `tests/node/test_model_loads.py`
 
-**Cost:** None.
+**Cost:** While Ollama imports its file, another GPU can take the power. The load then waits for it.
 
-**Failed attempts:** None; no fix was attempted.
+**Failed attempts:** None.

@@ -78,7 +78,7 @@ class EngineRecord(ctypes.Structure):
     is_load_requested: int
     """Agent: whether it has asked the engine to load its model, and has not seen the load end."""
     is_loading: int
-    """Watchdog: whether a managed engine has shown no loaded model since its start."""
+    """Watchdog: whether `loaded_at` precedes the start of a managed engine."""
     is_resuming: int
     """Watchdog: whether the engine may be continuing a hidden prefill after a suspension."""
     requested_count: int
@@ -89,7 +89,7 @@ class EngineRecord(ctypes.Structure):
     has_agent_exited: int
     """Agent: whether it has exited cleanly, which returns an owner's engine to its owner."""
     loaded_at: float
-    """Agent: when the health endpoint last showed a loaded model during an inspection."""
+    """Agent: when an inspection last showed that the engine loads no model by itself."""
 
     _fields_ = (
         ("boot_id", ctypes.c_char * 40),

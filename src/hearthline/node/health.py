@@ -97,6 +97,8 @@ class HealthMonitor:
         try:
             adapter.check_health(body)
         except ValueError:
+            # No model is loading. `is_load_requested` covers the load below.
+            self._record.loaded_at = self._runtime.get_time()
             await adapter.fetch_limits()
             await asyncio.sleep(self._next_load_at - self._runtime.get_time())
             if not self.has_power():

@@ -1,5 +1,6 @@
 """llama.cpp's `llama-server`."""
 
+import json
 from collections.abc import Iterator
 from typing import Annotated
 
@@ -23,6 +24,26 @@ from hearthline.node.kinds.llama_slots import SlotAssignment, SlotTable
 from hearthline.node.kinds.llama_stops import StopFilter
 from hearthline.node.kinds.structured_output import OutputSchemas
 from hearthline.protocol.messages import MAX_COUNT
+
+_QUOTED_ARGUMENT = 'first"second'
+_TOOL_PROBE_FIELDS: JsonObject = {
+    "tools": [{"type": "function", "function": {"name": "f", "parameters": {"type": "object"}}}],
+    "messages": [
+        {"role": "user", "content": "Hi"},
+        {
+            "role": "assistant",
+            "content": "",
+            "tool_calls": [
+                {
+                    "id": "call00001",
+                    "type": "function",
+                    "function": {"name": "f", "arguments": json.dumps({"a": _QUOTED_ARGUMENT})},
+                }
+            ],
+        },
+        {"role": "tool", "tool_call_id": "call00001", "name": "f", "content": "Done"},
+    ],
+}
 
 
 class _SlotSettings(msgspec.Struct):
@@ -78,6 +99,8 @@ class LlamaServerAdapter(EngineAdapter):
     def __init__(self, config: EngineConfig) -> None:
         super().__init__(config)
         self._supports_tools = True
+        self._has_json_arguments = True
+        """Whether the template writes a tool's arguments as JSON. No grammar limits raw ones."""
         self._fixed_reasoning: bool | None = None
         """Whether the model always or never reasons. None if its template may have a switch."""
         self._slots = SlotTable(self.configured_limits.slots)
@@ -117,6 +140,8 @@ class LlamaServerAdapter(EngineAdapter):
         self._supports_tools = properties.chat_template_caps.supports_tools
         slots, context_tokens = properties.total_slots, properties.default_generation_settings.n_ctx
         self._fixed_reasoning = await self._fetch_fixed_reasoning(properties.chat_template)
+        if properties.chat_template and self._supports_tools:
+            self._has_json_arguments = await self._detect_json_arguments()
         if slots != self._slots.slot_count:
             self._slots = SlotTable(slots)
         return EngineLimits(
@@ -124,14 +149,32 @@ class LlamaServerAdapter(EngineAdapter):
             min(context_tokens, config.context_tokens or context_tokens),
         )
 
-    async def _fetch_fixed_reasoning(self, template: str | None) -> bool | None:
-        if not template or "reasoning_effort" in template or "thinking" in template:
-            return None
-        if "<think>" not in template:
+    async def _render_prompt(self, fields: JsonObject) -> str:
+        body = {"messages": [{"role": "user", "content": "Hi"}]} | fields
+        return (await self._fetch_json("/apply-template", _RenderedPrompt, body)).prompt
+
+    async def _detect_json_arguments(self) -> bool:
+        try:
+            prompt = await self._render_prompt(_TOOL_PROBE_FIELDS)
+        except ValueError:  # The template refuses this conversation.
             return False
-        # The tag may serve only replayed turns, so render a prompt that has none.
-        body = {"messages": [{"role": "user", "content": "Hi"}]}
-        prompt = (await self._fetch_json("/apply-template", _RenderedPrompt, body)).prompt
+        return json.dumps(_QUOTED_ARGUMENT) in prompt
+
+    async def _fetch_fixed_reasoning(self, template: str | None) -> bool | None:
+        if not template or "reasoning_effort" in template:
+            return None
+        if "thinking" not in template and "<think>" not in template:
+            return False
+        # Either word may serve only replayed turns, so render prompts that have none.
+        try:
+            prompt, other_prompt = [
+                await self._render_prompt({"chat_template_kwargs": _build_switches(is_enabled)})
+                for is_enabled in (True, False)
+            ]
+        except ValueError:  # The template itself refuses a setting.
+            return None
+        if prompt != other_prompt:
+            return None
         return "<think>" in prompt and not prompt.rstrip().endswith("</think>")
 
     def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
@@ -139,6 +182,8 @@ class LlamaServerAdapter(EngineAdapter):
         if request.get("min_tokens"):
             raise create_refusal("llama-server does not support `min_tokens`")
         schemas = _adapt_schemas(request)
+        if not self._has_json_arguments:
+            schemas.require_checkable_tools()
         self._adapt_reasoning(request)
         normalize_messages(request)
         _remove_empty_prefill(request)
@@ -177,8 +222,7 @@ class LlamaServerAdapter(EngineAdapter):
                 "the model's chat template supports neither `reasoning_effort` nor "
                 "`enable_thinking`"
             )
-        switches = {"enable_thinking": is_enabled, "thinking": is_enabled}
-        request["chat_template_kwargs"] = variables | switches
+        request["chat_template_kwargs"] = variables | _build_switches(is_enabled)
 
     def _adapt_tools(self, request: JsonObject) -> None:
         """llama-server ignores a named `tool_choice`, and tools that the template cannot render."""
@@ -191,6 +235,10 @@ class LlamaServerAdapter(EngineAdapter):
             if not tools:
                 raise create_refusal(f"`tool_choice` names {name!r}, which is not in `tools`")
             request |= {"tools": tools, "tool_choice": "required"}
+
+
+def _build_switches(is_enabled: bool) -> JsonObject:
+    return {"enable_thinking": is_enabled, "thinking": is_enabled}
 
 
 def _remove_empty_prefill(request: JsonObject) -> None:

@@ -12,6 +12,7 @@ from hearthline.node.kinds.generic import (
     normalize_seed,
     take_stop_sequences,
 )
+from hearthline.node.kinds.ollama_logprobs import restore_token_bytes
 from hearthline.node.output import OutputTooLargeError
 from hearthline.protocol.engine_request import list_extra_fields
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
@@ -178,6 +179,7 @@ class OllamaStreamDecoder(StreamDecoder):
             self._has_hidden_output = True
         elif reply.logprobs:
             entries: list[JsonObject] = [{"top_logprobs": []} | entry for entry in reply.logprobs]
+            restore_token_bytes(entries, reply.message.thinking + reply.message.content)
             choice["logprobs"] = {"content": entries}
         if not reply.done:
             return {"choices": [choice]}

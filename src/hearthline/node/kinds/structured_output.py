@@ -94,7 +94,7 @@ class OutputSchemas:
         return tools
 
     def require_checkable_tools(self) -> None:
-        """For an engine that has no grammar for tools."""
+        """For an engine or a template that has no grammar for tools' arguments."""
         rewriter = SchemaRewriter(_MAX_TOOL_GRAMMAR_BYTES, is_compiled=False)
         self._is_grammar_exact &= not self._strict_schemas
         for name, schema in self._strict_schemas.items():
@@ -133,6 +133,7 @@ class AnswerChecker(ChunkFilter):
         self._is_provisional = is_provisional
         # The grammar allows reasoning and a code fence before the JSON.
         self._json_prefix = _OPENING_FENCE.sub("", _remove_reasoning(prefill))
+        self._has_reasoning = False
         self._texts: list[str] = []
         self._names: defaultdict[int, str] = defaultdict(str)
         self._arguments: defaultdict[int, list[str]] = defaultdict(list)
@@ -144,14 +145,25 @@ class AnswerChecker(ChunkFilter):
         match chunk:
             case {"choices": [dict(choice)]}:
                 self._record_delta(choice.get("delta"))
-                if choice.get("finish_reason") in ("stop", "tool_calls"):
+                if choice.get("finish_reason") == "stop" and self._has_ended_in_reasoning():
+                    choice["finish_reason"] = "length"
+                elif choice.get("finish_reason") in ("stop", "tool_calls"):
                     try:
                         self._check_answer()
                     except EngineError as error:
                         raise EngineError(str(error), StopReason.INVALID_OUTPUT) from error
         yield chunk
 
+    def _has_ended_in_reasoning(self) -> bool:
+        """No grammar applies before the answer, and a stream has already delivered the rest."""
+        is_checked = self._format_schema and not (self._is_provisional or self._has_stop)
+        has_answer = self._names or any(map(str.strip, self._texts))
+        return bool(is_checked and self._has_reasoning and not has_answer)
+
     def _record_delta(self, delta: Any) -> None:
+        match delta:
+            case {"reasoning": str(text)} | {"reasoning_content": str(text)} if text:
+                self._has_reasoning = True
         match delta:
             case {"content": str(text)}:
                 self._texts.append(text)

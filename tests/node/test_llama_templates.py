@@ -1,0 +1,90 @@
+"""What llama-server's chat template cannot enforce is refused, or withheld until it is checked."""
+
+import json
+
+import pytest
+
+from hearthline.node.chunks import EngineError
+from hearthline.node.kinds import create_adapter
+from hearthline.protocol.messages import StopReason
+from tests.node.test_structured_output import build_format, build_tool
+from tests.support.engine_calls import (
+    build_request,
+    encode_chunked_response,
+    encode_response,
+    run_request,
+    serve_script,
+)
+from tests.support.node import build_engine_config
+
+
+async def inspect_template(template, render_prompt):
+    """Return the adapter. `render_prompt` returns None if the template raises an error."""
+    reply = {"total_slots": 1, "default_generation_settings": {"n_ctx": 9}}
+    reply |= {"chat_template": template, "data": [{"id": "test-model"}]}
+
+    async def respond(body, writer):
+        prompt = render_prompt(json.loads(body)) if body else ""
+        status = 500 if prompt is None else 200
+        writer.write(encode_response(status, json.dumps(reply | {"prompt": prompt}).encode()))
+
+    async with serve_script(respond) as url:
+        adapter = create_adapter(build_engine_config(kind="llama-server", url=url))
+        await adapter.fetch_limits()
+    return adapter
+
+
+@pytest.mark.parametrize("encoding", ["json", "raw", "error"])
+async def test_strict_tool_has_an_exact_grammar_only_with_json_arguments(encoding):
+    def render_prompt(request):
+        arguments = request["messages"][1]["tool_calls"][0]["function"]["arguments"]
+        return {"json": arguments, "raw": "".join(json.loads(arguments).values())}.get(encoding)
+
+    def adapt_tool(member, is_strict=True):
+        tools = [build_tool({"properties": {"a": member}}, strict=is_strict)]
+        return adapter.adapt_request(build_request(tools=tools))[1]
+
+    adapter = await inspect_template("{{ tools }}", render_prompt)
+    assert adapt_tool({"enum": ["p", "q"]}).is_provisional() == (encoding != "json")
+    assert not adapt_tool({"pattern": "^a$"}, is_strict=False).is_provisional()
+    if encoding == "json":
+        assert not adapt_tool({"pattern": "^a$"}).is_provisional()
+    else:
+        with pytest.raises(EngineError, match="ignores `pattern`"):
+            adapt_tool({"pattern": "^a$"})
+
+
+@pytest.mark.parametrize(
+    ("prompts", "refused_efforts"),
+    [
+        (("<think>", "<think>"), ["none"]),
+        (("Hi", "Hi"), ["high"]),
+        (("Hi", "Hi/no_think"), []),
+        (("<think>", None), []),
+    ],
+)
+async def test_template_has_a_reasoning_switch_only_if_its_prompt_changes(prompts, refused_efforts):
+    def render_prompt(request):
+        return prompts[not request.get("chat_template_kwargs", {}).get("enable_thinking")]
+
+    adapter = await inspect_template("{{ message.thinking }}", render_prompt)
+    for effort in ("none", "high"):
+        if effort in refused_efforts:
+            with pytest.raises(EngineError, match="reasoning_effort"):
+                adapter.adapt_request(build_request(reasoning_effort=effort))
+        else:
+            adapter.adapt_request(build_request(reasoning_effort=effort))
+
+
+@pytest.mark.parametrize(("content", "expected"), [("\n", "length"), ("7", "stop"), ("x", None)])
+async def test_answer_that_ends_within_its_reasoning_is_truncated(content, expected):
+    end = {"done": True, "done_reason": "stop", "prompt_eval_count": 9, "eval_count": 5}
+    replies = {"message": {"thinking": "Paris"}}, {"message": {"content": content}}, end
+    response = encode_chunked_response("".join(f"{json.dumps(r)}\n" for r in replies).encode())
+    response_format = build_format({"type": "integer"})
+    recorder = await run_request("ollama", lambda _: response, response_format=response_format)
+    if expected:
+        chunk, usage = recorder.finish
+        assert (chunk["choices"][0]["finish_reason"], usage["completion_tokens"]) == (expected, 5)
+    else:
+        assert recorder.failure[0] is StopReason.INVALID_OUTPUT
