@@ -1,6 +1,6 @@
 # K179: After a slow period, an idle GPU refused default requests for good
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
@@ -9,7 +9,7 @@
 **Cause:** The rates changed only with finished requests. The agent and the router both refuse by them, so no sample could correct them.
 
 **Fix:** The prefill and decode models keep a baseline: their fastest stable weights, or the configured rates. If they are at least 1.5 times slower and get no sample for 20 s, they return to it. The router's filter reads the same rates from each report.
-Still open: all tenants share one estimate, so a tenant that keeps sending requests that are slow by themselves repels others until 20 s after its last one.
+All tenants also shared one estimate, so a tenant that kept sending requests that are slow by themselves repelled the others. A `Reserve` now carries a hash of its tenant. While at most three tenants have had slow prefills, the agent predicts the others' from the baseline, and reports that rate to the routers too.
 
 The other learned values, checked by reading only:
 
@@ -24,8 +24,8 @@ The other learned values, checked by reading only:
 | Round-trip time | Pings measure it |
 | The router's work limit | Inactive at a low rate of work |
 
-**Test:** `tests/node/test_learning.py`; the open part is in `tests/known_issues/test_homes.py`.
+**Test:** `tests/node/test_learning.py` and `tests/simulator/test_slow_tenants.py`. The former expected failure sent every request without a tenant, and so contradicted `test_slow_period_is_forgotten_without_traffic`. It now names two tenants.
 
-**Cost:** A GPU that stays slow accepts a few requests that it starts late, after each 20 s without a sample.
+**Cost:** A GPU that stays slow accepts a few requests that it starts late, after each 20 s without a sample, and the first requests of up to three further tenants. Four tenants with slow requests still count as a slow GPU. A home can tell which requests share a tenant, even if they set their own `cache_salt`. Older routers and agents keep one estimate.
 
 **Failed attempts:** None. A return to the configured rates alone was rejected: an idle GPU would forget its true speed.

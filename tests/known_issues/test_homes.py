@@ -8,18 +8,9 @@ import pytest
 
 from hearthline.node.engine import HttpEngine
 from hearthline.node.engine_record import EngineRecord
-from hearthline.protocol.messages import Pull
-from tests.node.test_learning import serve_short_requests
 from tests.node.test_unseen_work import create_calls, with_idle_home
 from tests.node.test_watchdog import with_busy_home
 from tests.support.node import IDLE_WATTS, SLOT_WATTS, build_engine_config, with_home
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K179: tenants share one estimate")
-@with_home()
-async def test_requests_that_are_slow_by_themselves_do_not_repel_others(home):
-    await serve_short_requests(home, 1.5, 30)
-    assert isinstance(home.router.reserve(30), Pull)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K31: it waits for the full budget")

@@ -171,9 +171,9 @@ async def test_deferred_announcement_is_flushed_when_its_request_ends(home):
     assert [type(message) for message in home.other_router.received[-2:]] == [Cached, Report]
 
 
-async def serve_short_requests(home, prefill_s, request_count):
+async def serve_short_requests(home, prefill_s, request_count, **fields):
     for _ in range(request_count):
-        home.router.start_attempt(prompt_tokens=30, time_left_ms=60_000)
+        home.router.start_attempt(prompt_tokens=30, time_left_ms=60_000, **fields)
         await sleep(prefill_s)
         for _ in range(20):
             home.engine.calls[-1].emit_text()
@@ -193,6 +193,31 @@ async def test_slow_period_is_forgotten_without_traffic(home, fast_request_count
     assert state.prefill_tokens_per_s == pytest.approx(initial_state.prefill_tokens_per_s, rel=0.2)
     assert state.decode_tokens_per_s == pytest.approx(initial_state.decode_tokens_per_s, rel=0.2)
     assert isinstance(home.router.reserve(30), Pull)
+
+
+@pytest.mark.parametrize("fast_request_count", [0, 15])
+@with_home()
+async def test_requests_that_are_slow_by_themselves_do_not_repel_others(home, fast_request_count):
+    await serve_short_requests(home, 0.04, fast_request_count, tenant_key=2)
+    await serve_short_requests(home, 1.5, 30, tenant_key=1)
+    assert not isinstance(home.router.reserve(30, tenant_key=1), Pull)
+    assert isinstance(home.router.reserve(30, tenant_key=2), Pull)
+
+
+@pytest.mark.parametrize("slow_keys", [(1, 5), (1, 2, 3, 4), (1, 0)])
+@with_home()
+async def test_slowdown_applies_after_a_slow_prefill_of_the_tenant_or_of_many(home, slow_keys):
+    await serve_short_requests(home, 1.5, 30, tenant_key=1)
+    for tenant_key in slow_keys:
+        await serve_short_requests(home, 1.5, 1, tenant_key=tenant_key)
+    assert not isinstance(home.router.reserve(30, tenant_key=5), Pull)
+
+
+@with_home()
+async def test_one_slow_prefill_is_forgotten_while_another_tenant_stays_slow(home):
+    await serve_short_requests(home, 1.5, 1, tenant_key=2)
+    await serve_short_requests(home, 1.5, 30, tenant_key=1)
+    assert isinstance(home.router.reserve(30, tenant_key=2), Pull)
 
 
 @with_home()

@@ -9,12 +9,14 @@ from hearthline.node.jobs import Job
 from hearthline.node.prediction import PrefillModel
 from hearthline.node.scheduler import PrefillScheduler
 from hearthline.protocol import parameters
-from hearthline.protocol.messages import MAX_COUNT, GpuState, SlotLimit
+from hearthline.protocol.messages import MAX_COUNT, BaselineRate, GpuState, SlotLimit
 
 _MAX_FAILED_REQUESTS = 3
 _SUSPENSION_S = 2.0
 _UNHEALTHY_STALL_TIMEOUT_S = 2.0
 _PREFILL_STALL_FACTOR = 4.0
+_PREFILL_JITTER_S = 0.1
+"""A smaller delay does not make a prefill slow."""
 _MIN_DECODE_SAMPLE_TOKENS = 16
 _MAX_SIZE_ERROR_RATIO = 2.0
 """A prompt whose true size is further from its estimate says nothing about other prompts."""
@@ -76,6 +78,7 @@ class Gpu:
         self.update_averages(used_slots, now)
         scheduler.expire_slowdowns(now)
         cache_tokens = self.cache.size_tokens
+        slow_keys, line = scheduler.slow_tenants.list_keys(), scheduler.prefill_model.baseline_line
         return GpuState(
             used_slots,
             allowed_slots,
@@ -89,6 +92,7 @@ class Gpu:
             flex_slots=flex_slots,
             cache_tokens=int(cache_tokens) if cache_tokens < MAX_COUNT else 0,
             slot_limit=slot_limit,
+            baseline=BaselineRate(slow_keys, *line) if slow_keys and line else None,
         )
 
     def estimate_job(self, job: Job) -> None:
@@ -122,6 +126,9 @@ class Gpu:
         if not job.is_distorted and larger_tokens <= _MAX_SIZE_ERROR_RATIO * smaller_tokens:
             model = self.scheduler.prefill_model
             features = model.build_features(job.prompt_tokens, cached_tokens, job.has_streams)
+            if job.last_output and model.is_slow(features, job.measured_s - _PREFILL_JITTER_S):
+                decode_time = self.get_decode_time(job.last_output.at)
+                self.scheduler.slow_tenants.add_tenant(job.tenant_key, decode_time)
             model.add_sample(features, job.measured_s)
             self._stall_model.add_sample(features, job.measured_s)
 

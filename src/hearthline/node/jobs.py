@@ -18,6 +18,7 @@ class Job:
     deadline_at: float = math.inf
     start_deadline_at: float = math.inf
     """When the engine must have the request, by `Grant.max_overrun_ms`."""
+    tenant_key: int = 0
     is_flex: bool = False
     is_suspect: bool = False
     crashes: CrashHistory | None = None

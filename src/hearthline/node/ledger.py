@@ -16,6 +16,7 @@ from hearthline.node.abandoned_work import add_abandoned_slots
 from hearthline.node.gpu import Gpu, convert_to_ms
 from hearthline.node.jobs import Job
 from hearthline.node.power import PowerLease, compute_slot_limit, compute_spare_watts
+from hearthline.node.slow_tenants import FLEX_TENANT_KEY
 from hearthline.node.suspects import can_share_gpu, is_isolated
 from hearthline.protocol import parameters
 from hearthline.protocol.errors import ProtocolError
@@ -358,7 +359,7 @@ def _compute_call_limit(gpu: Gpu, slot_count: int, spare_watts: float, now: floa
 
 def _create_job(message: Reserve, now: float) -> Job:
     if message.priority is Priority.FLEX:
-        return Job(0, (), is_flex=True, is_suspect=message.is_suspect)
+        return Job(0, (), tenant_key=FLEX_TENANT_KEY, is_flex=True, is_suspect=message.is_suspect)
     target_s = parameters.TARGET_FIRST_TOKEN_S
     if message.target_ms is not None:
         target_s = message.target_ms / 1000
@@ -367,6 +368,7 @@ def _create_job(message: Reserve, now: float) -> Job:
         message.prefixes,
         target_at=now + target_s,
         deadline_at=now + message.time_left_ms / 1000,
+        tenant_key=message.tenant_key,
         is_suspect=message.is_suspect,
         crashes=message.crashes,
     )

@@ -7,7 +7,7 @@ import copy
 import math
 import operator
 import statistics
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from hearthline.node.config import EngineConfig
 from hearthline.protocol import parameters
@@ -83,11 +83,7 @@ class DurationModel:
         if now < self._expires_at:
             return False
         self._expires_at = math.inf
-        if all(
-            self.predict_s(features)
-            < _MIN_EXPIRING_SLOWDOWN * _compute_dot_product(self._baseline_weights, features)
-            for features in self._typical_features
-        ):
+        if not self.has_slowdown():
             return False
         self.weights, self._bias = list(self._baseline_weights), 0.0
         initial_state = copy.deepcopy(self._initial_state)
@@ -98,6 +94,15 @@ class DurationModel:
 
     def predict_s(self, features: Sequence[float]) -> float:
         return max(_MIN_DURATION_S, _compute_dot_product(self.weights, features))
+
+    def predict_baseline_s(self, features: Sequence[float]) -> float:
+        return max(_MIN_DURATION_S, _compute_dot_product(self._baseline_weights, features))
+
+    def is_slow(self, features: Sequence[float], duration_s: float) -> bool:
+        return duration_s >= _MIN_EXPIRING_SLOWDOWN * self.predict_baseline_s(features)
+
+    def has_slowdown(self) -> bool:
+        return any(self.is_slow(each, self.predict_s(each)) for each in self._typical_features)
 
     def predict_error_s(self, duration_s: float) -> float:
         """Return the standard deviation of a prediction of `duration_s`."""
@@ -195,14 +200,19 @@ class PrefillModel(DurationModel):
         return features
 
     def _summarize_curve(self) -> None:
-        """Set the values of `GpuState.prefill_tokens_per_s` and `prefill_slowdown`."""
+        self.tokens_per_s, self.slowdown = self._fit_line(self.predict_s)
+        self.baseline_line = (
+            self._fit_line(self.predict_baseline_s) if self.has_slowdown() else None
+        )
+
+    def _fit_line(self, predict_s: Callable[[Sequence[float]], float]) -> tuple[int, float]:
+        """Return the values of `GpuState.prefill_tokens_per_s` and `prefill_slowdown`."""
         short, long = _SUMMARY_TOKENS
-        short_token_s = self.predict_s(self.build_features(short, 0, False)) / short
-        long_token_s = self.predict_s(self.build_features(long, 0, False)) / long
+        short_token_s = predict_s(self.build_features(short, 0, False)) / short
+        long_token_s = predict_s(self.build_features(long, 0, False)) / long
         slope = max(0.0, long_token_s - short_token_s) / (long - short)
         token_s = max(short_token_s - slope * short, short_token_s / 2)
-        self.tokens_per_s = _convert_to_rate(token_s)
-        self.slowdown = min(1000 * slope / token_s, _MAX_SLOWDOWN)
+        return _convert_to_rate(token_s), min(1000 * slope / token_s, _MAX_SLOWDOWN)
 
 
 class DecodeModel(DurationModel):

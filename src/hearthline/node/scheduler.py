@@ -15,6 +15,7 @@ from collections.abc import Callable
 from hearthline.node.config import EngineConfig
 from hearthline.node.jobs import Job, Timestamp
 from hearthline.node.prediction import DecodeModel, PrefillModel
+from hearthline.node.slow_tenants import SlowTenants
 from hearthline.protocol import parameters
 
 _MIN_REMAINING_FRACTION = 0.1
@@ -33,6 +34,7 @@ class PrefillScheduler:
     def __init__(self, config: EngineConfig, can_cancel_prefill: Callable[[], bool]) -> None:
         self.prefill_model = PrefillModel(config)
         self.decode_model = DecodeModel(config)
+        self.slow_tenants = SlowTenants()
         self.queue: list[Job] = []
         self.streams: list[Job] = []
         self.running: Job | None = None
@@ -57,12 +59,17 @@ class PrefillScheduler:
             return
         self.decode_model.expire_slowdown(now)
         # Time in prefills does not count, because a busy GPU is not repelling requests.
+        self.slow_tenants.remove_expired(now - self.finished_prefill_s)
         if self.prefill_model.expire_slowdown(now - self.finished_prefill_s):
             self._cancel_s = min(self._cancel_s, self._initial_cancel_s)
 
     def predict_prefill_s(self, job: Job, done_tokens: int) -> float:
         model, has_streams = self.prefill_model, bool(self.streams)
-        return model.predict_s(model.build_features(job.prompt_tokens, done_tokens, has_streams))
+        features = model.build_features(job.prompt_tokens, done_tokens, has_streams)
+        prefill_s = model.predict_s(features)
+        if self.slow_tenants.is_exempt(job.tenant_key) and model.is_slow(features, prefill_s):
+            return model.predict_baseline_s(features)
+        return prefill_s
 
     def predict_backlog_s(self, now: float, *, includes_holds: bool) -> float:
         """Return the compute time that the interactive prefills still need."""

@@ -43,6 +43,8 @@ UNCLAIMED_TIMEOUT_S = 10.0
 MAX_UNCLAIMED_COUNT = 64
 CRASH_START_TOKENS = 32
 """Crashes within this many tokens all count as at the start of the output."""
+MAX_SLOW_TENANT_COUNT = 3
+"""Slow prefills of more tenants show that the GPU itself is slow."""
 
 _SlotCount = Annotated[int, msgspec.Meta(ge=0, le=256)]
 _Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_COUNT)]
@@ -75,6 +77,14 @@ class SlotLimit(enum.IntEnum):
     PAUSE = 4
 
 
+class BaselineRate(Fields, frozen=True):
+    """Replaces these fields of `GpuState` for each tenant that is not in `slow_tenant_keys`."""
+
+    slow_tenant_keys: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_SLOW_TENANT_COUNT)]
+    prefill_tokens_per_s: _Rate
+    prefill_slowdown: _Ratio
+
+
 class GpuState(Fields, frozen=True):
     """A GPU's load when the message was sent."""
 
@@ -100,6 +110,8 @@ class GpuState(Fields, frozen=True):
     cache_tokens: _Count = 0
     """The learned size of the engine's prefix cache, or 0 before the first eviction."""
     slot_limit: SlotLimit = SlotLimit.NONE
+    baseline: BaselineRate | None = None
+    """Set while only a few tenants' requests have slowed the learned prefill rate."""
 
 
 _GpuStates = Annotated[list[GpuState], msgspec.Meta(max_length=MAX_GPU_COUNT)]
@@ -277,6 +289,8 @@ class Reserve(Fields, frozen=True, tag=7):
     """Limit on the GPU's prefill backlog, including this request."""
     crashes: CrashHistory | None = None
     """With `is_suspect`. It decides which work the request may run beside."""
+    tenant_key: int = 0
+    """A hash that tells tenants apart, or 0 from an older router and for `Priority.FLEX`."""
 
 
 class Pull(Fields, frozen=True, tag=8):

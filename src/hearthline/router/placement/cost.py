@@ -124,7 +124,7 @@ class CostModel:
 
     def has_ample_room(self, gpu: Gpu, now: float) -> bool:
         """Return whether the granted work that `gpu` reports cannot explain a decline."""
-        state, (kept_slots, is_reserved) = gpu.state, self.compute_reserve(gpu)
+        state, (kept_slots, is_reserved) = self.demand.get_gpu_state(gpu), self.compute_reserve(gpu)
         engine_s = state.backlog_ms / 1000 + predict_prefill_s(
             state, self.demand.prompt.token_count
         )
@@ -206,14 +206,15 @@ class CostModel:
             self.demand.prompt.token_count,
             self.cached_tokens.get(gpu, 0),
         )
-        return predict_prefill_s(gpu.state, prompt_tokens, cached_tokens) > TARGET_FIRST_TOKEN_S
+        state = self.demand.get_gpu_state(gpu)
+        return predict_prefill_s(state, prompt_tokens, cached_tokens) > TARGET_FIRST_TOKEN_S
 
     def _estimate_offer(self, gpu: Gpu, now: float) -> tuple[float, float, float] | None:
         """Return the cost, and the probabilities of no free slot and of no offer at that cost.
 
         Returns None if even an idle `gpu` would decline.
         """
-        state, health, demand = gpu.state, gpu.node.health, self.demand
+        state, health, demand = self.demand.get_gpu_state(gpu), gpu.node.health, self.demand
         prompt_tokens, cached_tokens = demand.prompt.token_count, self.cached_tokens.get(gpu, 0)
         prefill_s = predict_prefill_s(state, prompt_tokens, cached_tokens)
         # A slow or unanswered probe shows a lost segment or a slowing link before the mean does.

@@ -1,10 +1,14 @@
 """What one search for a GPU asks for, and the default deadline."""
 
+import functools
+import hashlib
 from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from hearthline.journal.records import Mode, Prompt
 from hearthline.protocol import parameters
-from hearthline.protocol.messages import CrashHistory, Priority
+from hearthline.protocol.messages import CrashHistory, GpuState, Priority
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.fleet.pools import Pool, predict_prefill_s
@@ -65,6 +69,23 @@ class Demand:
 
     def allows_node(self, node_id: str, is_local: bool) -> bool:
         return node_id not in self.excluded_node_ids and (self.may_spill or is_local)
+
+    def get_gpu_state(self, gpu: Gpu) -> GpuState:
+        """Return `gpu.state` without a slowdown that only other tenants' requests have shown."""
+        baseline = gpu.state.baseline
+        if not baseline or compute_tenant_key(self.tenant) in baseline.slow_tenant_keys:
+            return gpu.state
+        return replace(
+            gpu.state,
+            prefill_tokens_per_s=baseline.prefill_tokens_per_s,
+            prefill_slowdown=baseline.prefill_slowdown,
+        )
+
+
+@functools.lru_cache(maxsize=4096)
+def compute_tenant_key(tenant: str) -> int:
+    """Return the value of `Reserve.tenant_key`."""
+    return int.from_bytes(hashlib.sha256(tenant.encode()).digest()[:4]) or 1
 
 
 def compute_deadline_s(pool: Pool | None, prompt_tokens: int, mode: Mode) -> float:

@@ -18,6 +18,7 @@ from hearthline.protocol.messages import MAX_COUNT, Pull, Reserve
 from hearthline.protocol.parameters import TARGET_BUSY_REPLY_S, TARGET_FIRST_TOKEN_S
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.placement.cost import CostModel
+from hearthline.router.placement.demand import compute_tenant_key
 from hearthline.router.placement.reservations import HOLD_S, Reservation
 
 _SCHEDULING_DELAY_S = 0.01
@@ -240,6 +241,7 @@ class Search:
                 kept_slots,
                 int(1000 * parameters.RESERVED_BACKLOG_S) if is_reserved else None,
                 demand.crashes,
+                compute_tenant_key(demand.tenant),
             )
         )
 
