@@ -3,32 +3,7 @@
 import pytest
 
 from hearthline.node.kinds.json_schema import SchemaChecker
-from hearthline.protocol.messages import StopReason
-from hearthline.testbed.scenario import Metro
-from tests.simulator.test_bills import (
-    OWNER_ROUTER,
-    count_received_tokens,
-    run_and_read_bills,
-    submit,
-)
 from tests.support.engine_calls import adapt_request, read_recording
-from tests.support.failed_answers import fail_answers
-from tests.support.simulator import METRO, create_cluster
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K289: a stream that stalls on every attempt is free"
-)
-def test_stream_that_stalls_after_output_is_not_free(monkeypatch):
-    """Injects the suspected cause, which is not confirmed on llama-server."""
-    cluster, records = create_cluster(metros=(Metro(METRO, nodes=1, routers=1),)), []
-    fail_answers(monkeypatch, StopReason.ENGINE_FAILED, lambda index: True)
-
-    async def run_script():
-        records.append(await submit(cluster, OWNER_ROUTER))
-
-    bills, _ = run_and_read_bills(cluster, run_script)
-    assert bills[records[0].request_id][1] == count_received_tokens(records[0])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K324: no `pattern` is checked")

@@ -334,3 +334,16 @@ def test_schema_with_a_property_named_ref_is_served_unless_it_is_strict(home):
         home.create_chat(QUESTION, response_format=response_format)
     del response_format["json_schema"]["strict"]
     assert home.create_chat(QUESTION, response_format=response_format, max_tokens=3)
+
+
+def test_run_of_invalid_bytes_is_no_stall(home):
+    """The engine sends nothing for longer than `stall_timeout_s`."""
+    if home.config.engines[0].kind == "ollama":
+        pytest.skip("Ollama has no `logit_bias`")
+    partial_character_bias = {"7906": 100}
+    options = {"max_tokens": 600, "temperature": 0, "stream_options": {"include_usage": True}}
+    *chunks, last = home.create_chat(
+        QUESTION, stream=True, logit_bias=partial_character_bias, **options
+    )
+    assert chunks[-1].choices[0].finish_reason == "length"
+    assert last.usage.prompt_tokens > 10

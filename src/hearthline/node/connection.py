@@ -67,6 +67,9 @@ class EngineConnection(asyncio.Protocol):
     def has_hidden_output(self) -> bool:
         return self._decoder.has_hidden_output()
 
+    def get_prompt_tokens(self) -> int:
+        return self._decoder.get_prompt_tokens()
+
     def is_provisional(self) -> bool:
         return self._decoder.is_provisional()
 

@@ -18,6 +18,12 @@ from hearthline.protocol.messages import MAX_TOOL_SILENCE_S, StopReason
 from hearthline.runtime import Runtime
 
 _SILENCE_CHECK_INTERVAL_S = 1.0
+_STEP_QUERY_TIMEOUT_S = 30.0
+"""llama-server answers between two batches."""
+_UNCONFIRMED_TOOL_SILENCE_S = 30.0
+"""Replaces `MAX_TOOL_SILENCE_S` for an engine whose steps would show that it still generates."""
+_MAX_HIDDEN_OUTPUT_S = 100.0
+"""Without tools. It is below a router's `STALL_TIMEOUT_S`."""
 _PREFILL_OVERHEAD_S = 1.0
 _REFUSAL_REASONS = (StopReason.CONTEXT_OVERFLOW, StopReason.INVALID_REQUEST)
 _PROBE_FIELDS = {"messages": [{"role": "user", "content": "Hi"}]}
@@ -75,6 +81,7 @@ class _Call:
         """From then on, silence is taken for a buffered tool call rather than a prefill."""
         self.fallback_body: bytes | None = None
         """Sent again without `max_tokens` if the engine refuses it."""
+        self._hidden_output_since = math.inf
         self._is_retrying = False
         self._body = body
         self._token_count = 0
@@ -93,6 +100,23 @@ class _Call:
 
     def has_ended_prefill(self) -> bool:
         return self.has_output or self.is_settled or self.connection.has_hidden_output()
+
+    def is_silent(self) -> bool:
+        """Return whether the call has awaited output for a whole check interval."""
+        return self.silent_check_count > 1 and not (self.is_settled or self.is_cancelled)
+
+    def handle_hidden_step(self) -> None:
+        """The engine has run a step during the silence, as it does for invalid UTF-8."""
+        if not (prompt_tokens := self.connection.get_prompt_tokens()):
+            return
+        now = self._runtime.get_time()
+        self._hidden_output_since = min(self._hidden_output_since, now)
+        timeout_s = MAX_TOOL_SILENCE_S if self.has_tools else _MAX_HIDDEN_OUTPUT_S
+        if now - self._hidden_output_since < timeout_s:
+            self.handle_progress()
+        else:
+            self.connection.cancel()
+            self._finish_truncated_answer(prompt_tokens)
 
     def pause_output(self) -> None:
         self.connection.pause_output()
@@ -149,7 +173,7 @@ class _Call:
 
     def _record_output(self) -> bool:
         """Return whether the listener takes the output."""
-        self.silent_check_count = 0
+        self.silent_check_count, self._hidden_output_since = 0, math.inf
         if not self.has_output:
             self.has_output, self.fallback_body = True, None
             self._engine.publish_hidden_work()
@@ -158,6 +182,11 @@ class _Call:
             if self.is_cancelled:
                 self.connection.cancel()
         return not self.is_cancelled
+
+    def _finish_truncated_answer(self, prompt_tokens: int) -> None:
+        choice = {"index": 0, "delta": {}, "finish_reason": "length"}
+        usage = {"prompt_tokens": prompt_tokens, "completion_tokens": self._token_count}
+        self.handle_finish({"choices": [choice]}, usage)
 
     def _report_failure(self, reason: StopReason, message: str, has_other_cause: bool) -> None:
         if self.is_cancelled:
@@ -190,12 +219,7 @@ class _Call:
                 if not prompt_probe and await self._run_probe(_PROBE_FIELDS):
                     reason = StopReason.INVALID_REQUEST
         if prompt_probe:
-            choice = {"index": 0, "delta": {}, "finish_reason": "length"}
-            usage = {
-                "prompt_tokens": prompt_probe.usage.get("prompt_tokens", 0),
-                "completion_tokens": self._token_count,
-            }
-            self.handle_finish({"choices": [choice]}, usage)
+            self._finish_truncated_answer(prompt_probe.usage.get("prompt_tokens", 0))
         else:
             self._report_failure(reason, message, has_other_cause)
         await is_closed.wait()
@@ -221,6 +245,7 @@ class HttpEngine:
         self._cache_salt: str | None = None
         """Of every request since the last cache reset. None if the cache may be anyone's."""
         self._silence_timer: asyncio.TimerHandle | None = None
+        self._step_task: asyncio.Task[None] | None = None
         self._hidden_work_until = min(
             record.hidden_work_until, runtime.get_time() + HIDDEN_WORK_TIMEOUT_S
         )
@@ -331,14 +356,29 @@ class HttpEngine:
     def _check_silence(self) -> None:
         """Report progress for a call that is buffering a tool call."""
         self._silence_timer = None
+        has_step_counter = self.health.has_step_counter
+        max_silence_s = _UNCONFIRMED_TOOL_SILENCE_S if has_step_counter else MAX_TOOL_SILENCE_S
         for call in list(self._calls):
             if call.is_cancelled and call.has_tools:
                 call.cancel()  # It may have been deferred for a prefill that is now over.
             call.silent_check_count += 1
             is_explained = call.has_tools and not call.is_settled
-            is_within_limit = (
-                call.silent_check_count * _SILENCE_CHECK_INTERVAL_S < MAX_TOOL_SILENCE_S
-            )
+            is_within_limit = call.silent_check_count * _SILENCE_CHECK_INTERVAL_S < max_silence_s
             if is_explained and is_within_limit and not self._record.unhealthy_since:
                 call.handle_progress()
+            is_watched = self._step_task and not self._step_task.done()
+            if has_step_counter and call.is_silent() and not is_watched:
+                self._step_task = self._runtime.spawn_task(self._watch_steps())
         self._schedule_silence_check()
+
+    async def _watch_steps(self) -> None:
+        """Report the engine's steps to its silent calls, for as long as there are any."""
+        previous_count = None
+        while any(call.is_silent() for call in self._calls):
+            with contextlib.suppress(OSError, ValueError):
+                step_count = await self.health.adapter.fetch_step_count(_STEP_QUERY_TIMEOUT_S)
+                if previous_count is not None and step_count > previous_count:
+                    for call in list(filter(_Call.is_silent, self._calls)):
+                        call.handle_hidden_step()
+                previous_count = step_count
+            await asyncio.sleep(_SILENCE_CHECK_INTERVAL_S)

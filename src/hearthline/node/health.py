@@ -24,6 +24,7 @@ class HealthMonitor:
         self.adapter = create_adapter(config)
         self.hides_prefills = True
         """Like the adapter's, but also true without a working gauge."""
+        self.has_step_counter = False
         slots, context_tokens = self.adapter.configured_limits
         self.offered_limits = EngineLimits(
             record.slots or slots, record.context_tokens or context_tokens
@@ -86,6 +87,7 @@ class HealthMonitor:
             self.has_other_limits.set()
             raise ValueError(f"the agent has yet to announce {limits}")
         self.hides_prefills = self.adapter.hides_prefills or not await self._has_gauge()
+        self.has_step_counter = await self._has_step_counter()
         record.health_error, record.unhealthy_since = b"", 0.0
         record.ready_at = self._runtime.get_time()
         self._is_healthy = True
@@ -117,3 +119,12 @@ class HealthMonitor:
                 await gauge.fetch_count(QUERY_TIMEOUT_S)
                 return True
         return False
+
+    async def _has_step_counter(self) -> bool:
+        try:
+            await self.adapter.fetch_step_count(QUERY_TIMEOUT_S)
+        except ValueError:
+            return False
+        except OSError:
+            return self.has_step_counter
+        return True

@@ -7,7 +7,7 @@ import msgspec
 
 from hearthline.node.chunks import EngineError, decode_chunk
 from hearthline.node.config import DEFAULT_CONTEXT_TOKENS, DEFAULT_SLOTS, EngineConfig
-from hearthline.node.gauge import ActivityGauge
+from hearthline.node.gauge import ActivityGauge, fetch_samples
 from hearthline.node.http import fetch_body, parse_endpoint
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.sse import SseDecoder
@@ -48,6 +48,10 @@ class StreamDecoder:
         """Return whether the engine has shown that it generates, without sending output."""
         return False
 
+    def get_prompt_tokens(self) -> int:
+        """Return the prompt's length once the engine has reported the end of its prefill, or 0."""
+        return 0
+
     def is_provisional(self) -> bool:
         """Return whether the complete answer may fail a check that no grammar anticipates."""
         return False
@@ -75,6 +79,9 @@ class ChunkFilter(StreamDecoder):
     def has_hidden_output(self) -> bool:
         return self._decoder.has_hidden_output()
 
+    def get_prompt_tokens(self) -> int:
+        return self._decoder.get_prompt_tokens()
+
     def check_end(self) -> None:
         self._decoder.check_end()
 
@@ -96,6 +103,8 @@ class EngineAdapter:
     chat_path: ClassVar[str] = "/v1/chat/completions"
     default_metric: ClassVar[str | None] = None
     """The `active_requests_metric` of this kind."""
+    step_metric: ClassVar[str | None] = None
+    """A counter of steps, each of which generates a token for every call after its prefill."""
     hides_prefills: ClassVar[bool] = False
     """Whether a prefill may be running although the gauge does not count it."""
     defers_cancel: ClassVar[bool] = False
@@ -130,6 +139,13 @@ class EngineAdapter:
     async def fetch_limits(self) -> EngineLimits:
         """Return the limits to offer. Raise `ValueError` if the engine's settings are unusable."""
         return self.configured_limits
+
+    async def fetch_step_count(self, timeout_s: float) -> float:
+        """Return the value of `step_metric`, or raise `OSError` or `ValueError`."""
+        metric = self.step_metric
+        if not (metric and (samples := await fetch_samples(self._root_url, metric, timeout_s))):
+            raise ValueError("the engine has no counter of its steps")
+        return samples[0].value
 
     def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
         """Return the body for a validated `request`, and the decoder of its response.

@@ -72,6 +72,7 @@ class _Decoder(OpenAiStreamDecoder):
     def __init__(self, slot: SlotAssignment, omits_top_logprobs: bool) -> None:
         super().__init__()
         self._slot = slot
+        self._prompt_tokens = 0
         self._omits_top_logprobs = omits_top_logprobs
 
     def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
@@ -80,8 +81,12 @@ class _Decoder(OpenAiStreamDecoder):
                 case {"usage": {"prompt_tokens": 0}}:
                     # It has run nothing, and reports the count of the slot's previous request.
                     raise create_refusal("the model's chat template renders `messages` as no token")
-                case {"prompt_progress": {"processed": int(token_count)}} if token_count > 0:
+                case {"prompt_progress": {"processed": int(token_count)} as progress} if (
+                    token_count > 0
+                ):
                     self._slot.record_start()
+                    if token_count == progress.get("total"):
+                        self._prompt_tokens = token_count
             match self._omits_top_logprobs and chunk:
                 case {"choices": [{"logprobs": {"content": list(entries)}}]}:
                     for entry in entries:
@@ -89,12 +94,16 @@ class _Decoder(OpenAiStreamDecoder):
                             entry["top_logprobs"] = []
             yield chunk
 
+    def get_prompt_tokens(self) -> int:
+        return self._prompt_tokens
+
     def close(self) -> None:
         self._slot.release()
 
 
 class LlamaServerAdapter(EngineAdapter):
     default_metric = "llamacpp:requests_processing"
+    step_metric = "llamacpp:n_decode_total"
 
     def __init__(self, config: EngineConfig) -> None:
         super().__init__(config)

@@ -1,0 +1,76 @@
+"""llama-server's counter of steps separates a silent generation from a hang."""
+
+import json
+from asyncio import sleep
+from unittest.mock import AsyncMock, Mock, patch
+
+import pytest
+
+from hearthline.node.connection import EngineConnection
+from hearthline.node.engine import HttpEngine
+from hearthline.node.engine_record import EngineRecord
+from hearthline.router.requests.stalls import STALL_TIMEOUT_S, TOOL_STALL_TIMEOUT_S
+from tests.node.test_engine_fields import TOOLS
+from tests.support.engine_calls import build_request, encode_stream
+from tests.support.node import build_engine_config, with_home
+
+PREFILL = {"choices": [], "prompt_progress": {"total": 31, "processed": 31}}
+TEXT = {"choices": [{"delta": {"content": "Hi"}}]}
+
+
+async def start_silent_call(home, monkeypatch, chunks, get_step_count, **fields):
+    """Return the listener of a call for which the engine sends `chunks` and then nothing."""
+
+    async def fetch_metrics(url, timeout_s):
+        return f"llamacpp:n_decode_total {get_step_count()}\n".encode()
+
+    monkeypatch.setattr("hearthline.node.gauge.fetch_body", fetch_metrics)
+    monkeypatch.setattr("hearthline.node.health.fetch_body", AsyncMock())
+    monkeypatch.setattr(EngineConnection, "send_request", AsyncMock())
+    engine = HttpEngine(build_engine_config(kind="llama-server"), EngineRecord(), home.runtime)
+    health, listener = engine.health, Mock()
+    with patch.object(health.adapter, "fetch_limits", return_value=health.offered_limits):
+        await health._inspect_engine()
+    call = engine.start_call(json.dumps(build_request(**fields)).encode(), listener)
+    call.connection.data_received(encode_stream(*chunks, end=b""))
+    return listener
+
+
+@pytest.mark.parametrize(
+    ("fields", "router_timeout_s"),
+    [
+        ({}, STALL_TIMEOUT_S),
+        ({"stop": "@"}, STALL_TIMEOUT_S),
+        ({"tools": TOOLS}, TOOL_STALL_TIMEOUT_S),
+    ],
+)
+@with_home()
+async def test_silent_generation_is_no_stall_and_ends_with_usage(
+    home, monkeypatch, fields, router_timeout_s
+):
+    get_time = home.runtime.get_time
+    listener = await start_silent_call(home, monkeypatch, [PREFILL, TEXT], get_time, **fields)
+    for _ in range(int(router_timeout_s) // 5 - 1):
+        listener.handle_progress.reset_mock()
+        await sleep(5)
+        assert listener.handle_progress.called or listener.handle_finish.called
+    (chunk, usage), _ = listener.handle_finish.call_args
+    assert chunk["choices"][0]["finish_reason"] == "length"
+    assert usage == {"prompt_tokens": 31, "completion_tokens": 1}
+    assert listener.handle_finish.call_count == 1
+
+
+@pytest.mark.parametrize("is_own_call_stuck", [False, True])
+@pytest.mark.parametrize(("fields", "timeout_s"), [({}, 0), ({"tools": TOOLS}, 40)])
+@with_home()
+async def test_hung_call_reports_no_progress(
+    home, monkeypatch, fields, timeout_s, is_own_call_stuck
+):
+    """Steps explain only the silence of a call whose prefill has ended."""
+    chunks = [] if is_own_call_stuck else [PREFILL, TEXT]
+    get_step_count = home.runtime.get_time if is_own_call_stuck else lambda: 7
+    listener = await start_silent_call(home, monkeypatch, chunks, get_step_count, **fields)
+    await sleep(timeout_s)
+    listener.reset_mock()
+    await sleep(400)
+    assert not listener.method_calls
