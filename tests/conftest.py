@@ -7,6 +7,7 @@ import collections
 import contextlib
 import fcntl
 import gc
+import uuid
 from pathlib import Path
 
 import pytest
@@ -62,6 +63,15 @@ def minimal_trust_store(tmp_path_factory):
     path.write_bytes(Authority.create(directory).certificate_pem)
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("SSL_CERT_FILE", str(path))
+        yield
+
+
+@pytest.fixture(autouse=True)
+def user_config_directory(tmp_path_factory):
+    """The `credentials` commands keep trust lists there by root, and some tests share a root."""
+    with pytest.MonkeyPatch.context() as patch:
+        path = tmp_path_factory.getbasetemp() / "user-configs" / uuid.uuid4().hex
+        patch.setenv("XDG_CONFIG_HOME", str(path))
         yield
 
 

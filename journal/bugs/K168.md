@@ -13,15 +13,19 @@ revoked machine.
 also takes the machine's present certificates from there. If the output directory is old too, `deploy install` refuses files that lack a revocation
 which the machine has, and says how to recover it.
 
-Without a fleet file, `credentials revoke` has no second copy to consult, and the operator copies its list to the routers by hand.
-So a router saves the union of the revocations that it has applied (`protocol/trust_cache.py`), as a replica's CRL does. What remains: the new
-list lacks them, so a restarted home, a machine that never applied the earlier list, and the operator's commands accept the revoked machine.
+Without a fleet file, `credentials revoke` and `rotate-authority` merge and update a copy in the user's configuration directory
+(`deployment/published_lists.py`). If that is lost too, the fleet still accumulates: routers and homes save the union of their revocations
+(`protocol/trust_cache.py`), an older signed list adds those that the newest lacks, and routers keep up to 16 such lists and send them on every link.
+
+What remains: on another machine, the new list itself lacks them, so the operator's commands and a replica that never applied the
+earlier list accept the revoked machine. Saved revocations are matched to roots by subject name. That is no defect: each name has 32 random bits.
 
 **Test:** `tests/operations/test_fleet_file.py::test_backup_of_the_authority_loses_no_revocation_and_no_certificate`,
-`test_backup_from_before_a_rotation_is_refused` and `test_machine_refuses_files_from_before_a_revocation`. Also `tests/protocol/test_revocation_cache.py`. The open case is in
+`test_backup_from_before_a_rotation_is_refused` and `test_machine_refuses_files_from_before_a_revocation`. Also `tests/protocol/test_revocation_cache.py` and
+`tests/operations/test_authority_restores.py`. The open case is in
 `tests/known_issues/test_credentials.py`.
 
-**Cost:** Two small files for each router.
+**Cost:** Two small files for each router, one for each home, and one for each root on the operator's machine.
 
 **Failed attempts:** Letting routers refuse a list that drops a revocation was rejected: they would also miss its new ones, and a restarted router has
 nothing to compare with. Keeping the lists in the journal was not tried.

@@ -1,27 +1,19 @@
 """Open bugs of the credentials."""
 
-import shutil
-
 import pytest
 
 from hearthline.protocol.authority import Authority, read_certificate
-from hearthline.protocol.link import Identity, Role
-from tests.support.operations import invoke_command
+from tests.operations.test_authority_restores import create_authority_with_backup, revoke_router
 
 
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="K168: without a fleet file, a restored authority's list lacks later revocations",
+    reason="K168: an authority that is restored on another machine lacks later revocations",
 )
-def test_revocation_outlasts_a_restore_of_the_authority_without_a_fleet_file(tmp_path):
-    directory = tmp_path / "authority"
-    authority = Authority.create(directory)
-    for name in ("j1", "j2"):
-        authority.issue_credentials(tmp_path / name, Identity(Role.ROUTER, name, "denver"))
-    backup = shutil.copytree(directory, tmp_path / "backup")
-    for name, path in (("j1", directory), ("j2", backup)):
-        invoke_command(
-            "credentials", "revoke", name, "--metro", "denver", "--authority-directory", path
-        )
+def test_revocation_outlasts_a_restore_of_the_authority_on_another_machine(tmp_path, monkeypatch):
+    directory, backup = create_authority_with_backup(tmp_path)
+    revoke_router("j1", directory)
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "other-machine"))
+    revoke_router("j2", backup)
     assert Authority.load(backup).is_revoked(read_certificate(tmp_path / "j1"))

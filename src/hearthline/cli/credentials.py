@@ -10,7 +10,9 @@ from cryptography import x509
 
 from hearthline.cli._errors import convert_errors
 from hearthline.config import Config, ConfigError, Name, load_config
+from hearthline.deployment.published_lists import track_published_lists
 from hearthline.deployment.revocation import revoke_holder
+from hearthline.journal.supervisor.credentials import get_journal_authority_directory
 from hearthline.protocol.authority import AUTHORITY_KEY_FILE, Authority, RotationStep
 from hearthline.protocol.credentials import generate_admin_token, hash_secret
 from hearthline.protocol.files import write_private_file
@@ -42,7 +44,7 @@ def create_authority(directory: Path) -> None:
 @click.argument("directory", type=Path)
 def rotate_authority(step: RotationStep, directory: Path) -> None:
     """Replace a root in three steps: trust a new one, sign with it, and distrust the old one."""
-    with convert_errors(f"cannot rotate {directory}"):
+    with convert_errors(f"cannot rotate {directory}"), _track_lists(directory):
         Authority.load(directory).rotate_root(step)
     click.echo(f"Wrote {directory / TRUST_FILE}. Deploy it everywhere before another step.")
 
@@ -91,7 +93,9 @@ def revoke_credentials(
     holder = load_config(None, Holder, fields)
     with convert_errors(f"cannot revoke {holder.name}"):
         unrecorded = [x509.load_pem_x509_certificate(p.read_bytes()) for p in credential_paths]
-        counts = revoke_holder(authority_directory, holder.metro, holder.name, unrecorded)
+        journal_directory = get_journal_authority_directory(authority_directory, holder.metro)
+        with _track_lists(authority_directory, *filter(Path.exists, [journal_directory])):
+            counts = revoke_holder(authority_directory, holder.metro, holder.name, unrecorded)
     for (path, count), receivers in zip(counts.items(), ("routers", "replicas"), strict=False):
         if count:
             click.echo(f"Revoked {count}. Copy {path} to the {receivers}' `credentials_directory`.")
@@ -114,6 +118,10 @@ def create_admin_token(token_path: Path) -> None:
     with _create_new_file(token_path):
         write_private_file(token_path, f"{token}\n".encode())
     click.echo(hash_secret(token))
+
+
+def _track_lists(*directories: Path) -> contextlib.AbstractContextManager[None]:
+    return track_published_lists(directories, Path(click.get_app_dir("hearthline")))
 
 
 @contextlib.contextmanager

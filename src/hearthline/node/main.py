@@ -149,11 +149,15 @@ def _create_agent(
 
 
 def _create_network(config: NodeConfig) -> TlsNetwork:
+    # Imported here, so that the watchdog does not hold `cryptography` in memory.
+    from hearthline.protocol.trust_cache import attach_revocation_cache
+
     try:
         network = TlsNetwork(config.credentials_directory, config.source_host)
     except (OSError, ValueError) as error:
         message = f"credentials_directory {config.credentials_directory} is unusable: {error}"
         raise ConfigError(message) from error
+    attach_revocation_cache(network.trust, config.credentials_directory / "revoked.json")
     network.trust.listeners.append(functools.partial(_save_trust_list, network.trust))
     return network
 

@@ -127,12 +127,15 @@ class Authority:
             content = (self.directory / TRUST_FILE).read_bytes()
             update_private_file(output_directory / TRUST_FILE, content)
 
+    def list_roots(self) -> list[x509.Certificate]:
+        return [root for _, root in self._read_roots()]
+
     def list_issued(self, metro: str, holder: str) -> list[x509.Certificate]:
         paths = sorted((self.directory / "issued" / metro / holder).glob("*.pem"))
         return [x509.load_pem_x509_certificate(path.read_bytes()) for path in paths]
 
     def has_issued(self, certificate: x509.Certificate) -> bool:
-        roots = [root for _, root in self._read_roots()]
+        roots = self.list_roots()
         return certificate.subject != certificate.issuer and is_signed_by(certificate, roots)
 
     def is_revoked(self, certificate: x509.Certificate) -> bool:
@@ -150,7 +153,7 @@ class Authority:
         """
         published = msgspec.json.decode(path.read_bytes(), type=TrustList)
         own = self._read_trust_list() or TrustList(0, "", ())
-        roots = [root for _, root in self._read_roots()]
+        roots = self.list_roots()
         published_roots = x509.load_pem_x509_certificates(published.authorities.encode())
         is_ahead = published.version > own.version
         if is_ahead and _list_subjects(published_roots) != _list_subjects(roots):

@@ -59,7 +59,7 @@ class _TlsLink(asyncio.Protocol):
         "_network",
         "_transport",
         "peer",
-        "trust_version",
+        "trust_change_count",
         "version",
     )
 
@@ -69,8 +69,8 @@ class _TlsLink(asyncio.Protocol):
 
     def __init__(self, create_handler: HandlerFactory, network: "TlsNetwork") -> None:
         self.version = 1
-        self.trust_version = 0
-        """Of the last trust list that was sent."""
+        self.trust_change_count = 0
+        """`TrustStore.change_count` when the lists were last sent."""
         self._create_handler = create_handler
         self._network = network
         self._decoder = FrameDecoder()
@@ -181,15 +181,16 @@ class TlsNetwork:
         )
 
     async def distribute_trust_list(self) -> None:
-        """On a router: follow the directory's trust list, and send the newest on every link."""
+        """On a router: follow the directory's trust list, and send the lists on every link."""
         trust = self.trust
         while True:
             await asyncio.sleep(_TRUST_INTERVAL_S)
             trust.reload_file()
             for link in list(self.links) if trust.version else ():
-                if link.trust_version != trust.version and link.version >= 2:
-                    link.trust_version = trust.version
-                    link.send(TrustUpdate(trust.content))
+                if link.trust_change_count != trust.change_count and link.version >= 2:
+                    link.trust_change_count = trust.change_count
+                    for content in (trust.content, *trust.earlier_lists):
+                        link.send(TrustUpdate(content))
 
     def secure_listener(self, listener: Listener, verify_mode: ssl.VerifyMode) -> None:
         """Make `listener` serve this credential, and follow the trusted authorities."""

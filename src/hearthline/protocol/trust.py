@@ -19,6 +19,7 @@ from hearthline.protocol.link import Identity
 TRUST_FILE = "trust.json"
 MAX_REVOCATION_COUNT = 10_000
 
+_MAX_EARLIER_LIST_COUNT = 16
 _SerialNumber = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{1,40}\Z")]
 _logger = logging.getLogger(__name__)
 
@@ -45,11 +46,16 @@ class TrustStore:
         self.content = b""
         """The encoded list, or empty."""
         self.version = 0
+        self.earlier_lists: dict[bytes, frozenset[int]] = {}
+        """Those with revocations that `content` lacks, as after a restore of the authority."""
+        self.change_count = 0
         self.revoked_serial_numbers: frozenset[int] = frozenset()
         self.listeners: list[Callable[[], None]] = []
         """Called after each new list."""
         self.is_recorded: Callable[[Identity], bool] = lambda home: False
         """Whether a home's certificate was issued before the revocation of its issuer."""
+        self._listed: frozenset[int] = frozenset()
+        """The revocations in `content`."""
         self._directory = credentials_directory
         self._file_error = ""
         self._merge_file()
@@ -61,25 +67,40 @@ class TrustStore:
         )
 
     def merge_list(self, content: bytes) -> bool:
-        """Return whether `content` is a newer list. Raises `ValueError` for an invalid one."""
-        if content == self.content:
+        """Return whether `content` is a newer list. Raises `ValueError` for an invalid one.
+
+        An older list adds the revocations that the newest lacks.
+        """
+        if content == self.content or content in self.earlier_lists:
             return False
         trust_list = msgspec.json.decode(content, type=TrustList)
-        if trust_list.version <= self.version:
+        numbers = frozenset(int(number, 16) for number in trust_list.revoked)
+        is_newer = trust_list.version > self.version
+        if not is_newer and not numbers.difference(self._listed, *self.earlier_lists.values()):
             return False
         # Imported here, so that a home's watchdog does not hold `cryptography` in memory.
         from hearthline.protocol.certificates import verify_signatures
 
-        verify_signatures(
-            trust_list.signatures, trust_list.encode_signed_fields(), self.authority_pem
-        )
-        self.content, self.version = content, trust_list.version
-        self.authority_pem = trust_list.authorities
-        self.revoked_serial_numbers |= {int(number, 16) for number in trust_list.revoked}
-        _logger.info("trust list applied", extra={"version": self.version})
+        try:
+            verify_signatures(
+                trust_list.signatures, trust_list.encode_signed_fields(), self.authority_pem
+            )
+        except ValueError:
+            if is_newer:
+                raise
+            return False  # Its root may have been retired since.
+        lists = self.earlier_lists | {self.content: self._listed, content: numbers}
+        if is_newer:
+            self.content, self.version, self._listed = content, trust_list.version, numbers
+            self.authority_pem = trust_list.authorities
+        uncovered = [(each, listed) for each, listed in lists.items() if listed - self._listed]
+        self.earlier_lists = dict(uncovered[-_MAX_EARLIER_LIST_COUNT:])
+        self.revoked_serial_numbers |= numbers
+        self.change_count += 1
+        _logger.info("trust list applied", extra={"version": trust_list.version})
         for listener in self.listeners:
             listener()
-        return True
+        return is_newer
 
     def reload_file(self) -> None:
         """Merge the directory's list. An error is logged once, and changes nothing."""

@@ -16,6 +16,7 @@ _logger = logging.getLogger(__name__)
 class _SavedRevocations(msgspec.Struct):
     authority_pem: str
     serial_numbers: list[str]
+    earlier_lists: list[bytes] = []
 
 
 def attach_trust_cache(trust: TrustStore, path: Path) -> None:
@@ -32,6 +33,8 @@ def attach_trust_cache(trust: TrustStore, path: Path) -> None:
         trust.merge_list(path.read_bytes())
     trust.listeners.append(save_list)
     attach_revocation_cache(trust, path.with_name(f"revoked-{path.name}"))
+    if trust.content:
+        save_list()
 
 
 def attach_revocation_cache(trust: TrustStore, path: Path) -> None:
@@ -43,9 +46,8 @@ def attach_revocation_cache(trust: TrustStore, path: Path) -> None:
     def save_revocations() -> None:
         try:
             if numbers := sorted(f"{number:x}" for number in trust.revoked_serial_numbers):
-                update_private_file(
-                    path, msgspec.json.encode(_SavedRevocations(trust.authority_pem, numbers))
-                )
+                saved = _SavedRevocations(trust.authority_pem, numbers, [*trust.earlier_lists])
+                update_private_file(path, msgspec.json.encode(saved))
         except OSError as error:
             _logger.warning("revocations not saved", extra={"error": str(error)})
 
@@ -53,6 +55,9 @@ def attach_revocation_cache(trust: TrustStore, path: Path) -> None:
         saved = msgspec.json.decode(path.read_bytes(), type=_SavedRevocations)
         if _parse_roots(saved.authority_pem) & _parse_roots(trust.authority_pem):
             trust.revoked_serial_numbers |= {int(number, 16) for number in saved.serial_numbers}
+            # After an enrolment there is no list, and an old one would replace the new roots.
+            for content in saved.earlier_lists if trust.version else ():
+                trust.merge_list(content)
     except FileNotFoundError:
         pass
     except (OSError, ValueError) as error:
