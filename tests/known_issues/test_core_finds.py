@@ -70,22 +70,3 @@ def test_burst_of_a_rate_limit_applies_to_all_routers_together(monkeypatch):
         return await asyncio.gather(*(submit_background(cluster, r, request) for r in router_ids))
 
     assert list(map(get_error_code, cluster.scheduler.run(send_burst()))).count(None) <= 7
-
-
-@expect_failure("K249: a router's successors scale up its request counts")
-def test_uneven_traffic_below_the_rate_limit_is_not_refused(monkeypatch):
-    monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 10.0)
-    cluster = create_metro(1, 21)
-    main_id, *other_ids = cluster.routers
-
-    async def send_requests():
-        await cluster.wait_until_ready()
-        tasks, request = [], create_request(0, 0, 1, 10)
-        for index in range(180):
-            router_id = main_id if index % 9 else other_ids[index // 9]
-            tasks.append(asyncio.create_task(submit_background(cluster, router_id, request)))
-            await asyncio.sleep(1 / 9)
-        return await asyncio.gather(*tasks)
-
-    codes = set(map(get_error_code, cluster.scheduler.run(send_requests())))
-    assert "rate_limit_exceeded" not in codes

@@ -154,7 +154,7 @@ def test_rate_limit_holds_for_the_metro_however_requests_spread(used_count, offe
         for sender in routers if index < 0 else ():
             counts = sender.take_unsent_counts()
             for receiver in set(routers) - {sender}:
-                receiver.record_remote_requests(counts, 1.0, now)
+                receiver.record_remote_requests(counts, now)
     assert 0 <= admitted_count - 60 * min(offered_per_s, 4) <= 8
 
 

@@ -82,7 +82,7 @@ class MetroCounters:
         self._add_slots(counters, 1)
         if counters.absent_models:
             self._fleet.add_claimed_models(counters.absent_models)
-        self.rate_limits.record_remote_requests(counters.request_counts, self._remote_scale, now)
+        self.rate_limits.record_remote_requests(counters.request_counts, now)
 
     def _list_slots(self, *, is_flex: bool) -> Iterator[SlotCounts]:
         for model, shares in (

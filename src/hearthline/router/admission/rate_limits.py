@@ -52,10 +52,10 @@ class RateLimits:
             self._add_debt(tenant, 1, limit, now)
             self._unsent_counts[tenant] = self._unsent_counts.get(tenant, 0) + 1
 
-    def record_remote_requests(self, counts: Mapping[str, int], scale: float, now: float) -> None:
+    def record_remote_requests(self, counts: Mapping[str, int], now: float) -> None:
         for tenant, count in counts.items():
             if limit := self._get_limit(tenant):
-                self._add_debt(tenant, scale * count, limit, now)
+                self._add_debt(tenant, count, limit, now)
 
     def take_unsent_counts(self) -> dict[str, int]:
         counts, self._unsent_counts = self._unsent_counts, {}

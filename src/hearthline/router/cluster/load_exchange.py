@@ -10,7 +10,10 @@ from hearthline.router.cluster.peers import Peers
 def send_counters(
     metro_counters: MetroCounters, membership: Membership, peers: Peers, now: float
 ) -> None:
-    """Send to this router's successors in the ring of sessions. Crashes are rare, and go to all."""
+    """Send to this router's successors in the ring of sessions.
+
+    Counts of crashes and of rate-limited requests go to all, since no sample can stand for them.
+    """
     members, own_id = membership.members, membership.session_id or ""
     if not (counters := metro_counters.take_local_counters(len(members), now)):
         return
@@ -18,7 +21,8 @@ def send_counters(
     index = bisect.bisect(other_ids, own_id)
     successor_ids = other_ids[index:] + other_ids[:index]
     own_member = members.get(own_id)
-    for session_id in successor_ids[: None if counters.crash_counts else MAX_RECIPIENT_COUNT]:
+    is_broadcast = counters.crash_counts or counters.request_counts
+    for session_id in successor_ids[: None if is_broadcast else MAX_RECIPIENT_COUNT]:
         # An earlier session of this router may still be listed.
         if own_member and (address := members[session_id].link_address) != own_member.link_address:
             peers.send_counters(address, counters)
