@@ -1,17 +1,18 @@
 # K281: After two engine crashes, a small fleet refuses work beside idle slots
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** an independent model-run test
 
 **Symptom:** With two homes and two engine kills 8 s apart, the five requests that both hit ran one at a time on each GPU. Every tenant got 429 for
 39 s, with 22 of 24 slots idle. Release 0.7.0 refused nothing.
 
-**Cause:** The fix of [K23](K23.md) starts no other work beside a request that one more crash would fail, and [K244](K244.md)'s puts several
-requests under the second crash. Nothing bounds the share of such GPUs.
+**Cause:** The fix of [K23](K23.md) starts no other work beside a request that one more crash would fail, and [K244](K244.md)'s puts several requests under the second crash. Nothing bounded the share of such GPUs.
 
-**Fix:** None. K23's fix stays, because without it one request crashes five engines.
+**Fix:** Half of the usable homes, up to 16, and those that are restarting, get no such request. `GpuState.is_isolating` keeps the choice stable. Still open: these requests wait for each other, and a fleet with one usable home refuses other work meanwhile.
 
-**Test:** `tests/known_issues/test_crashes.py`
+**Test:** `tests/simulator/test_crash_isolation.py::test_requests_that_two_crashes_hit_leave_a_gpu_to_new_work`. The open part is in `tests/known_issues/test_crashes.py`.
 
-**Failed attempts:** None was run. Ending the isolation after the points of the earlier crashes would let a third crash fail a sound request.
+**Cost:** On a small fleet, such requests wait up to twice as long.
+
+**Failed attempts:** None was run for the open part. If such requests share a GPU, a third crash either fails the sound ones or does not count, which breaks the bound of three crashes.

@@ -1,6 +1,6 @@
 # K286: A flex request that two crashes have hit is preempted by every interactive request
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
@@ -8,8 +8,10 @@
 
 **Cause:** As in [K281](K281.md). An isolated flex request gives way instead of refusing other work.
 
-**Fix:** None.
+**Fix:** After three preemptions, the router grants it as a suspect that excludes only other suspects. It then shares its GPU as any flex request does.
 
-**Test:** `tests/known_issues/test_crashes.py`
+**Test:** `tests/simulator/test_crash_isolation.py::test_flex_request_that_two_crashes_hit_completes_beside_interactive_work`. It replaces an expected failure of the agent alone, which allowed no preemption at all and so no isolation of flex work.
+
+**Cost:** It still restarts three times, and three more after an adoption. A third crash then fails it, even if another request caused that.
 
 **Failed attempts:** None.

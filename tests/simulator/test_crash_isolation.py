@@ -8,10 +8,12 @@ from msgspec.structs import replace
 from hearthline.testbed.outcomes import get_last_call, get_status
 from hearthline.testbed.scenario import GpuClass, Metro
 from tests.simulator.test_blame import create_bad_request, report_crash, split_records
+from tests.simulator.test_blame_evidence import submit_background
 from tests.support.simulator import (
     METRO,
     create_cluster,
     create_request,
+    make_call,
     run_requests,
     submit_request,
 )
@@ -78,3 +80,61 @@ def test_requests_of_a_crashed_engine_restart_while_slots_are_free():
 
     cluster.scheduler.run(crash_engine())
     assert len(cluster.collect_history(0, [], []).engine_runs) == 12
+
+
+async def restart_engine(cluster, home_id, downtime_s=0):
+    (engine,) = cluster.homes[home_id].engines
+    report_crash(engine)
+    await asyncio.sleep(downtime_s)
+    engine.start()
+
+
+@pytest.mark.parametrize("downtime_s", [0, 4, 15])
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_requests_that_two_crashes_hit_leave_a_gpu_to_new_work(is_reversed, downtime_s):
+    cluster = create_metro(2)
+    (crashed_id, other_id), (router_id,) = (
+        sorted(cluster.homes, reverse=is_reversed),
+        cluster.routers,
+    )
+
+    async def run_script():
+        await cluster.set_budget(other_id, 0)
+        await cluster.wait_until_ready()
+        records = [
+            await submit_request(cluster, router_id, 900, is_background=True) for _ in range(6)
+        ]
+        await cluster.set_budget(other_id, 1000)
+        await asyncio.sleep(3)
+        await restart_engine(cluster, crashed_id)
+        await asyncio.sleep(8)
+        await restart_engine(cluster, other_id, downtime_s)
+        await asyncio.sleep(3)
+        for _ in range(40):
+            assert (await submit_request(cluster, router_id, 5)).calls[0].result == "completed"
+            await asyncio.sleep(2)
+        for record in records:
+            assert (await make_call(cluster, record, "fetch", router_id, 600)).result == "completed"
+
+    cluster.scheduler.run(run_script())
+
+
+def test_flex_request_that_two_crashes_hit_completes_beside_interactive_work():
+    cluster = create_metro(1)
+    (home_id,), (router_id,) = cluster.homes, cluster.routers
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        request = replace(create_request(1, output_tokens=600), is_flex=True)
+        record = await submit_background(cluster, router_id, request)
+        for delay_s in (3, 10):
+            await asyncio.sleep(delay_s)
+            await restart_engine(cluster, home_id)
+        for _ in range(15):
+            await asyncio.sleep(4)
+            assert (await submit_request(cluster, router_id, 5)).calls[0].result == "completed"
+        return await make_call(cluster, record, "fetch", router_id, 0)
+
+    assert cluster.scheduler.run(run_script()).result == "completed"
+    runs = cluster.collect_history(0, [], []).engine_runs
+    assert sum(run.request_label == "r1" for run in runs) == 6

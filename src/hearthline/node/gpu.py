@@ -93,6 +93,9 @@ class Gpu:
             cache_tokens=int(cache_tokens) if cache_tokens < MAX_COUNT else 0,
             slot_limit=slot_limit,
             baseline=BaselineRate(slow_keys, *line) if slow_keys and line else None,
+            is_isolating=any(
+                job.crashes and job.crashes.count > 1 and not job.is_flex for job in self.jobs
+            ),
         )
 
     def estimate_job(self, job: Job) -> None:

@@ -112,6 +112,8 @@ class GpuState(Fields, frozen=True):
     slot_limit: SlotLimit = SlotLimit.NONE
     baseline: BaselineRate | None = None
     """Set while only a few tenants' requests have slowed the learned prefill rate."""
+    is_isolating: bool = False
+    """It takes no work until a request that two crashes have hit has ended."""
 
 
 _GpuStates = Annotated[list[GpuState], msgspec.Meta(max_length=MAX_GPU_COUNT)]

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from hearthline.journal.records import Record, Work
-from hearthline.protocol.messages import StopReason
+from hearthline.protocol.messages import Priority, StopReason
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import NodeLink
@@ -22,6 +22,7 @@ MAX_TENANT_CRASH_COUNT = 2.5
 _SAME_CRASH_S = 5.0
 """Attempts that one home loses to a crash within this time share that crash."""
 _MAX_COUNTED_CRASHES = 4096
+_MAX_RESERVED_NODE_COUNT = 16
 _LATE_CRASH_WEIGHT = 0.25
 """A client has reason to cancel a stream that a crash has cut, so that shows even less."""
 _NODE_FAULTS = frozenset({"engine_failed", *CRASH_CAUSES, "stalled", "slow", "cancelled"})
@@ -107,19 +108,25 @@ class Blame:
     def list_avoided_nodes(
         self, demand: Demand, record: Record, *, has_waited: bool
     ) -> tuple[str, ...]:
-        """Return the nodes that have failed the request, provided that another could take it.
+        """Return the nodes that the search skips, provided that another could take the request.
 
         A broken engine is idle and so attracts the retry, and one home alone must not be able to
         use up the attempts or to report every crash. With `has_waited`, the other nodes may stay
-        busy, so only a node that has reported two crashes is avoided.
+        busy, so a single loss no longer counts.
         """
         history = record.abandoned_attempts
-        causes = CRASH_CAUSES if has_waited else _AVOIDED_CAUSES
-        node_ids = tuple(lost.node_id or "" for lost in history if lost.cause in causes)
-        if has_waited:
-            node_ids = tuple(node_id for node_id in node_ids if node_ids.count(node_id) > 1)
-        is_avoidable = node_ids and self.has_other_node(demand, node_ids, must_be_usable=True)
-        return node_ids if is_avoidable else ()
+        crashed_ids = [lost.node_id or "" for lost in history if lost.cause in CRASH_CAUSES]
+        groups = [[node_id for node_id in crashed_ids if crashed_ids.count(node_id) > 1]]
+        if len(crashed_ids) > 1 and demand.priority is not Priority.FLEX:
+            restarting_id = None if has_waited else crashed_ids[-1]
+            groups.append(self._list_reserved_nodes(demand.model, restarting_id))
+        if not has_waited:
+            groups.append([lost.node_id or "" for lost in history if lost.cause in _AVOIDED_CAUSES])
+        node_ids: tuple[str, ...] = ()
+        for group in groups:
+            if group and self.has_other_node(demand, (*node_ids, *group), must_be_usable=True):
+                node_ids += tuple(group)
+        return node_ids
 
     def has_other_node(
         self, demand: Demand, node_ids: Sequence[str] = (), *, must_be_usable: bool
@@ -145,6 +152,23 @@ class Blame:
             if demand.allows_node(node.node_id, node.is_local)
             for info in node.gpus
         )
+
+    def _list_reserved_nodes(self, model: str, restarting_id: str | None) -> list[str]:
+        """Return the nodes that stay open for new work, which a twice suspected request blocks.
+
+        They are half of the usable ones, which routers choose alike, and those that may return.
+        `restarting_id` is not usable, although its report of that may still be in transit.
+        """
+        pool = self._fleet.get_pool(model) or Pool()
+        gpus = sorted(
+            pool.reference.slots_by_gpu, key=lambda gpu: (gpu.state.is_isolating, gpu.node.node_id)
+        )
+        node_ids = dict.fromkeys(gpu.node.node_id for gpu in gpus)
+        usable_ids = [node_id for node_id in node_ids if node_id != restarting_id]
+        if (count := len(usable_ids) // 2) >= _MAX_RESERVED_NODE_COUNT:
+            return usable_ids[:_MAX_RESERVED_NODE_COUNT]
+        local_ids = (gpu.node.node_id for gpu in pool.iterate_gpus() if gpu.node.is_local)
+        return usable_ids[:count] + [each for each in local_ids if each not in usable_ids]
 
     def _record_refusal(
         self, loss: AttemptLost, node: NodeLink, work: Work, demand: Demand, now: float

@@ -8,12 +8,16 @@ from msgspec.structs import replace
 
 from hearthline.journal.records import AbandonedAttempt, Record, extend_history
 from hearthline.protocol.errors import Failure
-from hearthline.protocol.messages import CRASH_START_TOKENS, CrashHistory, StopReason
+from hearthline.protocol.messages import CRASH_START_TOKENS, MAX_COUNT, CrashHistory, StopReason
 from hearthline.router import failures
 from hearthline.router.requests.events import AttemptLost
 
 MAX_STARTED_ATTEMPTS = 5
 MAX_CRASH_COUNT = 3
+
+_MAX_ISOLATED_PREEMPTIONS = 3
+_UNISOLATED_SUSPECT = CrashHistory(1, MAX_COUNT)
+"""A node runs no other suspect beside such a request, but any other work."""
 
 _REFUSAL_REASONS = (
     StopReason.INVALID_REQUEST,
@@ -66,6 +70,7 @@ class RetryHistory:
         "_crash_node_id",
         "_crash_token_count",
         "_has_generated",
+        "_isolated_preemption_count",
         "_reclaimed_node_ids",
         "blamed_node_ids",
         "crash_count",
@@ -83,6 +88,7 @@ class RetryHistory:
             _disproves_refusals(lost.cause, lost.token_count) for lost in record.abandoned_attempts
         )
         """An engine has accepted the request, so a refusal before any output fails nothing."""
+        self._isolated_preemption_count = 0
         self.min_context_tokens = 0
         self.refusal: Failure | None = None
         """A trusted node's refusal, which awaits a second node's."""
@@ -92,6 +98,9 @@ class RetryHistory:
         self._reclaimed_node_ids: set[str | None] = set()
 
     def get_crash_history(self) -> CrashHistory | None:
+        """Any request preempts isolated flex work, which must not go on until its timeout."""
+        if self._isolated_preemption_count >= _MAX_ISOLATED_PREEMPTIONS:
+            return _UNISOLATED_SUSPECT
         count = self.crash_count
         return CrashHistory(count, self._crash_token_count or 0) if count else None
 
@@ -101,6 +110,8 @@ class RetryHistory:
         """Return the record of the next attempt, which has no node yet, or the outcome."""
         if _disproves_refusals(loss.cause, loss.token_count):
             self._has_generated, self.refusal = True, None
+        if loss.stop_reason is StopReason.PREEMPTED and self.crash_count > 1:
+            self._isolated_preemption_count += 1
         is_repeated = is_refusal(loss) and record.node_id in self.refusing_node_ids
         if failure := self._find_request_fault(record, loss):
             return failure
