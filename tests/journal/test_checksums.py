@@ -7,7 +7,7 @@ from hearthline.journal import keys
 from hearthline.journal.checksums import add_checksum, remove_checksum
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.records import CorruptValueError, decode_value, encode_value
-from hearthline.journal.registry_log import FORMAT_2_MARKER
+from hearthline.journal.registry_log import FORMAT_2_MARKER, VERIFIED_CLUSTER_KEY
 from hearthline.journal.store import Transaction
 from hearthline.journal.stores import open_store
 
@@ -54,3 +54,16 @@ async def test_damaged_sqlite_value_is_not_decoded_to_another_text(tmp_path):
     await store.close()
     with pytest.raises(CorruptValueError):
         decode_value(result.entries[0].value, str)
+
+
+@pytest.mark.parametrize("value", [*map(encode_value, TEXTS), b"raw"], ids=len)
+def test_damage_that_includes_the_trailer_header_is_detected(value):
+    stored = add_checksum(KEY, value)
+    damaged = [stored[:-12] + header + stored[-4:] for header in list_bit_flips(stored[-12:-4])]
+    damaged += [stored[:-size] + bytes(size) for size in range(12, len(stored) + 1)]
+    assert {remove_checksum(KEY, each) for each in damaged} == {None}
+
+
+def test_raw_value_with_a_damaged_trailer_header_is_detected():
+    stored = add_checksum(VERIFIED_CLUSTER_KEY, b"1234")
+    assert {remove_checksum(VERIFIED_CLUSTER_KEY, e) for e in list_bit_flips(stored)} == {None}

@@ -5,9 +5,11 @@ import contextlib
 import gc
 import socket
 
+import msgspec
 import pytest
 from aiohttp import test_utils, web
 
+from hearthline.journal.checksums import add_checksum, mark_undecodable
 from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
 from hearthline.journal.store import QueueTimeoutError, StoreUnavailableError, Transaction
@@ -182,3 +184,49 @@ async def test_replies_that_are_always_late_count_once_a_heartbeat_has_seen_one(
         await store.transact(Transaction(is_urgent=True))
     assert (await store.transact(Transaction(is_urgent=True))).is_applied
     assert (await store.transact(Transaction())).is_applied
+
+
+def create_read_handler(*values):
+    """Return the handler of a member that stores `values` under the keys `0`, `1` and so on."""
+    kvs = [
+        {"key": b"%d" % index, "mod_revision": 5, "value": value}
+        for index, value in enumerate(values)
+    ]
+    nested = {"succeeded": True, "responses": [{"response_range": {"kvs": kvs}}]}
+
+    async def send_entries(_):
+        body = msgspec.json.encode({**SUCCESS, "responses": [{"response_txn": nested}]})
+        return web.json_response(body=body)
+
+    return send_entries
+
+
+INTACT = [add_checksum(b"%d" % index, b"value") for index in range(2)]
+DAMAGED = [each.replace(b"value", b"vblue") for each in INTACT]
+
+
+async def test_entry_that_is_damaged_on_every_replica_hides_no_other(open_mock_store, monkeypatch):
+    monkeypatch.setattr(Witness, "replica_count", 3)
+    store, _ = await open_mock_store(*[create_read_handler(DAMAGED[0], INTACT[1])] * 3)
+    result = await store.transact(Transaction())
+    assert [each.value for each in result.entries] == [mark_undecodable(DAMAGED[0]), b"value"]
+
+
+@pytest.mark.parametrize(
+    ("replica_count", "last_handler"),
+    [
+        (0, create_read_handler(DAMAGED[0], INTACT[1])),
+        (5, create_read_handler(DAMAGED[0], INTACT[1])),
+        (3, create_read_handler(INTACT[0], DAMAGED[1])),
+        (3, refuse),
+    ],
+    ids=["unknown replicas", "unlisted replicas", "other damage", "unavailable replica"],
+)
+async def test_damaged_entry_that_may_have_an_intact_copy_is_not_returned(
+    open_mock_store, monkeypatch, replica_count, last_handler
+):
+    monkeypatch.setattr(Witness, "replica_count", replica_count)
+    handlers = [create_read_handler(DAMAGED[0], INTACT[1])] * 2
+    store, _ = await open_mock_store(*handlers, last_handler)
+    with pytest.raises(StoreUnavailableError, match="differs from its checksum"):
+        await store.transact(Transaction())

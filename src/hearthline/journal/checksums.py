@@ -23,6 +23,13 @@ _FRAMED_HEADER = b"\x57\x2a\x4d\x18\x04\0\0\0"
 _COMPRESSED_VERSIONS = {b"\x01": b"\x81", b"\x02": b"\x82"}
 _UNCOMPRESSED_VERSIONS = {value: key for key, value in _COMPRESSED_VERSIONS.items()}
 _COMPRESSED_PREFIXES = tuple(each + zstandard.FRAME_HEADER for each in _UNCOMPRESSED_VERSIONS)
+_ENCODED_KEY_PREFIXES = (
+    *(keys.SESSION, keys.CLOCK, keys.RECORD, keys.WORK, keys.OUTCOME, keys.PACK, keys.TEXT),
+    *(keys.TEXT_EXPIRY, keys.IDEMPOTENCY, keys.CLAIM_BUCKET, keys.PENDING_USAGE, keys.USAGE_BATCH),
+    *(keys.EXPIRY_BATCH, keys.NEXT_BATCH, keys.FORMAT_1_REGISTRY, keys.FORMAT_1_DEFERRED_USAGE),
+    *(keys.ROSTER, keys.GENERATION, keys.TAKEOVER, keys.EARLY_RECEIPT),
+)
+"""Of the keys whose values are results of `encode_value` in every release."""
 _compressor = zstandard.ZstdCompressor(level=-1000, write_checksum=True)
 """At this level, zstd only copies a small value."""
 _decompressor = zstandard.ZstdDecompressor()
@@ -43,8 +50,7 @@ def remove_checksum(key: bytes, stored: bytes) -> bytes | None:
     """Return the original value, or None if `key` or `stored` is damaged."""
     value, trailer = stored[: -_TRAILER.size], stored[-_TRAILER.size :]
     if (header := trailer[:-4]) not in (_VERBATIM_HEADER, _FRAMED_HEADER):
-        # An earlier release wrote it, or the damage includes the trailer.
-        return None if _has_damaged_frame(stored) else stored
+        return stored if _is_legacy_value(key, stored) else None
     if trailer != _create_trailer(key, value, header):
         return None
     if header == _VERBATIM_HEADER:
@@ -57,16 +63,17 @@ def mark_undecodable(stored: bytes) -> bytes:
     return b"\0" + stored
 
 
-def verify_result(result: Result) -> tuple[Result, bool]:
-    """Return `result` with its original values, and whether one of them is damaged."""
+def verify_result(result: Result) -> tuple[Result, list[Entry]]:
+    """Return `result` with its original values, and its damaged entries as they are stored."""
     if not result.entries:
-        return result, False
-    entries, is_damaged = [], False
+        return result, []
+    entries, damaged_entries = [], []
     for entry in result.entries:
         if (value := remove_checksum(entry.key, entry.value)) is None:
-            value, is_damaged = mark_undecodable(entry.value), True
+            value = mark_undecodable(entry.value)
+            damaged_entries.append(entry)
         entries.append(Entry(entry.key, value, entry.revision))
-    return replace(result, entries=entries), is_damaged
+    return replace(result, entries=entries), damaged_entries
 
 
 def _create_trailer(key: bytes, value: bytes, header: bytes) -> bytes:
@@ -75,10 +82,16 @@ def _create_trailer(key: bytes, value: bytes, header: bytes) -> bytes:
     return _TRAILER.pack(header, checksum)
 
 
-def _has_damaged_frame(stored: bytes) -> bool:
-    if stored.startswith(_COMPRESSED_PREFIXES):
-        try:
-            decode_value(stored, msgspec.Raw)
-        except CorruptValueError:
-            return True
-    return False
+def _is_legacy_value(key: bytes, stored: bytes) -> bool:
+    """Return whether `stored` was written without a trailer, and has not lost one to damage."""
+    is_compressed = stored.startswith(_COMPRESSED_PREFIXES)
+    if not (is_compressed or key.startswith(_ENCODED_KEY_PREFIXES)):
+        trailer = _create_trailer(key, stored[: -_TRAILER.size], _VERBATIM_HEADER)
+        return stored[-4:] != trailer[-4:]
+    try:
+        decode_value(stored, msgspec.Raw)
+        if is_compressed:
+            _decompressor.decompress(stored[1:], allow_extra_data=False)
+    except (CorruptValueError, zstandard.ZstdError):
+        return False
+    return True

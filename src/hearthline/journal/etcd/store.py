@@ -16,6 +16,7 @@ from hearthline.journal.etcd.codec import decode_batch, encode_batch
 from hearthline.journal.etcd.compaction import Compactor
 from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.store import (
+    Entry,
     Result,
     StoreFullError,
     StoreStatus,
@@ -114,8 +115,13 @@ class EtcdStore:
             return [error if transaction.puts else next(results) for transaction in batch]
 
     async def _send_batch(self, batch: list[Transaction]) -> Sequence[Result | Exception]:
-        """A transaction that reads a damaged value is repeated on the next members."""
+        """A transaction that reads a damaged value is repeated on the next members.
+
+        A value that has the same damage on every replica is returned as an undecodable one.
+        """
         results: dict[int, Result | Exception] = {}
+        holders: dict[Entry, set[Endpoint]] = {}
+        """The members that have returned each damaged entry."""
         indexes = list(range(len(batch)))
         for _ in range(len(self._endpoints)):
             try:
@@ -125,8 +131,10 @@ class EtcdStore:
                     raise
                 break
             for index, stored in zip(indexes, stored_results, strict=True):
-                results[index], is_damaged = verify_result(stored)
-                if is_damaged:
+                results[index], damaged_entries = verify_result(stored)
+                for entry in damaged_entries:
+                    holders.setdefault(entry, set()).add(responder)
+                if not all(self._is_every_replica(holders[entry]) for entry in damaged_entries):
                     results[index] = StoreUnavailableError(
                         f"{responder.url}: a journal entry differs from its checksum"
                     )
@@ -134,6 +142,9 @@ class EtcdStore:
                 break
             self._demote_endpoint(responder)
         return list(results.values())
+
+    def _is_every_replica(self, endpoints: set[Endpoint]) -> bool:
+        return 0 < self.witness.replica_count <= len(endpoints) == len(self._endpoints)
 
     async def _send_to_members(self, batch: list[Transaction]) -> tuple[list[Result], Endpoint]:
         size_bytes = sum(len(value) for transaction in batch for _, value in transaction.puts)
