@@ -93,7 +93,8 @@ async def add_learner(
 ) -> tuple[int, list[str]]:
     """Replace this replica's member. Return the join index, and the flags for the first start."""
     for member in await list_members(voter):
-        if member.get_replica_name(config) == config.name:
+        is_interrupted = member.retirement_number == _PENDING_NUMBER and member.name == config.name
+        if is_interrupted or member.get_replica_name(config) == config.name:
             members = await _retire_member(voter, member, _PENDING_NUMBER)
             numbers = {0, *(each.retirement_number for each in members)} - {_PENDING_NUMBER}
             await _retire_member(voter, member, min(1 + max(numbers), _PENDING_NUMBER - 1))
