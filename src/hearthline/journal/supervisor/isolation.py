@@ -39,7 +39,7 @@ _METRIC_NAMES = (
 class Progress(NamedTuple):
     applied_index: int
     commit_index: int
-    """0 until there is a leader."""
+    """0 until an election has been synced, which can be long after `has_leader` is set."""
     has_leader: int
 
 

@@ -216,7 +216,7 @@ class Supervisor:
             )
             replica.set_phase(Phase.WAITING, reason)
             # A sole voter elects itself, and appends entries that would hide the damage in time.
-            if progress.has_leader and progress.applied_index >= progress.commit_index:
+            if progress.has_leader and 0 < progress.commit_index <= progress.applied_index:
                 exchange.state = exchange.state.mark_stale(reason)
                 await exchange.save_state()
         elif replay.exit_code is not None:
