@@ -27,7 +27,7 @@ _MAX_ATTEMPT_COUNT = 2
 
 class Verdict(enum.Enum):
     INTACT = enum.auto()
-    """A majority has the same data, or each replica that could be compared, or no other votes."""
+    """A majority of the replicas, or of the voters, has the same data."""
     DAMAGED = enum.auto()
     """An entry differs from its checksum, or a majority of the replicas agree on other data."""
     DISPUTED = enum.auto()
@@ -69,14 +69,16 @@ class DataCheck:
     async def check_source(self, source_name: str, other_names: Iterable[str]) -> None:
         """Raise `StoreUnavailableError` unless the data of `source_name` may be copied.
 
-        That needs equal data on one of the replicas `other_names`, if any of them serves, and
+        That needs equal data on a majority, if any of the replicas `other_names` serves, and
         otherwise valid checksums.
         """
-        results = {}
-        for name in await self._group.probe_members(set(other_names) - {source_name}):
-            results[name] = await self._compare_pair_with_retry(source_name, name)
-            if results[name]:
-                return
+        results, candidate_names = {}, set(other_names) - {source_name}
+        if serving_names := await self._group.probe_members(candidate_names):
+            majority = await self._count_majority(source_name)
+            for name in (*serving_names, *candidate_names.difference(serving_names)):
+                results[name] = await self._compare_pair_with_retry(source_name, name)
+                if 1 + sum(map(bool, results.values())) >= majority:
+                    return
         if differing_names := [name for name in results if results[name] is False]:
             names = ", ".join(differing_names)
             raise StoreUnavailableError(f"the data of {source_name} and of {names} differ")
@@ -93,8 +95,15 @@ class DataCheck:
         return True
 
     async def _is_sole_voter(self) -> bool:
-        members = await membership.list_members(self._group.get_endpoint(self._config.name))
-        return sum(not member.is_learner for member in members) == 1
+        return await self._count_voters(self._config.name) == 1
+
+    async def _count_voters(self, name: str) -> int:
+        members = await membership.list_members(self._group.get_endpoint(name))
+        return sum(not member.is_learner for member in members)
+
+    async def _count_majority(self, name: str) -> int:
+        """After a restore, etcd has fewer voters than there are replicas."""
+        return count_majority(min(await self._count_voters(name), len(self._config.replicas)))
 
     async def _compare_with_others(self) -> Verdict:
         equal_count, differing_names = 1, []
@@ -109,7 +118,8 @@ class DataCheck:
                 if is_equal is False:
                     differing_names.append(name)
             if not differing_names:
-                return Verdict.INTACT if equal_count > 1 else Verdict.UNKNOWN
+                is_majority = equal_count >= await self._count_majority(self._config.name)
+                return Verdict.INTACT if is_majority else Verdict.UNKNOWN
             while len(differing_names) >= majority:
                 name, *differing_names = differing_names
                 names = [name, *[n for n in differing_names if await self._compare_pair(name, n)]]

@@ -1,0 +1,62 @@
+"""Which comparisons confirm a database. Each replica's data is one letter, or `-` if it is down."""
+
+from unittest import mock
+
+import pytest
+
+from hearthline.config import load_config
+from hearthline.journal.store import StoreUnavailableError
+from hearthline.journal.supervisor import membership
+from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.consistency import Digest
+from hearthline.journal.supervisor.data_check import DataCheck, Verdict
+from tests.journal.test_concurrent_rejoins import REPLICAS
+
+
+@pytest.fixture
+def create_check(monkeypatch):
+    def create(databases, probed_names=""):
+        """`databases` has one character for each voter. The check is that of replica `a`."""
+        hashes = {
+            name: ord(each) for name, each in zip("abcde", databases, strict=False) if each != "-"
+        }
+
+        async def fetch_digest(_, name, revision):
+            if name not in hashes:
+                raise StoreUnavailableError(f"{name} has no leader")
+            return Digest(1, 7, hashes[name])
+
+        members = [mock.Mock(is_learner=False) for _ in databases]
+        monkeypatch.setattr(membership, "list_members", mock.AsyncMock(return_value=members))
+        monkeypatch.setattr(DataCheck, "_fetch_digest", fetch_digest)
+        table = {"name": "a", "data_directory": "data", "replicas": REPLICAS}
+        group = mock.Mock(probe_members=mock.AsyncMock(return_value=dict.fromkeys(probed_names)))
+        return DataCheck(load_config(None, SupervisorConfig, table), group)
+
+    return create
+
+
+@pytest.mark.parametrize(
+    ("databases", "expected"),
+    [
+        ("xx---", Verdict.UNKNOWN),
+        ("xxy--", Verdict.DISPUTED),
+        ("xxx--", Verdict.INTACT),
+        ("xx", Verdict.INTACT),
+        ("xx-", Verdict.INTACT),
+    ],
+)
+async def test_own_data_needs_a_majority_of_the_voters(create_check, databases, expected):
+    assert await create_check(databases).check_own_data() is expected
+
+
+@pytest.mark.parametrize("probed_names", ["b", "bcd"])
+@pytest.mark.parametrize("databases", ["xxyy-", "xx---"])
+async def test_two_equal_databases_of_five_are_no_source(create_check, databases, probed_names):
+    with pytest.raises(StoreUnavailableError):
+        await create_check(databases, probed_names).check_source("a", "bcde")
+
+
+@pytest.mark.parametrize("databases", ["xxyx-", "xx", "xx-"])
+async def test_majority_of_the_voters_is_a_source(create_check, databases):
+    await create_check(databases, "b").check_source("a", "bcde")
