@@ -1,5 +1,6 @@
 """Stored histories give the whole conversation for as long as its last turn is retained."""
 
+import asyncio
 import json
 import random
 import tracemalloc
@@ -156,3 +157,48 @@ async def test_cancelled_turn_keeps_its_copies_of_expired_answers():
     assert (await responses.add_turn(None, references))[1] == [first_id, ""]
     with pytest.raises(RequestError, match="request_cancelled"):
         await responses.add_turn(cancelled_id, [])
+
+
+@pytest.mark.parametrize("turn_count", [1, 3])
+async def test_unrelated_responses_are_read_in_few_round_trips(turn_count):
+    responses, response_ids = Responses(), []
+    for _ in range(MAX_READ_COUNT):
+        response_id = None
+        for _ in range(turn_count):
+            response_id, _ = await responses.add_turn(response_id, [build_question("a")])
+        response_ids.append(response_id)
+    round_trip_count = 0
+
+    async def read_remotely(response_id):
+        nonlocal round_trip_count
+        started_count = round_trip_count
+        await asyncio.sleep(0)
+        round_trip_count = max(round_trip_count, started_count + 1)
+        return await responses.read_state(response_id)
+
+    conversation = Conversation(None, list(map(build_reference, response_ids)), read_remotely)
+    items = await conversation.resolve_items()
+    assert [translate_item(item, "")["content"] for item in items] == response_ids
+    assert round_trip_count <= 4 + turn_count  # Two responses and their sources, then the rest.
+
+
+async def test_failed_read_of_a_response_that_is_not_needed_is_ignored():
+    responses = Responses()
+    copied_id, _ = await responses.add_turn(None, [build_question("a")])
+    responses.now += MARGIN_S + 1
+    response_ids = [copied_id, (await responses.add_turn(None, [build_reference(copied_id)]))[0]]
+    response_ids += [(await responses.add_turn(None, [build_question("b")]))[0] for _ in range(3)]
+
+    async def read_state(response_id):
+        if response_id == copied_id:
+            raise RequestError(failures.JOURNAL_UNAVAILABLE)
+        return await responses.read_state(response_id)
+
+    items = await Conversation(
+        None, list(map(build_reference, response_ids)), read_state
+    ).resolve_items()
+    assert [translate_item(item, "")["content"] for item in items] == response_ids
+    with pytest.raises(RequestError) as raised:
+        references = list(map(build_reference, [copied_id, *response_ids[2:]]))
+        await Conversation(None, references, read_state).resolve_items()
+    assert raised.value.failure is failures.JOURNAL_UNAVAILABLE

@@ -6,7 +6,7 @@ journal/stored-conversations.md.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from http import HTTPStatus
 from typing import Any, NamedTuple, TypeAlias
 
@@ -28,6 +28,8 @@ MAX_SOURCE_COUNT = 8
 """A turn that needs more responses than this is stored as a snapshot."""
 MAX_READ_COUNT = 64
 """Limit on the unrelated responses of one request. Each is read together with its sources."""
+_SEQUENTIAL_LOAD_COUNT = 2
+"""A chat's latest response, or the one before an unfinished one, leads to all its other items."""
 
 ReadState: TypeAlias = Callable[[str], Awaitable[PartialOutput | Outcome]]
 
@@ -86,7 +88,11 @@ class Conversation:
         self._own_items = list(map(_encode_item, own_items))
         self._read_state = read
         self._turns: dict[str, _Turn] = {}
+        self._reads: dict[str, _Turn | BaseException] = {}
+        """An error is raised only when its response is needed."""
+        self._read_slots = asyncio.Semaphore(MAX_READ_COUNT)
         self._load_count = 0
+        self._unresolved_items: list[msgspec.Raw] = []
         self._items_by_id: dict[str, tuple[str, msgspec.Raw]] = {}
         """Each with the ID of the response that holds it."""
         self._snapshot_items: list[msgspec.Raw] = []
@@ -104,9 +110,11 @@ class Conversation:
             items = [*turn.history.input, *(turn.output or ()), *items]
             parent_id = turn.history.parent_id
         resolved, size_bytes = [], 0
+        self._unresolved_items = list(items)
         # A later response may hold a copy of an item whose own response has expired.
-        for item in reversed(items):
-            resolved.append(await self._resolve_item(item))
+        while self._unresolved_items:
+            resolved.append(await self._resolve_item(self._unresolved_items[-1]))
+            self._unresolved_items.pop()
             size_bytes += len(resolved[-1])
             is_too_large = size_bytes > MAX_BODY_BYTES or len(resolved) > MAX_MESSAGE_COUNT
             if is_too_large and self.has_references:
@@ -158,25 +166,49 @@ class Conversation:
         if self._load_count > MAX_READ_COUNT:
             message = f"`input` refers to more than {MAX_READ_COUNT} unrelated responses."
             raise create_invalid_request_error(message, "input")
-        self._add_turn(response_id, turn := await self._read_turn(response_id))
-        source_ids = turn.history.source_ids if turn.history else ()
-        unread_ids = [each for each in source_ids if each not in self._turns]
-        sources = await asyncio.gather(*map(self._read_turn, unread_ids), return_exceptions=True)
-        for source_id, source in zip(unread_ids, sources, strict=True):
-            if isinstance(source, BaseException):
-                raise source
-            self._add_turn(source_id, source)
+        response_ids = [response_id]
+        if self._load_count == _SEQUENTIAL_LOAD_COUNT + 1:
+            response_ids = self._list_unread_ids(response_id)
+        await self._read_turns(response_ids)
+        turn = self._add_turn(response_id)
+        await self._read_turns(each for key in response_ids for each in self._get_source_ids(key))
+        for source_id in self._get_source_ids(response_id):
+            if source_id not in self._turns:
+                self._add_turn(source_id)
         return turn
 
-    def _add_turn(self, response_id: str, turn: _Turn) -> None:
+    def _list_unread_ids(self, first_id: str) -> list[str]:
+        """Return the responses that the remaining references name, within `MAX_READ_COUNT`."""
+        response_ids = {first_id: None}
+        for head in map(_decode_head, reversed(self._unresolved_items)):
+            if head.type == "item_reference" and head.id not in self._items_by_id:
+                response_id = parse_item_id(head.id or "")
+                if response_id and response_id not in self._turns:
+                    response_ids[response_id] = None
+        return list(response_ids)[: MAX_READ_COUNT - _SEQUENTIAL_LOAD_COUNT]
+
+    def _get_source_ids(self, response_id: str) -> Sequence[str]:
+        turn = self._reads[response_id]
+        return turn.history.source_ids if isinstance(turn, _Turn) and turn.history else ()
+
+    async def _read_turns(self, response_ids: Iterable[str]) -> None:
+        unread_ids = [each for each in dict.fromkeys(response_ids) if each not in self._reads]
+        results = await asyncio.gather(*map(self._read_turn, unread_ids), return_exceptions=True)
+        self._reads.update(zip(unread_ids, results, strict=True))
+
+    def _add_turn(self, response_id: str) -> _Turn:
+        if isinstance(turn := self._reads[response_id], BaseException):
+            raise turn
         self._turns[response_id] = turn
         for item in (*(turn.output or ()), *(turn.history.input if turn.history else ())):
             if (head := _decode_head(item)).id and head.type != "item_reference":
                 self._items_by_id.setdefault(head.id, (response_id, item))
+        return turn
 
     async def _read_turn(self, response_id: str) -> _Turn:
         try:
-            state = await self._read_state(response_id)
+            async with self._read_slots:
+                state = await self._read_state(response_id)
         except RequestError as error:
             if error.failure.status not in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
                 raise
