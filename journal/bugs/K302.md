@@ -1,6 +1,6 @@
 # K302: A metro in the forwarding table stops all keyed requests until its bootstrap
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
@@ -8,10 +8,10 @@
 
 **Cause:** `ForwardingTable.list_earlier_owners` makes a metro that never settled an earlier owner of every key. `_build_table` in `cli/forwarding.py` leaves out a metro that is not up, but adds it again if the command names it.
 
-**Fix:** None yet.
+**Fix:** The command leaves out every metro that is not in the table and does not answer, also from a first table, and refuses to give it a weight or a fixed tenant. The seed omits metros of weight 0.
 
-**Test:** `tests/known_issues/test_metro_changes.py::test_new_entry_does_not_block_keys_before_its_bootstrap` (an expected failure). It covers the command's table, not the seed.
+**Test:** `tests/simulator/test_metro_changes.py`.
 
-**Cost:** None.
+**Cost:** `forwarding show` lists an entry only after a `forwarding set`. Until then, as in [K202](K202.md), a key that a metro of weight 0 accepted before the fleet had a table is found only through that metro. A seed's metro with a weight must still be bootstrapped before keys work, because it cannot be told from one that is down and holds keys.
 
-**Failed attempts:** No fix has been attempted.
+**Failed attempts:** None. Letting owners skip a silent metro was rejected, because it may hold keys.

@@ -1,17 +1,17 @@
 # K316: A metro whose keys have all expired stays unsettled
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
 **Symptom:** A metro got weight 0 while it held one key. After that key's expiry it still showed `has earlier keys`, and once it stopped, 10 of 10 new keys got 503. By the code this lasts 2 x (1 h + `retention_s`).
 
-**Cause:** `TableReplica._settle_routing` never calls `has_claims` again once `routing_times` is stored. `has_claims` also counts any bucket, expired or not.
+**Cause:** `TableReplica._settle_routing` never calls `has_claims` again once `routing_times` is stored.
 
-**Fix:** None yet.
+**Fix:** It looks again every 10 s of journal time. Buckets needed no change: each is deleted with the last batch that wrote it.
 
-**Test:** `tests/known_issues/test_metro_changes.py::test_metro_settles_once_its_journal_has_no_claim` (an expected failure). It replaces `has_claims`, so it covers only the first cause.
+**Test:** `tests/simulator/test_metro_changes.py::test_metro_settles_once_its_journal_has_no_claim`, and `test_metro_settles_soon_after_its_last_key_has_expired` with real expiry.
 
-**Cost:** None.
+**Cost:** One read for each router every 10 s while its metro is not settled.
 
-**Failed attempts:** No fix has been attempted.
+**Failed attempts:** None.

@@ -1,64 +1,16 @@
 """Changes to a running fleet's metros and replicas."""
 
-import asyncio
 import shutil
-from types import SimpleNamespace
-from unittest.mock import AsyncMock
 
-import click
 import pytest
 from cryptography import x509
 
-from hearthline.cli import forwarding
 from hearthline.config import ConfigError, load_config
-from hearthline.journal.requests import RequestJournal
 from hearthline.journal.supervisor.config import SupervisorConfig
 from tests.operations.test_fleet_file import EXAMPLE_PATH, regenerate_files
 from tests.operations.test_installer import MachineModel
-from tests.simulator.test_forwarding import (
-    ENTRY_ROUTER,
-    create_fleet,
-    create_requests,
-    set_weights,
-    submit_keyed,
-)
 from tests.support.generated_fleet import write_api_certificate
 from tests.support.operations import invoke_command
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K302: every new key gets 503")
-def test_new_entry_does_not_block_keys_before_its_bootstrap():
-    cluster = create_fleet()
-    metros = [SimpleNamespace(name=name) for name in (*cluster.journals, "north")]
-
-    async def run_script():
-        await cluster.wait_until_ready()
-        await asyncio.sleep(10)
-        replica = cluster.routers[ENTRY_ROUTER].router.forwarding
-        states = dict.fromkeys(cluster.journals, replica)
-        with click.Context(forwarding.command) as context:
-            context.params["names"] = ()
-            replica.merge_table(forwarding._build_table(metros, {"north": "0"}, {}, (), states))
-        await asyncio.sleep(10)
-        return await submit_keyed(cluster, create_requests(4, output_tokens=2))
-
-    assert {record.calls[0].http_status for record in cluster.scheduler.run(run_script())} == {200}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K316: claims are checked only once")
-def test_metro_settles_once_its_journal_has_no_claim(monkeypatch):
-    cluster, has_claims = create_fleet(), AsyncMock(return_value=True)
-
-    async def run_script():
-        await cluster.wait_until_ready()
-        monkeypatch.setattr(RequestJournal, "has_claims", has_claims)
-        set_weights(cluster, ENTRY_ROUTER, 2, east=1.0, west=0.0)
-        await asyncio.sleep(10)
-        has_claims.return_value = False
-        await asyncio.sleep(120)
-        return cluster.routers["west-router-0"].router.forwarding.is_unused("west")
-
-    assert cluster.scheduler.run(run_script())
 
 
 class TlsMachineModel(MachineModel):

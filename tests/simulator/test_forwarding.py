@@ -23,14 +23,14 @@ from tests.support.simulator import create_cluster, run_requests
 ENTRY_ROUTER = "entry-router-0"
 
 
-def create_fleet(*events):
+def create_fleet(*events, **fields):
     metros = (
         Metro("entry", nodes=0, routers=1),
         Metro("east", nodes=8, routers=2),
         Metro("west", nodes=4, routers=1),
     )
     links = Links(rtt_ms=(10, 30), uplink_mbit=20, inter_metro_rtt_ms=60)
-    return create_cluster(metros=metros, forwarding=True, links=links, events=events)
+    return create_cluster(metros=metros, forwarding=True, links=links, events=events, **fields)
 
 
 def create_requests(count, interval_ms=250, output_tokens=40):

@@ -87,11 +87,8 @@ def _build_table(
         raise ConfigError(f"the metros {unknown} are unknown, expected some of {[*known_weights]}")
     fixed_metros = (current.tenant_metros if current else {}) | tenant_metros
     still_lost = set(current.lost_metros if current else ()) - changed_weights.keys()
-    # Owners ask a metro that enters the table for its keys, so one that is not up yet stays out.
     for name in known_weights.keys() - states.keys() - still_lost - {*fixed_metros.values()}:
-        is_unlisted = is_whole_fleet and name not in names
-        is_removed = table and is_unlisted and table.is_retired(name, settled_ids)
-        if is_removed or (current and name not in current.weights):
+        if table and is_whole_fleet and name not in names and table.is_retired(name, settled_ids):
             del known_weights[name]
     fields = {
         "version": current.version + 1 if current else 1,
@@ -103,6 +100,7 @@ def _build_table(
         routing = msgspec.convert(fields, Routing, strict=False)
     except msgspec.ValidationError as error:
         raise ConfigError(f"invalid forwarding table: {error}") from error
+    routing = _omit_absent_metros(routing, {*states, *(current.weights if current else ())})
     if not table:
         table = ForwardingTable({routing.compute_id(): routing})
     elif msgspec.structs.replace(routing, version=table.current.version) != current:
@@ -114,6 +112,19 @@ def _build_table(
             "metro that is gone"
         )
     return table
+
+
+def _omit_absent_metros(routing: Routing, present_metros: set[str]) -> Routing:
+    """Owners ask a metro that enters the table for every key, so one that is not up stays out."""
+    absent_metros = routing.weights.keys() - present_metros - {*routing.lost_metros}
+    for metro in sorted(absent_metros):
+        if routing.weights[metro] or metro in routing.tenant_metros.values():
+            raise AdminError(
+                f"{metro} is not in the forwarding table and does not answer; start its routers "
+                "and bootstrap its journal before it gets a weight or a fixed tenant"
+            )
+    weights = {name: each for name, each in routing.weights.items() if name not in absent_metros}
+    return msgspec.structs.replace(routing, weights=weights)
 
 
 @command.command("show")

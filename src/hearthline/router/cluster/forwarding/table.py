@@ -20,6 +20,8 @@ from hearthline.journal.sessions import Membership
 from hearthline.journal.store import StoreUnavailableError
 
 _SYNC_INTERVAL_S = 0.5
+_CLAIM_CHECK_INTERVAL_S = 10.0
+"""While the metro is not settled. etcd counts every key in the range that the check reads."""
 
 _logger = logging.getLogger(__name__)
 
@@ -46,6 +48,8 @@ class TableReplica:
         self._journal = journal
         self._key_lifetime_s = key_lifetime_s
         self._seed_weights = seed_weights
+        self._checked_s = 0.0
+        """The journal time at which `_settle_routing` last looked for claims."""
         registry.add_listener(self._apply_registry)
 
     def merge_table(self, table: ForwardingTable | None) -> None:
@@ -98,9 +102,13 @@ class TableReplica:
         if committed_s is not None:
             if time_s - committed_s > self._key_lifetime_s:
                 self.record_settlements({self._metro: routing_id})
-        elif not await self._journal.has_claims():
+                return
+            if abs(time_s - self._checked_s) < _CLAIM_CHECK_INTERVAL_S:  # A restore moves it back.
+                return
+        self._checked_s = time_s
+        if not await self._journal.has_claims():
             self.record_settlements({self._metro: routing_id})
-        elif self._membership.is_session_certain:
+        elif committed_s is None and self._membership.is_session_certain:
             await self._registry.update(store_time)
 
     def _store_table(self, registry: Registry) -> None:

@@ -1,0 +1,96 @@
+"""Metros enter and leave the forwarding table without blocking idempotency keys."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import click
+import pytest
+
+from hearthline.cli import forwarding
+from hearthline.cli._admin import AdminError
+from hearthline.journal.requests import RequestJournal
+from hearthline.journal.routing import ForwardingTable
+from hearthline.testbed.plan import Plan
+from hearthline.testbed.scenario import Journal
+from tests.simulator.test_forwarding import (
+    ENTRY_ROUTER,
+    create_fleet,
+    create_requests,
+    set_weights,
+    submit_keyed,
+)
+
+
+def test_new_entry_does_not_block_keys_before_its_bootstrap():
+    cluster = create_fleet()
+    metros = [SimpleNamespace(name=name) for name in (*cluster.journals, "north")]
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        await asyncio.sleep(10)
+        replica = cluster.routers[ENTRY_ROUTER].router.forwarding
+        states = dict.fromkeys(cluster.journals, replica)
+        with click.Context(forwarding.command) as context:
+            context.params["names"] = ()
+            replica.merge_table(forwarding._build_table(metros, {"north": "0"}, {}, (), states))
+        await asyncio.sleep(10)
+        return await submit_keyed(cluster, create_requests(4, output_tokens=2))
+
+    assert {record.calls[0].http_status for record in cluster.scheduler.run(run_script())} == {200}
+
+
+def test_metro_settles_once_its_journal_has_no_claim(monkeypatch):
+    cluster, has_claims = create_fleet(), AsyncMock(return_value=True)
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        monkeypatch.setattr(RequestJournal, "has_claims", has_claims)
+        set_weights(cluster, ENTRY_ROUTER, 2, east=1.0, west=0.0)
+        await asyncio.sleep(10)
+        has_claims.return_value = False
+        await asyncio.sleep(120)
+        return cluster.routers["west-router-0"].router.forwarding.is_unused("west")
+
+    assert cluster.scheduler.run(run_script())
+
+
+def test_seed_with_a_new_entry_does_not_block_keys(monkeypatch):
+    weights = {"entry": 0.0, "east": 8.0, "west": 4.0, "north": 0.0}
+    monkeypatch.setattr(Plan, "forwarding_weights", weights)
+    cluster = create_fleet()
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        return await submit_keyed(cluster, create_requests(4, output_tokens=2))
+
+    assert {record.calls[0].http_status for record in cluster.scheduler.run(run_script())} == {200}
+
+
+@pytest.mark.parametrize("table", [None, ForwardingTable.from_seed({"east": 1.0})])
+def test_metro_that_does_not_answer_does_not_enter_the_table(table):
+    metros = [SimpleNamespace(name=name) for name in ("east", "north")]
+    states = {"east": SimpleNamespace(table=table, settled_ids={})}
+    with click.Context(forwarding.command) as context:
+        context.params["names"] = ()
+        built = forwarding._build_table(metros, {"east": "2", "north": "0"}, {}, (), states)
+        assert built.list_metros() == ["east"]
+        for weights, tenant_metros in (({"north": "1"}, {}), ({"east": "1"}, {"acme": "north"})):
+            with pytest.raises(AdminError, match="north is not in the forwarding table"):
+                forwarding._build_table(metros, weights, tenant_metros, (), states)
+
+
+def test_metro_settles_soon_after_its_last_key_has_expired():
+    cluster = create_fleet(journal=Journal(retention_s=60))
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        replica = cluster.routers["west-router-0"].router.forwarding
+        await submit_keyed(cluster, create_requests(8, output_tokens=2))
+        set_weights(cluster, ENTRY_ROUTER, 2, east=1.0, west=0.0)
+        await asyncio.sleep(50)
+        assert not replica.is_unused("west")
+        await asyncio.sleep(80)
+        assert replica.is_unused("west")
+
+    cluster.scheduler.run(run_script())
