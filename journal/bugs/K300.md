@@ -1,17 +1,17 @@
 # K300: A clean exit during a power cut leaves the owner's llama-server stopped
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
 **Symptom:** With an external watchdog, power was cut to 0 W during a prefill. The agent and then the watchdog got SIGTERM and exited with 0. The engine stayed stopped after power returned. The fixes of K194 and K278 leave this case.
 
-**Cause:** The suspended engine's gauge cannot answer, so `charged_count` stays above 0, and `is_in_prefill` in `serve_node` covers only hidden prefills. `has_agent_exited` stays false, so `ExternalEngine.close` sends no SIGCONT.
+**Cause:** The suspended engine's gauge cannot answer, so `charged_count` stayed above 0, and `has_agent_exited` false. `ExternalEngine.close` therefore sent no SIGCONT.
 
-**Fix:** None yet.
+**Fix:** An agent's exit beside a suspended engine is clean too.
 
-**Test:** `tests/known_issues/test_engine_lifecycle.py::test_suspended_engine_with_a_charged_call_runs_after_a_clean_exit` (an expected failure). It sets the engine's record directly, and the engine is a stand-in process.
+**Test:** `test_suspended_engine_with_a_charged_call_runs_after_a_clean_exit` in `tests/node/test_engine_lifecycle.py`
 
-**Cost:** None.
+**Cost:** As for K194, the engine runs its old work during the cut until it reads the cancels. If it was still computing a cancelled call when the agent exited, the watchdog's exit leaves it suspended, as in K278.
 
-**Failed attempts:** No fix has been attempted.
+**Failed attempts:** None.

@@ -24,3 +24,9 @@ def test_logprobs_have_an_entry_for_each_token():
     entries = [chunk["choices"][0].get("logprobs") for chunk in chunks]
     entry_count = sum(len(logprobs["content"]) for logprobs in entries if logprobs)
     assert entry_count == last["usage"]["completion_tokens"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K328: the model never sees `name`")
+def test_name_of_a_user_reaches_ollama():
+    body, _ = adapt_request("ollama", messages=[{"role": "user", "name": "Ann", "content": "Hi"}])
+    assert "Ann" in str(body)

@@ -1,7 +1,7 @@
 """`hearthline node`, and its subcommands."""
 
+import functools
 import signal
-from collections.abc import Sequence
 from pathlib import Path
 
 import click
@@ -12,8 +12,8 @@ from hearthline.node.config import NodeConfig, load_node_config
 from hearthline.node.main import serve_node
 from hearthline.node.pauses import set_paused
 from hearthline.node.status import format_status, read_status
-from hearthline.node.watchdog.main import serve_watchdog
-from hearthline.process import STOP_SIGNALS, run_until_signal
+from hearthline.node.watchdog.main import serve_spawned_watchdog, serve_watchdog
+from hearthline.process import run_until_signal
 
 _CONFIG_PATH = "hearthline.node.config_path"
 
@@ -80,12 +80,13 @@ def run_watchdog() -> None:
     # A terminal that suspends or hangs up on the agent must not take the watchdog with it.
     for terminal_signal in (signal.SIGHUP, signal.SIGTSTP, signal.SIGTTOU):
         signal.signal(terminal_signal, signal.SIG_IGN)
-    stop_signals: Sequence[signal.Signals] = STOP_SIGNALS
-    if _load_node_config({}).watchdog == "spawn":
+    load_config = functools.partial(_load_node_config, {})
+    if load_config().watchdog == "spawn":
         # Ctrl-C reaches the agent too, which stops the watchdog once its streams have finished.
         signal.signal(signal.SIGINT, signal.SIG_IGN)
-        stop_signals = [signal.SIGTERM]
-    run_until_signal(serve_watchdog(lambda: _load_node_config({})), stop_signals)
+        run_until_signal(serve_spawned_watchdog(load_config), [signal.SIGTERM], max_cancel_count=2)
+    else:
+        run_until_signal(serve_watchdog(load_config))
 
 
 def _load_node_config(overrides: dict[str, object]) -> NodeConfig:

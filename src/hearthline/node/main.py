@@ -11,7 +11,7 @@ from hearthline.node.agent import Agent
 from hearthline.node.config import NodeConfig
 from hearthline.node.directory_file import load_directories, save_directories
 from hearthline.node.engine import HttpEngine
-from hearthline.node.engine_record import EngineRecord
+from hearthline.node.engine_record import EngineRecord, Phase
 from hearthline.node.interfaces import Panel
 from hearthline.node.lease_relay import RelayedPanel
 from hearthline.node.panel import HttpPanel
@@ -56,9 +56,10 @@ async def serve_node(config: NodeConfig) -> None:
         finally:
             await runtime.cancel_tasks()
             for record in records:
-                # A hidden prefill stays charged, and no agent is left to see its end.
+                # No gauge shows the end of a hidden prefill, or of a suspended engine's calls.
                 is_in_prefill = read_lease_clock() < record.hidden_work_until
-                record.has_agent_exited = is_in_prefill or not record.charged_count
+                is_suspended = record.phase == Phase.SUSPENDED
+                record.has_agent_exited = is_in_prefill or is_suspended or not record.charged_count
             # Work that an engine has not stopped still needs the watchdog.
             if launcher and not any(record.charged_count for record in records):
                 await launcher.stop()

@@ -30,11 +30,17 @@ shift 3
     output=$("$program" create "$model" --file "$modelfile" 2>&1)
     status=$?
     rm -f "$modelfile"
-    [ $status = 0 ] || { printf '%s\n' "$output" | tail -n 1; kill 0; }
+    [ $status = 0 ] && exit
+    printf '%s\n' "$output" | tail -n 1
+    digest=$(sha256sum <"$model_path") &&
+        "$program" show "$model" --modelfile | grep -q "^FROM .*sha256-${digest%% *}\$" || kill 0
 ) &
 exec "$program" serve "$@"
 """
-"""Ollama serves only models of its own store, and imports a file only through a running server."""
+"""Ollama serves only models of its own store, and imports a file only through a running server.
+
+An import needs space for a copy. If it fails, an earlier import of the same content is served.
+"""
 
 
 class _Version(msgspec.Struct):

@@ -6,6 +6,7 @@ import logging
 from collections.abc import Callable
 
 from hearthline.config import ConfigError
+from hearthline.node.agent import DRAIN_TIMEOUT_S
 from hearthline.node.config import NodeConfig
 from hearthline.node.http import parse_endpoint
 from hearthline.node.lease_relay import open_relay
@@ -17,6 +18,7 @@ from hearthline.node.state_files import (
     find_process,
     is_locked,
     lock_pid_file,
+    map_engine_record,
 )
 from hearthline.node.watchdog.enforcer import Enforcer
 from hearthline.node.watchdog.managed_engine import ManagedEngine, find_engine_user
@@ -24,6 +26,7 @@ from hearthline.node.watchdog.processes import EngineProcess, ExternalEngine
 from hearthline.runtime import Runtime, read_lease_clock
 
 _FILE_CHECK_INTERVAL_S = 0.5
+_AGENT_EXIT_TIMEOUT_S = DRAIN_TIMEOUT_S + 10.0
 _logger = logging.getLogger(__name__)
 
 
@@ -53,6 +56,29 @@ async def serve_watchdog(load_config: Callable[[], NodeConfig]) -> None:
     while config:
         check_engines(config)
         config = await _watch_home(config, load_config)
+
+
+async def serve_spawned_watchdog(load_config: Callable[[], NodeConfig]) -> None:
+    """Like `serve_watchdog`, but while calls run, only a second cancel ends it at once.
+
+    A signal to the agent's process group reaches the watchdog too, whose exit would end the calls
+    that the agent lets finish. The agent sends the second signal when it exits.
+    """
+    config = load_config()
+    records = [map_engine_record(config.state_directory, engine) for engine in config.engines]
+    serving = asyncio.create_task(serve_watchdog(load_config))
+    try:
+        await asyncio.shield(serving)
+    except asyncio.CancelledError:
+        if any(record.uncancelled_count for record in records):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_AGENT_EXIT_TIMEOUT_S):
+                    while is_locked(config.state_directory / AGENT_PID_FILE) and not serving.done():
+                        await asyncio.sleep(_FILE_CHECK_INTERVAL_S)
+        raise
+    finally:
+        serving.cancel()
+        await serving
 
 
 async def _watch_home(

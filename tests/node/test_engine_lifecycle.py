@@ -7,7 +7,7 @@ import pwd
 import signal
 import subprocess
 import sys
-import time
+from hashlib import sha256
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
@@ -29,14 +29,13 @@ from tests.support.waiting import wait_until
 
 FULL_DISK_OLLAMA_SCRIPT = """#!/bin/sh
 case $1 in
-    serve) sleep 5 ;;
+    serve) exec cat ;;
     create) echo 'Error: no space left on device'; exit 1 ;;
-    *) echo 'imported:latest' ;;
+    show) echo 'FROM /models/blobs/sha256-{digest}' ;;
 esac
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K300: it gets no SIGCONT")
 def test_suspended_engine_with_a_charged_call_runs_after_a_clean_exit(tmp_path, monkeypatch):
     engine = build_engine_config(pid_path=tmp_path / "engine.pid")
     config = build_node_config(state_directory=tmp_path, engines=(engine,), watchdog="external")
@@ -55,24 +54,28 @@ def test_suspended_engine_with_a_charged_call_runs_after_a_clean_exit(tmp_path, 
         with pytest.raises(asyncio.CancelledError):
             asyncio.run(node_main.serve_node(config))
         watched.close(is_record_current=True)
-        assert not watched.is_stopped()
+        wait_until(lambda: not watched.is_stopped(), timeout_s=10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K304: a failed import ends it")
-def test_managed_ollama_with_an_imported_model_restarts_on_a_full_disk(tmp_path):
+@pytest.mark.parametrize(("content", "status"), [(b"imported", 0), (b"new", -signal.SIGTERM)])
+def test_managed_ollama_with_an_imported_model_restarts_on_a_full_disk(tmp_path, content, status):
     program_path, model_path = tmp_path / "ollama", tmp_path / "model.gguf"
-    program_path.write_text(FULL_DISK_OLLAMA_SCRIPT)
+    program_path.write_text(FULL_DISK_OLLAMA_SCRIPT.format(digest=sha256(b"imported").hexdigest()))
     program_path.chmod(0o755)
-    model_path.touch()
+    model_path.write_bytes(content)
     config = build_engine_config(
         kind="ollama", model="imported", model_path=model_path, program=str(program_path)
     )
     arguments = OllamaAdapter(config).build_command().arguments
     # The command signals its own process group, so it needs a new session.
-    assert subprocess.run(arguments, start_new_session=True, timeout=60).returncode == 0
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with psutil.Popen(arguments, start_new_session=True, **pipes) as server:
+        assert b"no space left" in server.stdout.readline()
+        wait_until(lambda: all(map(has_exited, server.children())))
+        server.stdin.close()
+        assert server.wait(60) == status
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K305: the engine is killed at once")
 def test_stream_finishes_after_sigterm_to_the_agents_process_group(create_cluster, tmp_path):
     script_path = Path(__file__).parents[1] / "support" / "mock_engine.py"
     program_path = tmp_path / "ollama"
@@ -99,9 +102,10 @@ def test_stream_finishes_after_sigterm_to_the_agents_process_group(create_cluste
     cluster = create_cluster(node_count=1, router_count=1, adjust_config=adjust_config)
     home = ManagedHome(cluster, "local-node-0")
     with home.create_chat("buffer", stream=True) as stream:
-        wait_until(lambda: home.record.charged_count)
+        wait_until(lambda: home.record.uncancelled_count)
         engine_process = psutil.Process(home.record.process_id)
+        watchdog_process = engine_process.parent()
         os.killpg(home.node.pid, signal.SIGTERM)
-        time.sleep(3)  # The mock answers after 4 s. Without its engine, the request would wait.
-        assert not has_exited(engine_process)
+        # Without its engine, the request would wait for another home.
         assert "stop" in [choice.finish_reason for chunk in stream for choice in chunk.choices]
+    wait_until(lambda: has_exited(engine_process) and has_exited(watchdog_process))
