@@ -9,7 +9,7 @@
 
 **Cause:** The fix of [K23](K23.md) starts no other work beside a request that one more crash would fail, and [K244](K244.md)'s puts several requests under the second crash. Nothing bounded the share of such GPUs.
 
-**Fix:** Half of the usable homes, up to 16, and those that are restarting, get no such request. `GpuState.is_isolating` keeps the choice stable. Still open: these requests wait for each other, and a fleet with one usable home refuses other work meanwhile.
+**Fix:** Half of the usable homes, up to 16, and those that are restarting, get no such request. `GpuAnomalies.is_isolating` keeps the choice stable. Still open: these requests wait for each other, and a fleet with one usable home refuses other work meanwhile.
 
 **Test:** `tests/simulator/test_crash_isolation.py::test_requests_that_two_crashes_hit_leave_a_gpu_to_new_work`. The open part is in `tests/known_issues/test_crashes.py`.
 

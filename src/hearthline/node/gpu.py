@@ -9,7 +9,7 @@ from hearthline.node.jobs import Job
 from hearthline.node.prediction import PrefillModel
 from hearthline.node.scheduler import PrefillScheduler
 from hearthline.protocol import parameters
-from hearthline.protocol.messages import MAX_COUNT, BaselineRate, GpuState, SlotLimit
+from hearthline.protocol.messages import MAX_COUNT, BaselineRate, GpuAnomalies, GpuState, SlotLimit
 
 _MAX_FAILED_REQUESTS = 3
 _SUSPENSION_S = 2.0
@@ -78,7 +78,6 @@ class Gpu:
         self.update_averages(used_slots, now)
         scheduler.expire_slowdowns(now)
         cache_tokens = self.cache.size_tokens
-        slow_keys, line = scheduler.slow_tenants.list_keys(), scheduler.prefill_model.baseline_line
         return GpuState(
             used_slots,
             allowed_slots,
@@ -92,11 +91,17 @@ class Gpu:
             flex_slots=flex_slots,
             cache_tokens=int(cache_tokens) if cache_tokens < MAX_COUNT else 0,
             slot_limit=slot_limit,
-            baseline=BaselineRate(slow_keys, *line) if slow_keys and line else None,
-            is_isolating=any(
-                job.crashes and job.crashes.count > 1 and not job.is_flex for job in self.jobs
-            ),
+            anomalies=self._describe_anomalies(),
         )
+
+    def _describe_anomalies(self) -> GpuAnomalies | None:
+        scheduler = self.scheduler
+        slow_keys, line = scheduler.slow_tenants.list_keys(), scheduler.prefill_model.baseline_line
+        baseline = BaselineRate(slow_keys, *line) if slow_keys and line else None
+        is_isolating = any(
+            job.crashes and job.crashes.count > 1 and not job.is_flex for job in self.jobs
+        )
+        return GpuAnomalies(baseline, is_isolating) if baseline or is_isolating else None
 
     def estimate_job(self, job: Job) -> None:
         """Set the cached tokens and the prefill time that `job` would have now."""

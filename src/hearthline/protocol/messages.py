@@ -85,6 +85,15 @@ class BaselineRate(Fields, frozen=True):
     prefill_slowdown: _Ratio
 
 
+class GpuAnomalies(Fields, frozen=True):
+    """Rare conditions. Without any, they take one byte of a `GpuState`."""
+
+    baseline: BaselineRate | None = None
+    """Set while only a few tenants' requests have slowed the learned prefill rate."""
+    is_isolating: bool = False
+    """It takes no work until a request that two crashes have hit has ended."""
+
+
 class GpuState(Fields, frozen=True):
     """A GPU's load when the message was sent."""
 
@@ -110,10 +119,7 @@ class GpuState(Fields, frozen=True):
     cache_tokens: _Count = 0
     """The learned size of the engine's prefix cache, or 0 before the first eviction."""
     slot_limit: SlotLimit = SlotLimit.NONE
-    baseline: BaselineRate | None = None
-    """Set while only a few tenants' requests have slowed the learned prefill rate."""
-    is_isolating: bool = False
-    """It takes no work until a request that two crashes have hit has ended."""
+    anomalies: GpuAnomalies | None = None
 
 
 _GpuStates = Annotated[list[GpuState], msgspec.Meta(max_length=MAX_GPU_COUNT)]

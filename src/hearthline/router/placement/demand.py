@@ -72,7 +72,7 @@ class Demand:
 
     def get_gpu_state(self, gpu: Gpu) -> GpuState:
         """Return `gpu.state` without a slowdown that only other tenants' requests have shown."""
-        baseline = gpu.state.baseline
+        baseline = gpu.state.anomalies.baseline if gpu.state.anomalies else None
         if not baseline or compute_tenant_key(self.tenant) in baseline.slow_tenant_keys:
             return gpu.state
         return replace(

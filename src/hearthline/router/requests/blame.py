@@ -9,7 +9,7 @@ from hearthline.journal.records import Record, Work
 from hearthline.protocol.messages import Priority, StopReason
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.fleet.fleet import Fleet
-from hearthline.router.fleet.node_link import NodeLink
+from hearthline.router.fleet.node_link import Gpu, NodeLink
 from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.attempt import Attempt
@@ -161,7 +161,7 @@ class Blame:
         """
         pool = self._fleet.get_pool(model) or Pool()
         gpus = sorted(
-            pool.reference.slots_by_gpu, key=lambda gpu: (gpu.state.is_isolating, gpu.node.node_id)
+            pool.reference.slots_by_gpu, key=lambda gpu: (_is_isolating(gpu), gpu.node.node_id)
         )
         node_ids = dict.fromkeys(gpu.node.node_id for gpu in gpus)
         usable_ids = [node_id for node_id in node_ids if node_id != restarting_id]
@@ -186,6 +186,10 @@ class Blame:
         if is_overflow and context_tokens < max_context_tokens:
             return replace(loss, larger_context_tokens=context_tokens + 1)
         return loss
+
+
+def _is_isolating(gpu: Gpu) -> bool:
+    return bool(gpu.state.anomalies and gpu.state.anomalies.is_isolating)
 
 
 def _may_violate_schema(attempt: Attempt, work: Work) -> bool:
