@@ -1,6 +1,6 @@
 # K303: `push --restart` cannot change a replica's `private_host`
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
@@ -8,10 +8,10 @@
 
 **Cause:** `Installer.install_bundle` writes the new certificate first, and the running etcd serves it at once. `journal status` then fails with the previous file (the certificate lacks the old host) and with the new one (the supervisor is unreachable under the new name), so the check before the restart never passes.
 
-**Fix:** None yet.
+**Fix:** Before a replica with a new host restarts, the installer requires only that all the others vote. The same check blocked a replacement with a new name, which joins only after the others' restarts, so that one is left out too.
 
-**Test:** `tests/known_issues/test_metro_changes.py::test_replica_restarts_when_it_gets_a_new_host` (an expected failure). It runs the installer against a model of the services, which checks the installed certificate's names.
+**Test:** `tests/operations/test_installer.py`, against a model of the services that checks the installed certificate's names. Both cases also passed once on real replicas.
 
-**Cost:** None.
+**Cost:** In these two cases the replicas' hashes need not have been compared before a restart, although a known difference still refuses it. With one of three replicas lost, each restart stops writes until that replica votes again. After a `push` without `--restart`, the moved replica must be restarted first.
 
-**Failed attempts:** No fix has been attempted.
+**Failed attempts:** None. Keeping the old certificate until the restart was rejected: a reboot in between would combine it with the new host.

@@ -1,13 +1,15 @@
-"""`deploy install --restart` with new ports, against a model of the machine's services."""
+"""`deploy install --restart` with new addresses, against a model of the machine's services."""
 
 import shutil
 from pathlib import Path
 
 import pytest
+from cryptography import x509
 
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment import bundle, configs, installer
 from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.credentials import read_alternative_names
 from hearthline.router.config import RouterConfig
 from tests.operations.test_fleet_file import EXAMPLE_PATH, regenerate_files
 from tests.support.generated_fleet import write_api_certificate
@@ -65,8 +67,20 @@ class MachineModel:
     def _has_succeeded(self, *command):
         if command[1] == "is-active":
             return command[2] in self._active_units
-        config = load_config(Path(command[-2].removeprefix("--config=")), SupervisorConfig)
-        return read_replica_addresses(config) == self.replica_addresses
+        index = command.index("status")
+        config = load_config(Path(command[index - 1].removeprefix("--config=")), SupervisorConfig)
+        excluded_names = {flag.removeprefix("--exclude=") for flag in command[index + 1 :]}
+        return all(
+            self.replica_addresses.get(name) == address and self._has_valid_certificate(name)
+            for name, address in read_replica_addresses(config).items()
+            if name not in excluded_names
+        )
+
+    def _has_valid_certificate(self, name):
+        """The running replica serves the installed certificate, which must name its host."""
+        config = load_config(self._installer.config_directory / "journal.toml", SupervisorConfig)
+        host = x509.DNSName(self.replica_addresses[name].rpartition(":")[0])
+        return name != config.name or host in read_alternative_names(config.credentials_directory)
 
 
 def read_replica_addresses(config):
@@ -110,6 +124,35 @@ def test_replica_restarts_when_one_gets_a_new_port(
         machine.install_bundle(should_restart=False)
     machine.install_bundle(should_restart=True)
     assert machine.replica_addresses["j1"].endswith(":3379") is (moved_name == "j1")
+
+
+@pytest.mark.parametrize("is_pushed_first", [False, True])
+def test_replica_restarts_when_it_gets_a_new_host(directory, monkeypatch, is_pushed_first):
+    machine = MachineModel(directory, "denver/j1", monkeypatch)
+    regenerate_files(directory, '"j1",', '"j1", private_host = "new.denver.internal",')
+    if is_pushed_first:
+        machine.install_bundle(should_restart=False)
+    machine.install_bundle(should_restart=True)
+    assert "new.denver.internal" in machine.replica_addresses["j1"]
+
+
+def test_replica_with_a_new_host_keeps_running_while_another_is_down(directory, monkeypatch):
+    machine = MachineModel(directory, "denver/j1", monkeypatch)
+    del machine.replica_addresses["j2"]
+    regenerate_files(directory, '"j1",', '"j1", private_host = "new.denver.internal",')
+    with pytest.raises(ConfigError, match="was not restarted"):
+        machine.install_bundle(should_restart=True)
+
+
+def test_replica_restarts_for_a_replacement_unless_another_is_down(directory, monkeypatch):
+    machine = MachineModel(directory, "denver/j1", monkeypatch)
+    regenerate_files(directory, '"j3",', '"j9",', "--revoke", "denver/j3")
+    del machine.replica_addresses["j3"]
+    address = machine.replica_addresses.pop("j2")
+    with pytest.raises(ConfigError, match="was not restarted"):
+        machine.install_bundle(should_restart=True)
+    machine.replica_addresses["j2"] = address
+    machine.install_bundle(should_restart=True)
 
 
 def test_new_ports_on_two_replicas_at_once_are_refused(directory):

@@ -44,8 +44,9 @@ def bootstrap_group(load: _ConfigLoader) -> None:
 
 
 @command.command("status")
+@click.option("--exclude", "excluded_names", multiple=True, hidden=True)  # For `deploy install`.
 @click.pass_obj
-def print_status(load: _ConfigLoader) -> None:
+def print_status(load: _ConfigLoader, excluded_names: tuple[str, ...]) -> None:
     """Show each replica's phase and log. Exits 1 unless all vote and their data agree."""
     config = load()
     group = asyncio.run(operations.describe_group(config))
@@ -54,9 +55,9 @@ def print_status(load: _ConfigLoader) -> None:
             click.echo(_format_status(status, is_leader=replica.name == group.leader_name))
         else:
             click.echo(f"{replica.name}  unreachable at {replica.supervisor_address}")
-    if error := group.inconsistency or group.comparison_error:
+    if error := group.inconsistency or (not excluded_names and group.comparison_error):
         raise click.ClickException(error)
-    if not group.is_healthy:
+    if not (group.do_others_vote(excluded_names) if excluded_names else group.is_healthy):
         raise SystemExit(1)
 
 

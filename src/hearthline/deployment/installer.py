@@ -16,6 +16,7 @@ from cryptography import x509
 
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment import bundle, configs
+from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.certificates import is_signed_by
 from hearthline.protocol.credentials import AUTHORITY_FILE
@@ -175,7 +176,8 @@ class Installer:
 
     def _restart_unit(self, unit: str) -> None:
         is_ready = partial(self._is_ready, unit)
-        if unit == bundle.JOURNAL_UNIT and not _wait_until(is_ready, _READY_TIMEOUT_S):
+        may_stop = partial(self._is_journal_ready, is_before_restart=True)
+        if unit == bundle.JOURNAL_UNIT and not _wait_until(may_stop, _READY_TIMEOUT_S):
             raise ConfigError(f"{unit} was not restarted, because `journal status` fails")
         _run_command("systemctl", "restart", unit)
         if not _wait_until(is_ready, _READY_TIMEOUT_S):
@@ -183,15 +185,31 @@ class Installer:
         if unit == bundle.JOURNAL_UNIT:
             (self.config_directory / _PREVIOUS_JOURNAL_FILE).unlink(missing_ok=True)
 
+    def _is_journal_ready(self, *, is_before_restart: bool) -> bool:
+        path, previous_path = map(
+            self.config_directory.joinpath, (_JOURNAL_FILE, _PREVIOUS_JOURNAL_FILE)
+        )
+        if _check_journal_status(path):
+            return True
+        if not previous_path.exists():
+            return False
+        # A replica whose address changes answers at the old one until its own restart.
+        if _check_journal_status(previous_path):
+            return True
+        versions = [load_config(each, SupervisorConfig) for each in (path, previous_path)]
+        # A replacement joins only once the other replicas have restarted with its name.
+        names, previous_names = ({each.name for each in config.replicas} for config in versions)
+        excluded_names = names - previous_names
+        # etcd serves its new certificate at once, and that does not name its old host.
+        hosts = {split_address(config.own_replica.client_address)[0] for config in versions}
+        if is_before_restart and len(hosts) > 1:
+            excluded_names.add(versions[0].name)
+        flags = [f"--exclude={name}" for name in sorted(excluded_names)]
+        return bool(flags) and _check_journal_status(path, *flags)
+
     def _is_ready(self, unit: str) -> bool:
         if unit == bundle.JOURNAL_UNIT:
-            # A replica whose address changes answers at the old one until its own restart.
-            paths = map(self.config_directory.joinpath, (_JOURNAL_FILE, _PREVIOUS_JOURNAL_FILE))
-            command = sys.executable, "-P", "-m", "hearthline", "journal"
-            return any(
-                _has_succeeded(*command, f"--config={path}", "status")
-                for path in filter(Path.exists, paths)
-            )
+            return self._is_journal_ready(is_before_restart=False)
         if (index := _parse_router_index(unit)) >= 0:
             config = load_config(self.config_directory / f"router-{index}.toml", RouterConfig)
             return _is_router_ready(config.api_address)
@@ -213,6 +231,11 @@ def _run_command(*command: str) -> None:
 
 def _has_succeeded(*command: str) -> bool:
     return not subprocess.run(command, capture_output=True).returncode
+
+
+def _check_journal_status(config_path: Path, *flags: str) -> bool:
+    command = sys.executable, "-P", "-m", "hearthline", "journal"
+    return _has_succeeded(*command, f"--config={config_path}", "status", *flags)
 
 
 def _is_router_ready(api_address: str) -> bool:

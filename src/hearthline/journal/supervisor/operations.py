@@ -1,6 +1,7 @@
 """What an operator can do to a group of replicas. A refusal is a `ConfigError`."""
 
 import asyncio
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -36,6 +37,11 @@ class GroupStatus:
         do_all_vote = all(item and item.phase is Phase.VOTER for item in self.statuses.values())
         error = self.inconsistency or self.comparison_error
         return bool(self.leader_name and do_all_vote and not error)
+
+    def do_others_vote(self, excluded_names: Collection[str]) -> bool:
+        """The leader may be among `excluded_names`, so this does not need to find it."""
+        others = (item for name, item in self.statuses.items() if name not in excluded_names)
+        return all(item and item.phase is Phase.VOTER for item in others)
 
 
 async def bootstrap_group(config: SupervisorConfig) -> None:
