@@ -3,13 +3,14 @@ import sqlite3
 
 import pytest
 
-from hearthline.journal import keys
+from hearthline.journal import keys, packs
 from hearthline.journal.checksums import add_checksum, remove_checksum
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.records import CorruptValueError, decode_value, encode_value
 from hearthline.journal.registry_log import FORMAT_2_MARKER, VERIFIED_CLUSTER_KEY
-from hearthline.journal.store import Transaction
+from hearthline.journal.store import Entry, Transaction
 from hearthline.journal.stores import open_store
+from tests.support.records import build_id
 
 KEY = b"outcome/1"
 TEXTS = ["", "small", "large " * 200]
@@ -67,3 +68,32 @@ def test_damage_that_includes_the_trailer_header_is_detected(value):
 def test_raw_value_with_a_damaged_trailer_header_is_detected():
     stored = add_checksum(VERIFIED_CLUSTER_KEY, b"1234")
     assert {remove_checksum(VERIFIED_CLUSTER_KEY, e) for e in list_bit_flips(stored)} == {None}
+
+
+REQUEST_ID = build_id(0)
+
+
+def pack_as_release_0_7(text):
+    """That release copies the stored bytes of each outcome, with their trailer, into the pack."""
+    stored = add_checksum(keys.OUTCOME + REQUEST_ID.encode(), encode_value(text))
+    ((key, value),) = packs.encode_packs([(REQUEST_ID, stored)])
+    return Entry(key, value, 1)
+
+
+@pytest.mark.parametrize("text", TEXTS, ids=len)
+def test_legacy_pack_that_ends_with_the_trailer_of_an_outcome_is_intact(text):
+    pack = pack_as_release_0_7(text)
+    assert remove_checksum(pack.key, pack.value) == pack.value
+
+
+@pytest.mark.parametrize("text", TEXTS, ids=len)
+def test_outcome_in_a_legacy_pack_equals_what_its_router_wrote(text):
+    """A retried commit recognizes its own outcome by these bytes."""
+    assert packs.find_outcome([pack_as_release_0_7(text)], REQUEST_ID).value == encode_value(text)
+
+
+@pytest.mark.parametrize("value", [encode_value(""), b"raw"])
+def test_legacy_value_whose_text_ends_with_a_trailer_header_is_intact(value):
+    header = add_checksum(KEY, value)[-12:-4]
+    stored = encode_value(header.decode() + "text")
+    assert remove_checksum(KEY, stored) == remove_checksum(keys.CORRUPT + KEY, stored) == stored

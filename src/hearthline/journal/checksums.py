@@ -20,6 +20,7 @@ _TRAILER = struct.Struct("<8sI")
 _VERBATIM_HEADER = b"\x58\x2a\x4d\x18\x04\0\0\0"
 _FRAMED_HEADER = b"\x57\x2a\x4d\x18\x04\0\0\0"
 """The value was put into a frame, which a reader removes."""
+_HEADERS = (_VERBATIM_HEADER, _FRAMED_HEADER)
 _COMPRESSED_VERSIONS = {b"\x01": b"\x81", b"\x02": b"\x82"}
 _UNCOMPRESSED_VERSIONS = {value: key for key, value in _COMPRESSED_VERSIONS.items()}
 _COMPRESSED_PREFIXES = tuple(each + zstandard.FRAME_HEADER for each in _UNCOMPRESSED_VERSIONS)
@@ -48,9 +49,16 @@ def add_checksum(key: bytes, value: bytes) -> bytes:
 
 def remove_checksum(key: bytes, stored: bytes) -> bytes | None:
     """Return the original value, or None if `key` or `stored` is damaged."""
+    if (value := remove_valid_trailer(key, stored)) is not None:
+        return value
+    return stored if _is_legacy_value(key, stored) else None
+
+
+def remove_valid_trailer(key: bytes, stored: bytes) -> bytes | None:
+    """Return the original value if `stored` is a result of `add_checksum` with a trailer."""
     value, trailer = stored[: -_TRAILER.size], stored[-_TRAILER.size :]
-    if (header := trailer[:-4]) not in (_VERBATIM_HEADER, _FRAMED_HEADER):
-        return stored if _is_legacy_value(key, stored) else None
+    if (header := trailer[:-4]) not in _HEADERS or value[:1] in _COMPRESSED_VERSIONS:
+        return None
     if trailer != _create_trailer(key, value, header):
         return None
     if header == _VERBATIM_HEADER:
@@ -83,9 +91,13 @@ def _create_trailer(key: bytes, value: bytes, header: bytes) -> bytes:
 
 
 def _is_legacy_value(key: bytes, stored: bytes) -> bool:
-    """Return whether `stored` was written without a trailer, and has not lost one to damage."""
+    """Return whether `stored` was written without a trailer, and has not lost one to damage.
+
+    Its content can end like a trailer: release 0.7.0 copies an outcome into a pack with its own.
+    """
+    has_header = stored[-_TRAILER.size : -4] in _HEADERS
     is_compressed = stored.startswith(_COMPRESSED_PREFIXES)
-    if not (is_compressed or key.startswith(_ENCODED_KEY_PREFIXES)):
+    if not (has_header or is_compressed or key.startswith(_ENCODED_KEY_PREFIXES)):
         trailer = _create_trailer(key, stored[: -_TRAILER.size], _VERBATIM_HEADER)
         return stored[-4:] != trailer[-4:]
     try:

@@ -12,6 +12,7 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from hearthline.journal import keys
+from hearthline.journal.checksums import remove_valid_trailer
 from hearthline.journal.corruption import decode_entry
 from hearthline.journal.records import PendingUsage, encode_value
 from hearthline.journal.store import ABSENT, Entry, Store, Transaction
@@ -66,7 +67,9 @@ def find_outcome(entries: Sequence[Entry], request_id: str) -> Entry | None:
             if (pack := decode_pack(entry)) is None:
                 return entry
             if request_id in pack:
-                return Entry(entry.key, pack[request_id], entry.revision)
+                # Release 0.7.0 packs an outcome together with its checksum.
+                value = remove_valid_trailer(keys.OUTCOME + request_id.encode(), pack[request_id])
+                return Entry(entry.key, value or pack[request_id], entry.revision)
     return None
 
 
