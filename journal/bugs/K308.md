@@ -1,11 +1,20 @@
-# K308: Fetching a cancelled request can erase the bill of its stream
+# K308: Fetching a cancelled request could erase the bill of its stream
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** Fetching a cancelled request can erase the bill of its stream.
+**Symptom:** A stream that was cancelled while a fetch waited for the same request paid only for its prompt.
 
-**Cause:** A fetched failure sends a complete receipt of 0 tokens, which clears `Outcome.adjustment` before the stream's receipt arrives.
+**Cause:** A failure's unbilled tokens were in `Outcome.adjustment`, which any complete receipt cleared, also that of a fetch with 0 tokens.
 
-**Fix:** None has been attempted.
+**Fix:** They are in a field of their own, `Outcome.open_bill`, which only a higher token count changes. This also keeps them from a router of 0.7.0,
+which bills an `adjustment` in full for any query. In format 1, a failure used to pay for all that was relayed; it now has a `DeferredUsage`.
+
+**Test:** `tests/simulator/test_late_receipts.py::test_fetch_of_a_cancelled_request_leaves_the_bill_of_its_stream`, and the seeded property test
+`tests/journal/test_receipt_orders.py::test_bill_equals_the_furthest_receipt`
+
+**Cost:** A cancelled stream that received less than was relayed has its record 30 s later. In format 1, one that was closed just before its cancel
+has it at the expiry ([K18](K18.md)). A router of 0.7.0 that deletes the request drops what is still unbilled.
+
+**Failed attempts:** None.

@@ -1,11 +1,21 @@
-# K311: A closed stream is not billed if its receipt is over 30 s late
+# K311: A closed stream was not billed if its receipt was over 30 s late
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** A closed stream is not billed if its receipt is over 30 s late.
+**Symptom:** A forwarded stream that was closed during a partition was free. So was one that was resumed over 30 s after its outcome and closed again.
 
-**Cause:** `apply_receipt` ignores a late partial receipt, and `settle_request` defers no usage for `CLIENT_GONE` without a receipt.
+**Cause:** `apply_receipt` ignored a late partial receipt, and a request that was cancelled for want of a reader kept nothing that a receipt could bill.
 
-**Fix:** None has been attempted.
+**Fix:** A late receipt's tokens go to the key `receipt/ID/late`. If the request has no record yet, that value becomes it 30 s later. Otherwise it
+is the one adjustment, and is held until the bill is complete or the retention has passed. A request that lost its reader keeps an `OpenBill`,
+which a fetch does not raise.
+
+**Test:** `tests/simulator/test_late_receipts.py::test_receipt_that_a_partition_delays_is_billed`, and `tests/journal/test_receipt_orders.py`
+
+**Cost:** A partial adjustment is exported up to `retention_s` late, and a cancelled request can now have one. A stream that lost its reader without a
+receipt has its record 30 s later. A receipt is still lost after 5 minutes without its metro, or once a `store: false` text is erased. One that arrives
+between the adjustment's batch and the outcome's expiry makes a second adjustment; the sum is right.
+
+**Failed attempts:** None.

@@ -1,6 +1,10 @@
 """Only text that was written to the client is reported as delivered."""
 
 import asyncio
+import contextlib
+import json
+import time
+from http.client import HTTPConnection
 
 import pytest
 from msgspec.structs import replace
@@ -9,8 +13,10 @@ from hearthline.journal.records import Receipt, UsageRecord
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from hearthline.router.api.connection import ClientConnection
+from hearthline.router.api.event_stream import IDLE_CHECK_DELAY_S
 from hearthline.router.requests.readers import write_new_events
 from tests.support.api import (
+    API_KEY,
     MESSAGES,
     MODEL,
     REQUEST_ID,
@@ -166,3 +172,16 @@ async def test_closed_stream_of_a_finished_outcome_has_a_receipt_for_its_text(
     receipt = await wait_for_receipt(service)
     assert received_count > 1000 and not receipt.is_complete
     assert starting_after + received_count - 10 <= receipt.token_count / token_count < 250_000
+
+
+async def test_events_that_follow_a_close_during_a_stall_are_not_in_the_receipt(port, service):
+    service.is_finished.clear()
+    body = json.dumps(REQUEST | {"stream": True})
+    headers = {"Authorization": f"Bearer {API_KEY}", "Content-Type": "application/json"}
+    with contextlib.closing(HTTPConnection("127.0.0.1", port)) as connection:
+        connection.request("POST", CHAT, body, headers)
+        await service.is_waiting.wait()
+        assert b'"lo"' in connection.sock.recv(1 << 16)
+    time.sleep(IDLE_CHECK_DELAY_S + 0.05)  # The loop must not read the close.
+    service.sinks[0].write_events(1, 2, ["buffered"] * 50)
+    assert await wait_for_receipt(service) == Receipt(attempt=1, token_count=2)

@@ -1,7 +1,7 @@
 """Reduces the records that a restored journal yields again to what has not been exported yet.
 
-A request has a first record and at most one adjustment, which completes its bill. Two histories of
-the journal can divide the same total differently between the two.
+A request has a first record and at most one adjustment, which ends its bill. Two histories of the
+journal can divide the same total differently between the two.
 """
 
 from collections.abc import Iterable, Sequence
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from hearthline.journal.records import NEVER_FETCHED_STATUS, UsageRecord
 
-_ADJUSTABLE_STATUSES = ("completed", NEVER_FETCHED_STATUS)
+_ADJUSTABLE_STATUSES = ("completed", NEVER_FETCHED_STATUS, "request_cancelled", "output_too_large")
 
 
 def remove_repeats(

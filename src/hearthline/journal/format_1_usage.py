@@ -4,6 +4,9 @@ An undelivered completion has a `DeferredUsage` instead of a `PendingUsage`. Its
 writes the usage record, and otherwise its expiry writes one for the part that a closed stream had
 received. Both are a compare-and-swap on the same key, so there is exactly one record.
 
+So has a failure with an `OpenBill`. Its `usage` is only what receipts have shown, and the end of a
+stream counts as its delivery.
+
 A `store: false` outcome has no tombstone in format 1. It stays out of packs, and is deleted whole.
 """
 
@@ -18,7 +21,7 @@ from hearthline.journal.batches import get_batch_key
 from hearthline.journal.batching import TEXT_RETENTION_S
 from hearthline.journal.clock import MAX_STEP_S
 from hearthline.journal.corruption import decode_entry
-from hearthline.journal.deliveries import reduce_usage
+from hearthline.journal.deliveries import raise_open_bill, reduce_usage
 from hearthline.journal.expiry import ExpiryBound
 from hearthline.journal.records import (
     NEVER_FETCHED_STATUS,
@@ -83,8 +86,13 @@ async def record_partial_delivery(store: Store, outcome: Outcome, receipt: Recei
         deferred = decode_entry(entry, DeferredUsage)
         if not deferred or deferred.is_billed:
             return
-        usage, previous = reduce_usage(deferred.usage, outcome, receipt), deferred.received_usage
-        if not usage or (previous and usage.completion_tokens <= previous.completion_tokens):
+        if outcome.failure:
+            usage = raise_open_bill(outcome, receipt)
+            deferred = replace(deferred, usage=usage or deferred.usage)
+        else:
+            usage = reduce_usage(deferred.usage, outcome, receipt)
+        previous = deferred.received_usage
+        if not usage or (previous and _count_tokens(usage) <= _count_tokens(previous)):
             return
         puts = [(key, encode_value(replace(deferred, received_usage=usage)))]
         write = Transaction([(key, entry.revision)], puts, is_quota_exempt=True)
@@ -108,6 +116,10 @@ async def _expire_entry(store: Store, entry: Entry, bound: ExpiryBound, now: flo
     puts = [] if deferred.is_billed else [_encode_pending_usage(usage, now)]
     conditions = [(entry.key, entry.revision)]
     await store.transact(Transaction(conditions, puts, deletes, is_quota_exempt=True, is_bulk=True))
+
+
+def _count_tokens(usage: UsageRecord) -> int:
+    return usage.prompt_tokens + usage.completion_tokens
 
 
 def _encode_pending_usage(usage: UsageRecord, now: float) -> tuple[bytes, bytes]:

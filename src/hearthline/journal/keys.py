@@ -43,7 +43,7 @@ CLAIM_BUCKET = b"claims/"
 """Format 2, by the first bytes of that hash: the claims of batched outcomes. See `claims.py`."""
 
 PENDING_USAGE = b"receipt/"
-"""By request ID, with the suffix `/delivery` for `is_delivery`: a `PendingUsage`."""
+"""By request ID, with the suffix `/late` or `/delivery` for `is_delivery`: a `PendingUsage`."""
 
 USAGE_BATCH = b"usage/"
 """By batch number: a `UsageBatch`, or in format 1 a list of `UsageRecord`."""

@@ -12,7 +12,13 @@ from hearthline.journal import keys, packs
 from hearthline.journal.clock import MAX_STEP_S
 from hearthline.journal.config import DEFAULT_RETENTION_S
 from hearthline.journal.corruption import decode_entry
-from hearthline.journal.deliveries import Puts, apply_receipt, encode_pending_usage
+from hearthline.journal.deliveries import (
+    PendingValues,
+    Puts,
+    apply_receipt,
+    encode_pending_usage,
+    get_pending_keys,
+)
 from hearthline.journal.erasure_log import Erasure, ErasureLogs
 from hearthline.journal.format_1_usage import (
     DeferredUsage,
@@ -50,7 +56,7 @@ _MAX_CONFLICT_COUNT = 50
 _CONCURRENT_ERASURE_COUNT = 16
 _COMPLETE_RECEIPT = Receipt(is_complete=True)
 
-_Modify: TypeAlias = Callable[[Outcome, PendingUsage | None], tuple[Outcome, Puts]]
+_Modify: TypeAlias = Callable[[Outcome, PendingValues], tuple[Outcome, Puts]]
 
 
 def encode_outcome(
@@ -70,7 +76,10 @@ def encode_outcome(
     if not state.has_format_2:
         received_usage = _convert_to_format_1(usage) if usage else None
         usage = _convert_to_format_1(total)
-        if deferred_usage and not outcome.failure:
+        if bill := outcome.open_bill:
+            bill = replace(bill, total=_convert_to_format_1(bill.total))
+            outcome = replace(outcome, open_bill=bill)
+        if bill or (deferred_usage and not outcome.failure):
             outcome = replace(outcome, is_usage_deferred=True)
             written_s = state.time_s + MAX_STEP_S + SESSION_TIMEOUT_S
             deferred = DeferredUsage(
@@ -88,6 +97,8 @@ def encode_outcome(
         usage = usage or total.clear_counts(NEVER_FETCHED_STATUS)
         adjustment = replace(total.add_counts(usage, sign=-1), is_adjustment=True)
         outcome = replace(outcome, adjustment=adjustment)
+    if outcome.open_bill:
+        hold = Hold.RESUME
     value = encode_value(outcome)
     if state.has_format_2 and not outcome.info.is_stored:
         text_state = TextState.UNDELIVERED if outcome.adjustment else TextState.DELIVERED
@@ -113,8 +124,10 @@ def _convert_to_format_1(usage: UsageRecord) -> UsageRecord:
 
 def is_later_version(stored: Outcome | None, outcome: Outcome) -> bool:
     """Return whether `stored` is `outcome`, perhaps after a delivery or an erasure."""
-    versions = replace(outcome, adjustment=None), _build_tombstone(outcome)
-    return stored is not None and replace(stored, adjustment=None) in versions
+    if stored and stored.is_deleted:
+        return _build_tombstone(stored) == _build_tombstone(outcome)
+    fields = {"adjustment": None, "open_bill": None}
+    return stored is not None and replace(stored, **fields) == replace(outcome, **fields)
 
 
 def build_unknown_info(request_id: str, tenant: str) -> RequestInfo:
@@ -159,14 +172,16 @@ class OutcomeStore:
     ) -> bool:
         """Bill what `receipt` adds, exactly once. Return False if the outcome is gone."""
         if outcome.is_usage_deferred:
-            if not (receipt.is_complete or outcome.info.mode is Mode.BACKGROUND):
+            if outcome.failure or not (receipt.is_complete or outcome.info.mode is Mode.BACKGROUND):
                 await record_partial_delivery(self._store, outcome, receipt)
-                return True
+                if not (receipt.is_complete and receipt.token_count):
+                    return True
             puts = schedule_deletion(outcome.info, self.state.time_s) if receipt.is_complete else []
             return await bill_deferred_usage(self._store, outcome.info.request_id, wall_time, puts)
-        if not (outcome.adjustment or outcome.is_deleted):
+        if not (outcome.awaits_receipt or outcome.is_deleted):
             return True
-        return await self._rewrite_outcome(outcome.info, self._bind_receipt(receipt, wall_time))
+        modify = self._bind_receipt(receipt, wall_time)
+        return await self._rewrite_outcome(outcome.info, modify, is_receipt=True)
 
     def try_delivery(
         self, request_id: str, tenant: str, receipt: Receipt, wall_time: float
@@ -187,7 +202,7 @@ class OutcomeStore:
         before = decode_entry(stored, Outcome) if stored else None
         if not (stored and before) or before.is_usage_deferred:
             return False
-        after, puts = modify(before, _find_pending_usage(result, request_id))
+        after, puts = modify(before, _find_pending_values(result, request_id))
         if after != before:
             write = _plan_rewrite(result, after, puts)
             if not (yield write).is_applied:
@@ -218,27 +233,33 @@ class OutcomeStore:
                 await log.record_erasures([each._replace(cluster_id=cluster_id) for each in batch])
 
     async def _erase_text(self, info: RequestInfo) -> None:
-        def erase_text(stored: Outcome, pending: PendingUsage | None) -> tuple[Outcome, Puts]:
+        def erase_text(stored: Outcome, pending: PendingValues) -> tuple[Outcome, Puts]:
             # The receipt of a delivery that preceded the delete may still be on its way.
             puts = []
-            if pending and pending.hold is Hold.RETENTION:
-                puts.append(encode_pending_usage(replace(pending, hold=Hold.RESUME)))
-            return replace(_build_tombstone(stored), adjustment=stored.adjustment), puts
+            if pending.original and pending.original.hold is Hold.RETENTION:
+                puts.append(encode_pending_usage(replace(pending.original, hold=Hold.RESUME)))
+            tombstone = _build_tombstone(stored)
+            if stored.adjustment and not stored.failure:
+                tombstone = replace(tombstone, adjustment=stored.adjustment, usage=stored.usage)
+            elif not stored.is_usage_deferred:
+                tombstone = replace(tombstone, open_bill=stored.open_bill)
+            return tombstone, puts
 
         await self._rewrite_outcome(info, erase_text)
 
-    async def _rewrite_outcome(self, info: RequestInfo, modify: _Modify) -> bool:
+    async def _rewrite_outcome(
+        self, info: RequestInfo, modify: _Modify, *, is_receipt: bool = False
+    ) -> bool:
         """Commit the result of the idempotent `modify`. Return False if it is absent or erased."""
-        pending_key = keys.PENDING_USAGE + info.request_id.encode()
         read = _select_own_keys(info.request_id, info.tenant, is_bulk=True)
-        if (is_stored := await self._rewrite_holder(read, info, modify)) is not None:
+        if (is_stored := await self._rewrite_holder(read, info, modify, is_receipt)) is not None:
             return is_stored
-        read = _select_outcome(info.request_id, info.tenant, [pending_key])
+        read = _select_outcome(info.request_id, info.tenant, get_pending_keys(info.request_id))
         async with self._pack_locks.setdefault(packs.get_pack_key(info.request_id), asyncio.Lock()):
-            return bool(await self._rewrite_holder(read, info, modify))
+            return bool(await self._rewrite_holder(read, info, modify, is_receipt))
 
     async def _rewrite_holder(
-        self, read: Transaction, info: RequestInfo, modify: _Modify
+        self, read: Transaction, info: RequestInfo, modify: _Modify, is_receipt: bool
     ) -> bool | None:
         """Act as `_rewrite_outcome`, but return None if `read` does not find the outcome."""
         for _ in range(_MAX_CONFLICT_COUNT):
@@ -246,10 +267,15 @@ class OutcomeStore:
             if not (stored := packs.find_outcome(result.entries, info.request_id)):
                 return None
             before = decode_entry(stored, Outcome) or build_corrupt_outcome(info)
-            after, puts = modify(before, _find_pending_usage(result, info.request_id))
+            after, puts = modify(before, _find_pending_values(result, info.request_id))
             if after == before:
                 return not before.is_deleted
             write = _plan_rewrite(result, after, puts)
+            # Only these can copy the same bytes many times.
+            if is_receipt and (stored.key.startswith(keys.PACK) or after.awaits_receipt):
+                if not self.space.has_receipt_space(info.tenant):
+                    raise StoreFullError("the tenant's receipts have used its share of rewrites")
+                self.space.receipts.add_bytes(info.tenant, sum(len(v) for _, v in write.puts))
             if (await self._store.transact(write)).is_applied:
                 self._count_rewrite(before, after, len(stored.value), write)
                 return True
@@ -271,14 +297,14 @@ class OutcomeStore:
             outcomes.add_bytes(info.tenant, -decay * freed_bytes)
 
 
-def _find_pending_usage(result: Result, request_id: str) -> PendingUsage | None:
-    entry = result.find_entry(keys.PENDING_USAGE + request_id.encode())
-    return decode_entry(entry, PendingUsage) if entry else None
+def _find_pending_values(result: Result, request_id: str) -> PendingValues:
+    entries = map(result.find_entry, get_pending_keys(request_id))
+    return PendingValues(*[decode_entry(each, PendingUsage) if each else None for each in entries])
 
 
 def _select_own_keys(request_id: str, tenant: str, *, is_bulk: bool) -> Transaction:
-    prefixes = keys.TEXT, keys.OUTCOME, keys.PENDING_USAGE
-    reads = [prefix + request_id.encode() for prefix in prefixes]
+    name = request_id.encode()
+    reads = [keys.TEXT + name, keys.OUTCOME + name, *get_pending_keys(request_id)]
     return Transaction(reads=reads, is_bulk=is_bulk, tenant=tenant)
 
 
@@ -303,8 +329,7 @@ def _plan_rewrite(read: Result, outcome: Outcome, usage_puts: Puts) -> Transacti
         value = encode_value(pack | {request_id: value})
     conditions, puts = [(holder.key, holder.revision)], [(holder.key, value), *usage_puts]
     if usage_puts:
-        key = keys.PENDING_USAGE + request_id.encode()
-        conditions.append((key, read.get_revision(key)))
+        conditions += [(key, read.get_revision(key)) for key in get_pending_keys(request_id)]
     return Transaction(conditions, puts, is_quota_exempt=True, tenant=outcome.info.tenant)
 
 

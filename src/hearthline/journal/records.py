@@ -172,10 +172,12 @@ class Outcome(Stored, frozen=True):
     """Only for a failure, which has no `usage`: the estimated size of the prompt."""
     timing: FirstTokenTiming | None = None
     """None if there was no token, or if another router had accepted the request."""
+    open_bill: "OpenBill | None" = None
+    """Only for a failure. Release 0.7.0 would bill an `adjustment` in full for any query."""
 
     @property
     def awaits_receipt(self) -> bool:
-        return self.is_usage_deferred or self.adjustment is not None
+        return self.is_usage_deferred or self.adjustment is not None or self.open_bill is not None
 
 
 class UsageRecord(Stored, frozen=True):
@@ -212,6 +214,32 @@ class UsageRecord(Stored, frozen=True):
     def clear_counts(self, status: str) -> "UsageRecord":
         return replace(self.add_counts(self, sign=-1), status=status, is_estimated=False)
 
+    def limit_tokens(self, token_count: int) -> "UsageRecord":
+        """Return a copy with at most `token_count` completion tokens, and their GPU time."""
+        token_count = min(token_count, self.completion_tokens)
+        gpu_ms = self.gpu_ms * token_count // max(1, self.completion_tokens)
+        return replace(self, completion_tokens=token_count, gpu_ms=gpu_ms)
+
+
+class OpenBill(Stored, frozen=True):
+    """How far the receipts of its streams can still raise the bill of a failed request."""
+
+    total: UsageRecord
+    """What the last owner has seen of the attempt."""
+    max_tokens: int
+    """Above `total` after an adoption, since an earlier owner may have relayed more."""
+    billed_tokens: int | None = None
+    """None if not even the prompt is billed."""
+
+    def compute_usage(self, token_count: int) -> UsageRecord:
+        token_count = min(token_count, self.max_tokens)
+        return replace(self.total.limit_tokens(token_count), completion_tokens=token_count)
+
+    def deduct_tokens(self, billed_tokens: int) -> "OpenBill | None":
+        """Return what remains open once `billed_tokens` are billed in all."""
+        is_open = billed_tokens < self.max_tokens
+        return replace(self, billed_tokens=billed_tokens) if is_open else None
+
 
 class Receipt(Stored, frozen=True):
     """What the router that holds a client's connection has written to it. Nothing else is billed.
@@ -232,6 +260,9 @@ class Receipt(Stored, frozen=True):
     def position(self) -> tuple[int, int]:
         return self.attempt or 0, self.token_count
 
+    def get_token_count(self, attempt: int) -> int:
+        return self.token_count if self.attempt in (None, attempt) else 0
+
 
 class Hold(enum.IntEnum):
     """How long a `PendingUsage` waits for a delivery of its outcome before it is batched."""
@@ -240,7 +271,8 @@ class Hold(enum.IntEnum):
     RESUME = 1
     """The client got a part of the completion, and may resume its stream."""
     RETENTION = 2
-    """No receipt has arrived. The outcome expires when this hold ends."""
+    """No receipt has arrived, and the outcome expires when this hold ends. With `is_delivery`, the
+    value is an adjustment that further receipts may raise."""
 
 
 class TextState(enum.IntEnum):
@@ -268,6 +300,11 @@ class PendingUsage(Stored, frozen=True):
     def awaits_delivery(self) -> bool:
         """Whether a delivery of the outcome would rewrite this value."""
         return self.hold is not Hold.NONE or self.text_state is TextState.UNDELIVERED
+
+    @property
+    def is_open(self) -> bool:
+        """Whether it holds the request's first record, and a receipt may still change that."""
+        return self.awaits_delivery and not self.usage.is_adjustment
 
 
 class IdempotencyClaim(Stored, frozen=True):

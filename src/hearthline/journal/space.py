@@ -58,6 +58,8 @@ class JournalSpace:
         self.outcomes = _Ledger(retention_s)
         self.rewrites = _Ledger(_HISTORY_LIFETIME_S)
         """Copies of packs, which etcd keeps until its next compaction."""
+        self.receipts = _Ledger(_HISTORY_LIFETIME_S)
+        """The same for receipts, which a tenant's deletes must not delay."""
         self._state = state
         self._limit_bytes = self._rewrite_limit_bytes = math.inf
 
@@ -71,11 +73,14 @@ class JournalSpace:
     def has_rewrite_space(self, tenant: str) -> bool:
         return self.rewrites.get_bytes(tenant) < self._rewrite_limit_bytes
 
+    def has_receipt_space(self, tenant: str) -> bool:
+        return self.receipts.get_bytes(tenant) < self._rewrite_limit_bytes
+
     def update_limit(self, status: StoreStatus, router_count: int) -> None:
         free_bytes = ADMISSION_QUOTA_FRACTION * status.quota_bytes - status.used_bytes
         self._limit_bytes = FREE_SPACE_MULTIPLE * free_bytes / max(1, router_count)
         rewrite_bytes = max(free_bytes, _MIN_REWRITE_QUOTA_FRACTION * status.quota_bytes)
         self._rewrite_limit_bytes = rewrite_bytes / max(1, router_count)
         # A delete through another router is not counted here, but shows in the space in use.
-        for ledger in (self.prompts, self.outcomes, self.rewrites):
+        for ledger in (self.prompts, self.outcomes, self.rewrites, self.receipts):
             ledger.apply_decay(self._state.time_s, max_bytes=status.used_bytes)

@@ -130,6 +130,7 @@ class Router:
             FlushSchedule(runtime.get_cpu_time),
             self.metrics,
             lambda request_id, revision: self._transfers.transfer_request(request_id, revision),
+            lambda info, receipt: self._resolver.receipts.send_receipt(info, receipt),
         )
         self.placer.is_tenant_blocked = lambda tenant, now: (
             dependencies.blame.is_tenant_blocked(tenant, now)
@@ -155,7 +156,7 @@ class Router:
         erasures = ErasureReplication(
             member.link_address, self._journal, membership, self.peers, runtime
         )
-        self._resolver = Resolver(
+        self._resolver: Resolver = Resolver(
             config.metro,
             dependencies,
             requests,

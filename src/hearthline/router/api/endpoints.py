@@ -226,7 +226,7 @@ class Endpoints(abc.ABC):
         hold_state(request, outcome)
         response = await self._create_state_response(outcome)
         if outcome.failure:
-            response.delivery = None  # It must not overtake the receipt of the cancelled stream.
+            response.delivery = None  # A cancel does not start the erasure for `store: false`.
         return response
 
     async def _handle_delete(self, request: Request) -> Response:

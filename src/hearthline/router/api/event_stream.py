@@ -11,11 +11,14 @@ from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
 from hearthline.router.api.completions import BATCH_EVENT_COUNT
 from hearthline.router.api.response import WRITE_BUFFER_BYTES, ResponseWriter
+from hearthline.router.api.socket_wait import has_peer_closed
 from hearthline.router.requests.interfaces import Cursor
 from hearthline.router.requests.output_tokens import estimate_output_tokens
 from hearthline.runtime import Runtime
 
 KEEP_ALIVE_INTERVAL_S = 5.0
+IDLE_CHECK_DELAY_S = 0.25
+"""After such a gap the router may have stalled, and its loop may not have read a close yet."""
 
 _STREAM_HEADERS = {
     "Content-Type": "text/event-stream; charset=utf-8",
@@ -56,6 +59,7 @@ class EventStream:
     __slots__ = (
         "_backlog",
         "_backlog_task",
+        "_batch_written_at",
         "_cursor",
         "_is_idle",
         "_keep_alive_timer",
@@ -82,6 +86,7 @@ class EventStream:
         self._renderer = renderer
         self._cursor = cursor
         self._runtime = runtime
+        self._batch_written_at = runtime.get_time()
         self._backlog: deque[tuple[int, int, Sequence[Event], int]] = deque()
         self._backlog_task: asyncio.Task[None] | None = None
         self.has_output = False
@@ -132,7 +137,15 @@ class EventStream:
         self, attempt: int, sequence: int, events: Sequence[Event], token_count: int
     ) -> None:
         """`token_count` is the attempt's total up to the end of `events`, or 0 if it is unknown."""
+        previous_at, self._batch_written_at = self._batch_written_at, self._runtime.get_time()
         try:
+            is_after_gap = self._batch_written_at - previous_at > IDLE_CHECK_DELAY_S
+            if (
+                is_after_gap
+                and not self._transport.is_closing()
+                and has_peer_closed(self._transport)
+            ):
+                self._transport.abort()
             frames = self._renderer.render_events(attempt, sequence, events)
             self.has_output |= bool(frames)
             self._write(frames)

@@ -1,23 +1,30 @@
-"""How long a request waited in its socket, which only the kernel knows."""
+"""What only the kernel knows of a socket: how long its data has waited, and an unread close."""
 
 import asyncio
 import socket
 import struct
 
-_LAST_DATA_RECEIVED_MS = struct.Struct("52xI")
-"""`tcpi_last_data_recv` of Linux's `struct tcp_info`."""
+_TCP_INFO = struct.Struct("B51xI")
+"""`tcpi_state` and `tcpi_last_data_recv` of Linux's `struct tcp_info`."""
+_TCP_ESTABLISHED = 1
 
 
 def measure_socket_wait_s(transport: asyncio.BaseTransport | None) -> float:
     """Return the time since the connection last received data, or 0 if that is unknown."""
+    return _read_tcp_info(transport)[1] / 1000
+
+
+def has_peer_closed(transport: asyncio.BaseTransport) -> bool:
+    """Return whether a FIN or a reset has arrived, or False if that is unknown."""
+    return _read_tcp_info(transport)[0] != _TCP_ESTABLISHED
+
+
+def _read_tcp_info(transport: asyncio.BaseTransport | None) -> tuple[int, ...]:
     connection = transport.get_extra_info("socket") if transport else None
     if connection is None or not hasattr(socket, "TCP_INFO"):
-        return 0.0
+        return _TCP_ESTABLISHED, 0
     try:
-        info = connection.getsockopt(
-            socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED_MS.size
-        )
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     except OSError:
-        return 0.0
-    wait_ms: int = _LAST_DATA_RECEIVED_MS.unpack(info)[0]
-    return wait_ms / 1000
+        return _TCP_ESTABLISHED, 0
+    return _TCP_INFO.unpack(info)

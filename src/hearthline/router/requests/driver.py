@@ -504,9 +504,11 @@ class OwnedRequest:
             dependencies.runtime.get_wall_time(),
             receipt=self.early_receipt.receipt,
             has_reader=bool(self.readers.waiters),
+            is_adopted=state.is_adopted,
             timing=measure_first_token(demand, self._first_event, self._acknowledged_at),
         )
-        self._usage = settlement.deferred_usage or settlement.usage
+        bill = settlement.outcome.open_bill
+        self._usage = bill.total if bill else settlement.deferred_usage or settlement.usage
         send = functools.partial(
             dependencies.journal.finalize_request,
             VersionedRecord(self.info.request_id, state.record, state.revision, self._work_bytes),
@@ -591,6 +593,8 @@ class OwnedRequest:
 
     def _close_request(self, effect: events.Close, now: float) -> None:
         del self._table[self.info.request_id]
+        if self.state.revision and not self._outcome:
+            self.early_receipt.forward_receipt()
         if self.readers.waiters:
             self.readers.fail_readers(OwnershipLostError)
         if self._write:

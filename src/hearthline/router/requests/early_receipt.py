@@ -2,7 +2,7 @@
 
 import asyncio
 
-from hearthline.journal.records import Receipt, RequestInfo
+from hearthline.journal.records import Mode, Receipt, RequestInfo
 from hearthline.journal.store import Result
 from hearthline.router.requests.dependencies import Dependencies
 
@@ -27,6 +27,12 @@ class EarlyReceipt:
             self.receipt = receipt
             self.store_receipt()
 
+    def forward_receipt(self) -> None:
+        """Call this on the loss of ownership. The next owner's claim may precede the write."""
+        is_stored_order = self._info.mode is Mode.BACKGROUND and self.is_stored
+        if self.receipt and (self.receipt.token_count or not is_stored_order):
+            self._dependencies.send_receipt(self._info, self.receipt)
+
     def store_receipt(self) -> None:
         """The owner repeats this until `is_stored`."""
         receipt, membership = self.receipt, self._dependencies.membership
@@ -36,7 +42,7 @@ class EarlyReceipt:
 
         def handle_result(write: asyncio.Future[Result]) -> None:
             self._is_writing = False
-            if not (write.cancelled() or write.exception()):
+            if not (write.cancelled() or write.exception()) and write.result().is_applied:
                 self._stored = receipt
 
         self._is_writing = True

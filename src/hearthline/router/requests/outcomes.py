@@ -11,6 +11,8 @@ import msgspec
 from hearthline.journal.deliveries import reduce_usage
 from hearthline.journal.records import (
     FirstTokenTiming,
+    Mode,
+    OpenBill,
     Outcome,
     Prompt,
     Receipt,
@@ -19,7 +21,7 @@ from hearthline.journal.records import (
     Work,
 )
 from hearthline.protocol.errors import Failure
-from hearthline.protocol.events import Event, TokenCounts, encode_usage
+from hearthline.protocol.events import MAX_OUTPUT_BYTES, Event, TokenCounts, encode_usage
 from hearthline.router import failures
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.events import Completed
@@ -33,6 +35,7 @@ _SPECIAL_TOKENS = 64
 """Allowance for generated tokens that have no text."""
 _MAX_REASONING_TOKENS_PER_S = 1000
 """Allowance for reasoning tokens that an engine declares but does not send."""
+_BILLABLE_FAILURES = (failures.CANCELLED, failures.CLIENT_GONE, failures.OUTPUT_TOO_LARGE)
 
 
 class Progress(msgspec.Struct, frozen=True, gc=False):
@@ -51,7 +54,7 @@ class Settlement(msgspec.Struct, frozen=True, gc=False):
     usage: UsageRecord | None
     """Billed with the outcome."""
     deferred_usage: UsageRecord | None = None
-    """The total, up to which later receipts raise the bill."""
+    """A completion's total, up to which later receipts raise the bill."""
 
 
 class _Limits(msgspec.Struct, gc=False):
@@ -93,6 +96,7 @@ def settle_request(
     *,
     receipt: Receipt | None,
     has_reader: bool,
+    is_adopted: bool = False,
     timing: FirstTokenTiming | None = None,
 ) -> Settlement:
     """`receipt` is the furthest so far. Without one, the client may have got only an error."""
@@ -114,8 +118,11 @@ def settle_request(
             timing=timing,
         )
         usage = UsageRecord(*billed, failure.code, key_id=info.key_id)
-        has_started = progress.token_count or progress.gpu_ms
-        if not (has_started and _is_billed(result, receipt, has_reader=has_reader)):
+        token_count = receipt.get_token_count(record.attempt) if receipt else 0
+        has_started = progress.token_count or progress.gpu_ms or token_count
+        is_billed = has_started and _is_billed(result, receipt, has_reader=has_reader)
+        may_be_billed = info.mode is not Mode.BLOCKING and (has_started or is_adopted)
+        if not (is_billed or (may_be_billed and result in _BILLABLE_FAILURES)):
             return Settlement(outcome, usage)
         total = msgspec.structs.replace(
             usage,
@@ -124,11 +131,16 @@ def settle_request(
             is_estimated=True,
             gpu_ms=progress.gpu_ms,
         )
-        received = reduce_usage(total, outcome, receipt or Receipt())
-        relayed = reduce_usage(total, outcome, Receipt(None, progress.relayed_token_count))
-        assert received and relayed
-        is_final = received.completion_tokens >= relayed.completion_tokens
-        return Settlement(outcome, received, None if is_final else relayed)
+        if info.mode is Mode.BACKGROUND:
+            token_count = max(token_count, progress.token_count)
+        # An adopter does not know how much its predecessor relayed.
+        relayed_count = MAX_OUTPUT_BYTES if is_adopted else progress.relayed_token_count
+        bill = OpenBill(total, _limit_output(max(token_count, relayed_count), work.prompt))
+        if not is_billed:
+            return Settlement(msgspec.structs.replace(outcome, open_bill=bill), usage)
+        usage = bill.compute_usage(token_count)
+        open_bill = bill.deduct_tokens(usage.completion_tokens)
+        return Settlement(msgspec.structs.replace(outcome, open_bill=open_bill), usage)
     counts = _correct_counts(result.counts, work.prompt, progress)
     is_estimated = counts is not result.counts
     usage = UsageRecord(

@@ -51,6 +51,8 @@ class _Handler:
         self._service = service
         self._runtime = runtime
         self._exchange = exchange
+        self._cursor = Cursor()
+        self._written_token_count = 0
 
     async def submit(self, request: Request, body: bytes, mode: Mode, key: str | None) -> None:
         tenant = request.row.tenant
@@ -107,6 +109,8 @@ class _Handler:
         self._exchange.write(CallRecorder.record_headers, HTTPStatus.OK)
 
     def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
+        if not self._exchange.has_unread_close:
+            self._written_token_count = max(self._written_token_count, self._cursor.token_count)
         self._exchange.write(_record_events, attempt, sequence, len(events), extract_text(events))
 
     def write_error(self, failure: Failure, *, may_retry: bool = True) -> None:
@@ -129,6 +133,7 @@ class _Handler:
         self, state: RequestInfo | Outcome, cursor: Cursor, handle: RequestHandle | None = None
     ) -> None:
         self._write_acknowledgement(info := get_info(state))
+        self._cursor = cursor
         if info.mode is Mode.BACKGROUND:
             self._service.report_delivery(info, Receipt())
         try:
@@ -140,13 +145,14 @@ class _Handler:
             self._exchange.write(_record_failure, error.failure, False)
             return
         except asyncio.CancelledError:
-            self._service.report_delivery(info, Receipt(cursor.attempt, cursor.token_count))
+            self._service.report_delivery(info, Receipt(cursor.attempt, self._written_token_count))
             raise
         if state.failure:
             self._exchange.write(_record_failure, state.failure, False)
         else:
             write_new_events(cursor, self, state.attempt, state.events)
             self._exchange.write(CallRecorder.record_completion)
+        cursor.token_count = self._written_token_count
         if receipt := build_receipt(state, cursor):
             self._service.report_delivery(info, receipt)
 

@@ -96,7 +96,7 @@ class Audit:
     def check_usage(self) -> None:
         """Require exactly one usage record, with the same status, for each outcome.
 
-        A completion may also have one adjustment, and no other outcome may have any.
+        A completion or a failure with an `OpenBill` may also have one adjustment with counts.
         A completion may be deferred or never fetched. `check_calls` requires that no client got it.
         """
         billed: Counter[tuple[str, str]] = Counter()
@@ -108,7 +108,7 @@ class Audit:
                     usage = [decode_value(entry.value, PendingUsage).usage]
                 elif key.startswith(keys.USAGE_BATCH) and (batch := decode_usage_batch(entry)):
                     usage = batch.records
-                adjusted_ids.update(each.request_id for each in usage if each.is_adjustment)
+                adjusted_ids.update(u.request_id for u in usage if u.is_adjustment and u.has_counts)
                 for each in (each for each in usage if not each.is_adjustment):
                     is_unbilled = each.status == NEVER_FETCHED_STATUS
                     billed[each.request_id, "completed" if is_unbilled else each.status] += 1
@@ -120,7 +120,11 @@ class Audit:
         if billed != expected:
             evidence = f"missing {list(expected - billed)}, surplus {list(billed - expected)}"
             self.add_violation("P1", "wrong_usage", evidence)
-        adjusted_ids -= Counter(name for name, status in expected if status == "completed")
+        adjusted_ids -= Counter(
+            request_id
+            for request_id, trace in self.traces.items()
+            if trace.outcome and (trace.outcome.open_bill or not trace.outcome.failure)
+        )
         if adjusted_ids:
             self.add_violation("P1", "wrong_usage", f"surplus adjustments {list(adjusted_ids)}")
 
@@ -194,7 +198,7 @@ class Audit:
         is_released = trace.held_usage == pending.usage
         if pending.hold is not Hold.NONE:
             trace.held_usage = pending.usage
-        is_total = pending.is_delivery or (pending.hold is Hold.NONE and not is_released)
+        is_total = pending.hold is Hold.NONE and (pending.is_delivery or not is_released)
         if is_total and pending.usage.status == "completed":
             trace.billed_at = self._cluster.runtime.get_wall_time()
 
@@ -220,7 +224,7 @@ class Audit:
             if was_refused(outcome):
                 self._idempotency_hashes.discard(self._get_claim(trace.metro, outcome.info))
         elif not outcome.is_deleted and trace.outcome != replace(
-            outcome, adjustment=trace.outcome.adjustment
+            outcome, adjustment=trace.outcome.adjustment, open_bill=trace.outcome.open_bill
         ):
             self.add_violation(
                 "P1", "second_outcome", f"{sender.name} finalized {request_id} again"

@@ -1,6 +1,7 @@
 """An HTTP call from a client to a simulated server, without the bytes."""
 
 import asyncio
+import math
 from collections.abc import Callable, Coroutine
 from typing import Any, Protocol, TypeAlias
 
@@ -9,6 +10,8 @@ from hearthline.testbed.simulator.network import Channel, Fabric, Host
 from hearthline.testbed.simulator.scheduler import Process
 
 _REFUSAL_DELAY_S = 0.001
+_UNREAD_CLOSE_DELAY_S = 0.25
+"""A server that has not read a close within this time has stalled, and asks its kernel."""
 
 Handler: TypeAlias = Callable[["Exchange"], Coroutine[Any, Any, None]]
 
@@ -26,10 +29,16 @@ class Exchange:
         client_host = Host("client", server.host.metro)
         self._server = server.process
         self._recorder = recorder
+        self._scheduler = fabric.scheduler
+        self._closed_at = math.inf
         self._request_channel = Channel(fabric, client_host, server.host, server.process)
         self._response_channel = Channel(fabric, server.host, client_host, client)
         self._is_complete: asyncio.Future[bool] = client.create_future()
         self._task: asyncio.Task[None] | None = None
+
+    @property
+    def has_unread_close(self) -> bool:
+        return self._scheduler.now > self._closed_at + _UNREAD_CLOSE_DELAY_S
 
     async def run(self, handler: Handler) -> None:
         """In the client: run `handler` in the server, and wait for the end of its response."""
@@ -41,6 +50,7 @@ class Exchange:
         try:
             is_complete = await self._is_complete
         except asyncio.CancelledError:
+            self._closed_at = self._scheduler.now
             self._request_channel.transmit(0, self._cancel_handler)
             raise
         finally:

@@ -1,0 +1,146 @@
+"""A stream's receipt is billed whenever it arrives, and whoever owns its request by then."""
+
+import asyncio
+
+import pytest
+
+from hearthline.journal import keys
+from hearthline.testbed.history import RequestRecord
+from hearthline.testbed.simulator.network import cut_routes
+from tests.simulator.test_bills import (
+    ENTRY_ROUTER,
+    OWNER_ROUTER,
+    count_received_tokens,
+    create_fleet,
+    run_and_read_bills,
+    submit,
+)
+from tests.support.simulator import METRO, create_cluster, make_call
+
+OTHER_ROUTER = f"{METRO}-router-1"
+LONG_TOKEN_COUNT = 6000
+
+
+def find_running_request(cluster):
+    """Return a record for further calls about the only unfinished request."""
+    entries = cluster.journals[METRO].database.entries
+    (key,) = (each for each in entries if each.startswith(keys.RECORD))
+    record = RequestRecord("other", METRO, "tenant", 0, 0, False, 0, 0)
+    record.request_id = key.removeprefix(keys.RECORD).decode()
+    return record
+
+
+def check_bill(cluster, run_script, records, max_in_flight_tokens=0):
+    """Return the trace of the only request, which must have paid for what `records` received."""
+    bills, traces = run_and_read_bills(cluster, run_script)
+    ((prompt_tokens, token_count),), (trace,) = bills.values(), traces.values()
+    received_count = max(map(count_received_tokens, records))
+    assert 0 < received_count <= token_count <= received_count + max_in_flight_tokens
+    assert prompt_tokens > 0
+    return trace
+
+
+def test_fetch_of_a_cancelled_request_leaves_the_bill_of_its_stream():
+    cluster, records = create_fleet(), []
+
+    async def run_script():
+        stream = asyncio.ensure_future(submit(cluster, ENTRY_ROUTER))
+        await asyncio.sleep(1.5)
+        record = find_running_request(cluster)
+        fetches = [make_call(cluster, record, "fetch", r, 20) for r in (OWNER_ROUTER, OTHER_ROUTER)]
+        await asyncio.gather(*fetches, make_call(cluster, record, "cancel", OWNER_ROUTER))
+        records.append(await stream)
+
+    assert check_bill(cluster, run_script, records).outcome.failure
+
+
+@pytest.mark.parametrize("token_count", [600, LONG_TOKEN_COUNT])
+def test_stream_that_is_closed_while_its_router_is_paused_is_billed(token_count):
+    cluster, records = create_fleet(), []
+
+    async def run_script():
+        stream = submit(cluster, OWNER_ROUTER, timeout_s=2, token_count=token_count)
+        stream = asyncio.ensure_future(stream)
+        await asyncio.sleep(1.5)
+        await cluster.pause("router", OWNER_ROUTER)
+        records.append(await stream)
+        await asyncio.sleep(5)
+        await cluster.resume("router", OWNER_ROUTER)
+
+    trace = check_bill(cluster, run_script, records, max_in_flight_tokens=32)
+    assert len({record.owner for _, record in trace.records}) == 2
+
+
+@pytest.mark.parametrize("cut_s", [45, 80])
+@pytest.mark.parametrize("token_count", [240, LONG_TOKEN_COUNT])
+def test_receipt_that_a_partition_delays_is_billed(token_count, cut_s):
+    cluster, records = create_fleet(), []
+    owners = [router.host for name, router in cluster.routers.items() if name != ENTRY_ROUTER]
+
+    async def run_script():
+        stream = submit(cluster, ENTRY_ROUTER, timeout_s=1.7, token_count=token_count)
+        stream = asyncio.ensure_future(stream)
+        await asyncio.sleep(1.5)
+        with cut_routes(cluster.hosts[ENTRY_ROUTER], owners):
+            records.append(await stream)
+            await asyncio.sleep(cut_s)
+
+    trace = check_bill(cluster, run_script, records)
+    assert bool(trace.outcome.failure) == (token_count == LONG_TOKEN_COUNT)
+
+
+def test_fetch_of_a_request_whose_stream_was_broken_and_never_resumed_is_free():
+    cluster = create_fleet()
+
+    async def run_script():
+        stream = asyncio.ensure_future(submit(cluster, ENTRY_ROUTER, token_count=LONG_TOKEN_COUNT))
+        await asyncio.sleep(1.5)
+        cluster.routers[ENTRY_ROUTER].kill()
+        record = await stream
+        cluster.routers[ENTRY_ROUTER].start()
+        await asyncio.sleep(40)
+        call = await make_call(cluster, record, "fetch", OWNER_ROUTER, 0)
+        assert call.error_code == "request_cancelled"
+
+    assert list(run_and_read_bills(cluster, run_script)[0].values()) == [(0, 0)]
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("pause_s", [0, 5])
+def test_cancel_during_an_adoption_leaves_the_bill_of_a_surviving_stream(seed, pause_s):
+    """With a pause of the stream's router, the cancel always reaches the adopter first."""
+    cluster, records, reader_id = create_cluster(seed=seed), [], f"{METRO}-router-2"
+
+    async def run_script():
+        first = asyncio.ensure_future(submit(cluster, OWNER_ROUTER, token_count=LONG_TOKEN_COUNT))
+        await asyncio.sleep(1)
+        records.append(record := find_running_request(cluster))
+        stream = asyncio.ensure_future(make_call(cluster, record, "resume", reader_id, None, 0))
+        await asyncio.sleep(2)
+        cluster.routers[OWNER_ROUTER].kill()
+        cancel = asyncio.ensure_future(make_call(cluster, record, "cancel", OTHER_ROUTER))
+        if pause_s:
+            await cluster.pause("router", reader_id)
+            await asyncio.sleep(pause_s)
+            await cluster.resume("router", reader_id)
+        await asyncio.gather(cancel, first, stream)
+        cluster.routers[OWNER_ROUTER].start()
+
+    assert check_bill(cluster, run_script, records).outcome.failure
+
+
+def test_cancelled_background_request_pays_for_the_tokens_that_its_home_has_reported():
+    """A home reports the output of a request that is not streamed once a second."""
+    token_counts = []
+    for running_s in (0.5, 5):
+        cluster = create_fleet()
+
+        async def run_script(cluster=cluster, running_s=running_s):
+            options = {"is_background": True, "token_count": LONG_TOKEN_COUNT}
+            record = await submit(cluster, OWNER_ROUTER, **options)
+            await asyncio.sleep(running_s)
+            await make_call(cluster, record, "cancel", OWNER_ROUTER)
+
+        ((_, token_count),) = run_and_read_bills(cluster, run_script)[0].values()
+        token_counts.append(token_count)
+    assert token_counts[0] == 1 and token_counts[1] > 100
