@@ -8,7 +8,7 @@
 
 **Cause:** The body's hash covers the decoded Python value, which distinguishes them.
 
-**Fix:** A claim also stores a canonical hash, if that differs. A claim or a router of 0.7.0 has none, so it may still need the same form, as do integers from 1e16.
+**Fix:** A claim also stores a canonical hash, if that differs. A claim or a router of 0.7.0 has none, so it may still need the same form. [K344](K344.md) has the other forms.
 
 **Test:** `tests/api/test_body_hashes.py`, and `test_repeat_may_write_a_number_in_another_form` in `tests/e2e/test_main_job.py`
 

@@ -5,7 +5,8 @@ import itertools
 from hearthline.router.api.body_hashes import hash_body
 
 NUMBERS = [0, 0.0, 1, 1.0, -1.0, 1.05, 10, 10.0, 105, 1e15, 10**15]
-STRINGS = ["1,", "1.0,", '"1,', '"1.0,', "\\", '\\"1.0]', '\\"1]']
+NUMBERS += [-0.0, -0.05, 1e18, 10**18, -1.5e20, -15 * 10**19, 1e180]
+STRINGS = ["0,", "-0.0,", "1,", "1.0,", '"1,', '"1.0,', "\\", '\\"1.0]', '\\"1]']
 
 
 def test_canonical_hashes_are_equal_exactly_for_equal_bodies():
