@@ -103,6 +103,8 @@ class Forwarder:
             if metro != self._metro and not router:
                 failure = failure or failures.describe_unavailable_metro(metro)
                 break
+            if failure and router and self._would_delay_busy_reply(submission, failure, router):
+                break
             try:
                 if router:
                     return await self._submit_remotely(router, submission)
@@ -186,6 +188,13 @@ class Forwarder:
         ):
             return False
         return self._runtime.get_time() - submission.received_at < TARGET_FIRST_TOKEN_S
+
+    def _would_delay_busy_reply(
+        self, submission: Submission, failure: Failure, router: RemoteRouter
+    ) -> bool:
+        answer_at = self._runtime.get_time() + router.round_trip_s
+        is_late = answer_at > submission.received_at + TARGET_FIRST_TOKEN_S
+        return is_late and failure.status == HTTPStatus.TOO_MANY_REQUESTS
 
     async def _submit_remotely(self, router: RemoteRouter, submission: Submission) -> RequestHandle:
         if self._readiness.is_draining and not submission.is_drain_exempt:

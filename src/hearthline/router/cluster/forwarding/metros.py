@@ -45,6 +45,8 @@ class RemoteRouter:
     clock_offset_s: float = 0.0
     """Its clock when it sends a quick reply, less this router's when that arrives."""
     clock_read_at: float = 0.0
+    round_trip_s: float = 0.0
+    """Of the latest poll."""
     table_digest: bytes = b""
     sent_settled_ids: dict[str, str] | None = None
     is_polled: bool = False
@@ -190,7 +192,9 @@ class RemoteMetros:
     async def _update_status(self, router: RemoteRouter) -> None:
         settled_ids, digest = self._replica.settled_ids, self._replica.digest
         is_known = router.status and router.sent_settled_ids is settled_ids
+        sent_at = self._runtime.get_time()
         response = await self.invoke(router, GetStatus(None if is_known else settled_ids))
+        router.round_trip_s = self._runtime.get_time() - sent_at
         router.sent_settled_ids = settled_ids if response.table_digest == digest else None
         if status := response.status:
             router.status, router.is_ready = status, status.is_ready
