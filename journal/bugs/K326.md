@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** a check of [K267](K267.md)'s remainder on the real llama-server, with a custom template
+**Found by:** a check of [K267](K267.md)'s remainder on the real llama-server, with a custom template. [K323](K323.md) is the same bug
 
 **Symptom:** With a template that writes `<parameter=a>` and raw text, a call of a strict tool had `hello` for the pattern `^\d{3}$`, and passed the check.
 

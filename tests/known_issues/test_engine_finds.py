@@ -2,8 +2,10 @@
 
 import pytest
 
+from hearthline.node.chunks import EngineError
 from hearthline.node.kinds.json_schema import SchemaChecker
-from tests.support.engine_calls import adapt_request, read_recording
+from tests.node.test_ollama_images import PNG, adapt_image, create_vision_adapter
+from tests.support.engine_calls import adapt_request, build_request, read_recording
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K324: no `pattern` is checked")
@@ -30,3 +32,15 @@ def test_logprobs_have_an_entry_for_each_token():
 def test_name_of_a_user_reaches_ollama():
     body, _ = adapt_request("ollama", messages=[{"role": "user", "name": "Ann", "content": "Hi"}])
     assert "Ann" in str(body)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K339: nothing decodes it")
+async def test_image_with_a_valid_signature_and_corrupt_data_is_refused():
+    with pytest.raises(EngineError):
+        adapt_image(await create_vision_adapter(), PNG)
+
+
+@pytest.mark.xfail(strict=True, raises=EngineError, reason="K340: Ollama has no escape for it")
+async def test_text_with_an_image_marker_is_served():
+    adapter = await create_vision_adapter()
+    assert adapter.adapt_request(build_request("What does [img-0] mean?"))

@@ -15,6 +15,9 @@ from hearthline.cli._admin import MetroClient
 from hearthline.config import ConfigError, load_config
 from hearthline.journal.models import MAX_CANARY_COUNT, Canary, Capability, Model
 from hearthline.journal.registry import SetModel
+from hearthline.node.chunks import EngineError
+from hearthline.node.kinds.ollama import OllamaAdapter
+from hearthline.node.kinds.ollama_chat import OllamaStreamDecoder, translate_request
 from hearthline.router.audit.evidence import CANARY_TOKENS, get_message_text
 from hearthline.router.catalogue import ModelList
 
@@ -104,28 +107,51 @@ def record_canaries(name: str, prompts_path: Path, engine_url: str) -> None:
         raise ConfigError(
             f"{prompts_path} has {len(prompts)} prompts, expected 1 to {MAX_CANARY_COUNT}"
         )
-    url = f"{engine_url.rstrip('/').removesuffix('/v1')}/v1/chat/completions"
+    url = engine_url.rstrip("/").removesuffix("/v1")
     with ThreadPoolExecutor(_RECORDING_THREAD_COUNT) as executor:
         _admin.print_json(list(executor.map(functools.partial(_record_canary, url, name), prompts)))
 
 
-def _record_canary(url: str, name: str, prompt: str) -> Canary:
+def _record_canary(root_url: str, name: str, prompt: str) -> Canary:
     fields = {"model": name, "messages": [{"role": "user", "content": prompt}]}
-    answers = []
+    url, answers, is_ollama = f"{root_url}/v1/chat/completions", [], False
     try:
         for seed, temperature in enumerate([0.0, *[_VARIANT_TEMPERATURE] * _VARIANT_COUNT]):
             options = {"max_tokens": CANARY_TOKENS, "temperature": temperature, "seed": seed}
-            body = msgspec.json.encode({**fields, **options})
-            request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
-            with urllib.request.urlopen(request, timeout=_RECORDING_TIMEOUT_S) as response:
-                completion = msgspec.json.decode(response.read())
-            answers.append(get_message_text(completion["choices"][0]["message"]))
+            request: dict[str, Any] = {**fields, **options}
+            if not is_ollama:
+                completion = msgspec.json.decode(_post_json(url, request), type=dict[str, Any])
+                message = completion["choices"][0]["message"]
+                is_ollama = completion.get("system_fingerprint") == "fp_ollama"
+            if is_ollama:  # Only its native API takes the sampling options that the agent sends.
+                url = root_url + OllamaAdapter.chat_path
+                body = translate_request(request, frozenset()) | {"model": name, "stream": False}
+                reply = _post_json(url, body) + b"\n"
+                decoder = OllamaStreamDecoder(allows_parallel_calls=False)
+                chunk, *_ = decoder.decode_chunks(reply)
+                completion = chunk or {}
+                message = completion["choices"][0]["delta"]
+            answers.append(get_message_text(message))
         prompt_tokens = completion["usage"]["prompt_tokens"]
         return Canary(prompt, tuple(dict.fromkeys(answers)), prompt_tokens=prompt_tokens)
-    except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as error:
+    except (
+        OSError,
+        http.client.HTTPException,
+        ValueError,
+        LookupError,
+        TypeError,
+        EngineError,
+    ) as error:
         raise click.ClickException(
             f"{url} failed for the prompt {prompt[:60]!r}: {error}"
         ) from error
+
+
+def _post_json(url: str, fields: dict[str, Any]) -> bytes:
+    headers = {"Content-Type": "application/json"}
+    request = urllib.request.Request(url, msgspec.json.encode(fields), headers)
+    with urllib.request.urlopen(request, timeout=_RECORDING_TIMEOUT_S) as response:
+        return bytes(response.read())
 
 
 def _read_text(path: Path) -> str:

@@ -16,6 +16,7 @@ from hearthline.node.http import fetch_body, parse_endpoint
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.generic import EngineAdapter, EngineCommand, EngineLimits, StreamDecoder
 from hearthline.node.kinds.ollama_chat import OllamaStreamDecoder, translate_request
+from hearthline.node.kinds.ollama_images import adapt_images
 from hearthline.node.kinds.structured_output import OutputSchemas
 
 _MIN_VERSION = (0, 13)
@@ -52,6 +53,7 @@ class _Description(msgspec.Struct):
     model_info: dict[str, Any]
     template: str | None = None
     modelfile: str = ""
+    projector_info: dict[str, Any] | None = None
 
     def drops_messages(self) -> bool:
         """Ollama imports a file whose chat template it does not recognize with `{{ .Prompt }}`."""
@@ -77,6 +79,7 @@ class OllamaAdapter(EngineAdapter):
         super().__init__(config)
         self.health_url = f"{self._root_url}/api/ps"
         self._capabilities: frozenset[str] = frozenset()
+        self._has_projector = False
         self._context_tokens = self.configured_limits.context_tokens
         self.configured_limits = EngineLimits(1, self._context_tokens)
 
@@ -122,12 +125,15 @@ class OllamaAdapter(EngineAdapter):
         if isinstance(length := model.model_info.get(f"{architecture}.context_length"), int):
             context_tokens = min(context_tokens, length)
         self._capabilities, self._context_tokens = model.capabilities, context_tokens
+        self._has_projector = bool(model.projector_info)
         return EngineLimits(slots, context_tokens)
 
     def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
         schemas = OutputSchemas(request)
         schemas.require_checkable_tools()
         body = translate_request(request, self._capabilities)
+        if "vision" in self._capabilities:
+            adapt_images(body, request.get("cache_salt"), self._has_projector)
         if schemas.format_schema:
             schema, grammar_bytes = schemas.rewrite_format()
             # Ollama truncates the grammar at four times the schema's size, and then crashes on it.
