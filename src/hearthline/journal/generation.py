@@ -5,6 +5,9 @@ unfinished may have finished or moved in the lost commits, so it must not genera
 
 A router uses a session only under a registered cluster ID. Registering a restore ends every
 session, so a `Work` that is older than the `GENERATION` key has no owner and never gets one.
+
+Routers of release 0.7.0 register nothing, and may serve a restored journal for long. What they have
+accepted is then older than the key too, so `Generation.restored_revision` replaces its revision.
 """
 
 from hearthline.journal import keys
@@ -34,12 +37,19 @@ class Generation(Stored, frozen=True):
     is_restored: bool = False
     """Whether the entries with a lower revision come from another cluster."""
     metro: str = ""
+    restored_revision: int | None = None
+    """The highest revision of the requests that must not generate again, if not the key's own."""
 
 
 def encode_generation(
-    cluster_id: int, *, is_restored: bool = False, metro: str = ""
+    cluster_id: int,
+    *,
+    is_restored: bool = False,
+    metro: str = "",
+    restored_revision: int | None = None,
 ) -> tuple[bytes, bytes]:
-    return keys.GENERATION, encode_value(Generation(cluster_id, is_restored, metro))
+    generation = Generation(cluster_id, is_restored, metro, restored_revision)
+    return keys.GENERATION, encode_value(generation)
 
 
 def decode_generation(result: Result) -> Generation | None:
@@ -57,6 +67,13 @@ def is_restored(result: Result) -> bool:
     """Return whether the store has had another cluster ID. `result` has read the key."""
     generation = decode_generation(result)
     return generation is not None and (generation.is_restored or not is_registered(result))
+
+
+async def check_registration(store: Store, known_cluster_id: int) -> None:
+    """Refuse a restored journal that no router has accepted, because it may be another metro's."""
+    result = await store.transact(Transaction(reads=[keys.GENERATION, keys.NEXT_BATCH]))
+    if not is_registered(result) and _has_cluster_changed(result, known_cluster_id):
+        raise StoreUnavailableError("the journal was restored, and no router has accepted it")
 
 
 async def check_metro(store: Store, metro: str, known_cluster_id: int = 0) -> None:
@@ -112,17 +129,36 @@ async def register_generation(
     await _check_origin(store, result, metro, known_cluster_id)
     has_changed = _has_cluster_changed(result, known_cluster_id)
     session_keys = [entry.key for entry in result.entries if entry.key.startswith(keys.SESSION)]
+    revision = _find_restored_revision(result, known_cluster_id)
+    put = encode_generation(
+        result.cluster_id, is_restored=has_changed, metro=metro, restored_revision=revision
+    )
     write = Transaction(
         [(keys.GENERATION, result.get_revision(keys.GENERATION))],
-        [encode_generation(result.cluster_id, is_restored=has_changed, metro=metro)],
-        session_keys if has_changed else (),
+        [put],
+        session_keys if has_changed and revision is None else (),
         is_quota_exempt=True,
         is_urgent=True,
     )
     await store.transact(write)
 
 
+def _find_restored_revision(result: Result, known_cluster_id: int) -> int | None:
+    """Return None unless the journal's sessions are known to be in use since the restore."""
+    generation = decode_generation(result)
+    if generation and not generation.cluster_id:  # From SQLite's restore, which ends each session.
+        return generation.restored_revision
+    # Only release 0.7.0 writes a batch before the registration. It has also adopted every request
+    # of the backup, unless the restore has just happened, as it has if the caller saw the change.
+    position = decode_position(result.find_entry(keys.NEXT_BATCH))
+    is_in_use = position and position.cluster_id == result.cluster_id != 0
+    return 0 if is_in_use and not known_cluster_id else None
+
+
 def predates_restore(entry: Entry, result: Result) -> bool:
     """`result` has read both `entry` and the `GENERATION` key."""
-    is_older = entry.revision <= result.get_revision(keys.GENERATION)
-    return is_restored(result) and (is_older or not is_registered(result))
+    if not (is_restored(result) and (generation := decode_generation(result))):
+        return False
+    if (revision := generation.restored_revision) is None:
+        revision = result.get_revision(keys.GENERATION)
+    return entry.revision <= revision or not is_registered(result)

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from hearthline.journal import claims, keys, packs
 from hearthline.journal.corruption import decode_entry
-from hearthline.journal.generation import predates_restore
+from hearthline.journal.generation import check_registration, predates_restore
 from hearthline.journal.operations import Operation, start_operation
 from hearthline.journal.outcomes import (
     OutcomeStore,
@@ -209,7 +209,10 @@ class RequestJournal(OutcomeStore):
 
     async def read_request(self, request_id: str, tenant: str) -> VersionedRecord | Outcome | None:
         """A record only ever becomes an outcome, so the second read cannot miss the request."""
-        return await self.read_record(request_id) or await self.read_outcome(request_id, tenant)
+        found = await self.read_record(request_id) or await self.read_outcome(request_id, tenant)
+        if not found:
+            await check_registration(self._store, self.state.cluster_id)
+        return found
 
     async def read_record(self, request_id: str) -> VersionedRecord | None:
         key = keys.RECORD + request_id.encode()
@@ -228,6 +231,7 @@ class RequestJournal(OutcomeStore):
         key = keys.IDEMPOTENCY + idempotency_hash
         bucket_key = claims.get_bucket_key(idempotency_hash)
         result = await self._store.transact(Transaction(reads=[key, bucket_key]))
+        await self._check_cluster(result)
         if not (entry := result.find_entry(key)):
             bucket = claims.decode_bucket(entry := result.find_entry(bucket_key))
             if entry and bucket is None:
@@ -242,12 +246,17 @@ class RequestJournal(OutcomeStore):
 
     async def has_claims(self) -> bool:
         reads = [select_prefix(prefix, 1) for prefix in (keys.IDEMPOTENCY, keys.CLAIM_BUCKET)]
-        return bool((await self._store.transact(Transaction(reads=reads))).entries)
+        await self._check_cluster(result := await self._store.transact(Transaction(reads=reads)))
+        return bool(result.entries)
 
     async def scan_records(self, metro: str, now: float) -> AsyncIterator[list[VersionedRecord]]:
         """Yield every unfinished request, a page at a time. `now` is a wall time."""
         async for entries in read_slices(self._store, split_prefix(keys.RECORD, metro, now)):
             yield [_decode_record(entry) for entry in entries]
+
+    async def _check_cluster(self, result: Result) -> None:
+        if result.cluster_id != self.state.cluster_id:
+            await check_registration(self._store, self.state.cluster_id)
 
     async def _is_claim_current(self, claim: claims.BucketClaim) -> bool:
         if self.state.time_s < claim.expires_journal_s:

@@ -11,7 +11,8 @@ from typing import BinaryIO
 
 from hearthline.config import ConfigError
 from hearthline.journal import keys
-from hearthline.journal.generation import encode_generation
+from hearthline.journal.checksums import add_checksum, remove_checksum
+from hearthline.journal.generation import Generation, encode_generation
 from hearthline.journal.records import CorruptValueError, decode_value
 from hearthline.journal.sqlite_file import replace_journal
 from hearthline.journal.store import StoreUnavailableError, select_prefix
@@ -76,13 +77,24 @@ def restore_sqlite(backup_path: Path, sqlite_path: Path, may_replace: bool) -> N
         with _open_database(path) as copy:
             copy.execute("DROP TABLE IF EXISTS identity")
             copy.execute(f"CREATE TABLE identity AS SELECT {secrets.randbits(63)} AS cluster_id")
-            # A backup of release 0.7.0 lacks the key. No cluster has the ID 0.
-            row = encode_generation(cluster_id=0)
-            copy.execute("INSERT OR IGNORE INTO entries SELECT ?, revision, ? FROM counter", row)
+            _record_restore(copy)
             sessions = select_prefix(keys.SESSION, 1)
             query = "DELETE FROM entries WHERE key >= ? AND key < ?"
             copy.execute(query, (sessions.start, sessions.end))
         replace_journal(path, sqlite_path)
+
+
+def _record_restore(copy: sqlite3.Connection) -> None:
+    """Store the backup's last revision under the cluster ID 0, which no cluster has."""
+    (revision,) = copy.execute("SELECT revision FROM counter").fetchone()
+    metro = ""  # A backup of release 0.7.0 lacks the key.
+    for (stored,) in copy.execute("SELECT value FROM entries WHERE key = ?", [keys.GENERATION]):
+        with contextlib.suppress(CorruptValueError):
+            metro = decode_value(
+                remove_checksum(keys.GENERATION, stored) or b"\0", Generation
+            ).metro
+    key, value = encode_generation(cluster_id=0, metro=metro, restored_revision=revision)
+    copy.execute("REPLACE INTO entries VALUES (?, ?, ?)", (key, revision, add_checksum(key, value)))
 
 
 def _verify_backup(path: Path) -> None:

@@ -1,0 +1,90 @@
+"""A journal between its restore and its registration by a router of this release."""
+
+import pytest
+
+from hearthline.journal import keys
+from hearthline.journal.generation import encode_generation, register_generation
+from hearthline.journal.records import encode_value
+from hearthline.journal.requests import OwnershipLostError
+from hearthline.journal.sessions import Member
+from hearthline.journal.store import StoreUnavailableError, Transaction, select_prefix
+from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
+from tests.support.records import (
+    RECORD,
+    batch_usage,
+    build_id,
+    build_work,
+    create_journal,
+    finish_request,
+    list_keys,
+    open_store_with_sessions,
+)
+
+SESSIONS = select_prefix(keys.SESSION, 10)
+
+
+def restore_own_backup(directory):
+    back_up_sqlite(directory / "journal.db", directory / "backup")
+    restore_sqlite(directory / "backup", directory / "journal.db", True)
+
+
+async def is_adopted(store, orphan):
+    """End the session `a`, and claim its request for `b`."""
+    puts = [(keys.SESSION + b"b", encode_value(Member("router", "")))]
+    await store.transact(Transaction(puts=puts, deletes=[keys.SESSION + b"a"]))
+    try:
+        await create_journal(store).claim_request(orphan, "b", 300.0)
+    except OwnershipLostError:
+        return False
+    return True
+
+
+async def test_registration_ends_only_the_requests_of_an_sqlite_backup(tmp_path):
+    async with open_store_with_sessions(tmp_path) as store:
+        restored = await create_journal(store).create_request(build_work(build_id(0)), RECORD, b"")
+    restore_own_backup(tmp_path)
+    async with open_store_with_sessions(tmp_path) as store:
+        later = await create_journal(store).create_request(build_work(build_id(1)), RECORD, b"")
+        await register_generation(store, SESSIONS, 0, "denver")
+        assert len(await list_keys(store, keys.SESSION)) == 2
+        assert [await is_adopted(store, each) for each in (restored, later)] == [False, True]
+
+
+@pytest.mark.parametrize(
+    ("has_batch", "known_cluster_id", "is_kept"),
+    [(True, 0, True), (True, 7, False), (False, 0, False)],
+)
+async def test_starting_router_keeps_the_requests_of_a_journal_that_has_been_in_use(
+    tmp_path, has_batch, known_cluster_id, is_kept
+):
+    """The `GENERATION` key is as after etcd's restore, which does not rewrite it."""
+    async with open_store_with_sessions(tmp_path):
+        restore_own_backup(tmp_path)
+    async with open_store_with_sessions(tmp_path) as store:
+        await store.transact(Transaction(puts=[encode_generation(7, metro="denver")]))
+        await finish_request(journal := create_journal(store), build_work(build_id(0)))
+        if has_batch:
+            await batch_usage(store)
+        running = await journal.create_request(build_work(build_id(1)), RECORD, b"")
+        await register_generation(store, SESSIONS, known_cluster_id, "denver")
+        assert bool(await list_keys(store, keys.SESSION)) is is_kept
+        assert await is_adopted(store, running) is is_kept
+
+
+@pytest.mark.parametrize("known_cluster_id", [0, 7])
+async def test_unregistered_journal_denies_no_request_and_no_key(tmp_path, known_cluster_id):
+    async with open_store_with_sessions(tmp_path):
+        restore_own_backup(tmp_path)
+    async with open_store_with_sessions(tmp_path) as store:
+        journal = create_journal(store)
+        journal.state.cluster_id = known_cluster_id
+        reads = (
+            lambda: journal.read_request(build_id(0), "acme"),
+            lambda: journal.read_claim(bytes(32)),
+            journal.has_claims,
+        )
+        for read in reads:
+            with pytest.raises(StoreUnavailableError, match="no router has accepted it"):
+                await read()
+        await register_generation(store, SESSIONS, known_cluster_id, "denver")
+        assert [await read() for read in reads] == [None, None, False]
