@@ -7,6 +7,8 @@ import pytest
 
 from hearthline.journal.erasure_log import ErasureLog
 from hearthline.journal.outcomes import OutcomeStore
+from hearthline.journal.requests import RequestJournal
+from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from tests.support.journal_simulation import (
     call_router,
@@ -81,5 +83,33 @@ def test_dead_routers_fail_no_delete(dead_count):
         for other_id in other_ids[:dead_count]:
             cluster.routers[other_id].kill()
         assert await delete_request(cluster, router_id, request_id) is None
+
+    run_script(cluster, run_steps)
+
+
+def test_delete_of_a_request_that_is_unfinished_in_the_backup_is_repeated(monkeypatch):
+    cluster = create_cluster()
+    database, router_id = cluster.journals[METRO].database, next(iter(cluster.routers))
+
+    async def poll_request(router, request_id):
+        with pytest.raises(RequestError, match="deleted"):
+            await router.service.describe("tenant", request_id, is_poll=True)
+
+    async def run_steps():
+        request_id = (await submit_request(cluster, router_id, is_background=True)).request_id
+        backup = dict(database.entries)
+        assert await delete_request(cluster, router_id, request_id) is None
+        with monkeypatch.context() as patch:  # As behind a long queue of other orphans.
+            patch.setattr(
+                RequestJournal, "claim_request", AsyncMock(side_effect=StoreUnavailableError)
+            )
+            restore_database(database, backup)
+            await asyncio.sleep(5)
+            await call_router(cluster, router_id, lambda router: poll_request(router, request_id))
+        await asyncio.sleep(20)
+        for simulated in cluster.routers.values():
+            replace_machine(simulated)
+        await asyncio.sleep(5)
+        assert await fetch_result(cluster, router_id, request_id) == "request_deleted"
 
     run_script(cluster, run_steps)

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 import weakref
 from collections.abc import Callable, Sequence
 from typing import TypeAlias
@@ -228,9 +229,17 @@ class OutcomeStore:
             undone = [e for e in reversed(log.entries.values()) if e.cluster_id != cluster_id]
             for index in range(0, len(undone), _CONCURRENT_ERASURE_COUNT):
                 batch = undone[index : index + _CONCURRENT_ERASURE_COUNT]
-                infos = [build_unknown_info(each.request_id, each.tenant) for each in batch]
-                await asyncio.gather(*map(self._erase_text, infos))
-                await log.record_erasures([each._replace(cluster_id=cluster_id) for each in batch])
+                results = await asyncio.gather(*map(self._repeat_erasure, batch))
+                if done := list(itertools.compress(batch, results)):
+                    await log.record_erasures([e._replace(cluster_id=cluster_id) for e in done])
+
+    async def _repeat_erasure(self, erasure: Erasure) -> bool:
+        """Return False while the request is unfinished, because its outcome is still to come."""
+        read = Transaction(reads=[keys.RECORD + erasure.request_id.encode()])
+        if (await self._store.transact(read)).entries:
+            return False
+        await self._erase_text(build_unknown_info(erasure.request_id, erasure.tenant))
+        return True
 
     async def _erase_text(self, info: RequestInfo) -> None:
         def erase_text(stored: Outcome, pending: PendingValues) -> tuple[Outcome, Puts]:

@@ -54,8 +54,10 @@ class ErasureReplication:
             _logger.warning("delete was not synced by a majority of the routers")
             raise StoreUnavailableError("no majority of the routers has synced the delete")
 
-    async def is_erased_elsewhere(self, request_id: str) -> bool:
-        """Query each router that has not finished repeating its deletes since a restore."""
+    async def is_erased(self, request_id: str) -> bool:
+        """Also query each router that has not finished repeating its deletes since a restore."""
+        if self._logs.has_erasure(request_id):
+            return True
         cluster_id = self._membership.journal_state.cluster_id
         lookups = [
             self._invoke_peer(address, request_id)

@@ -101,6 +101,8 @@ class Resolver:
                 raise RequestError(failures.NOT_FOUND)
             if answer.outcome:
                 await self._settle_outcome(query, answer.outcome)
+            elif await self._erasures.is_erased(query.request_id):  # Unfinished in a backup.
+                raise RequestError(failures.DELETED)
             return Answer(answer.info, None) if query.receipt else answer
         except (RequestError, StoreUnavailableError) as error:
             failure = failures.JOURNAL_UNAVAILABLE
@@ -161,7 +163,7 @@ class Resolver:
             await self._erasures.erase_outcome(outcome)
             if not outcome.is_deleted:
                 return
-        if outcome.is_deleted or await self._erasures.is_erased_elsewhere(query.request_id):
+        if outcome.is_deleted or await self._erasures.is_erased(query.request_id):
             raise RequestError(failures.DELETED)
         if query.cursor and not outcome.failure:
             failure = find_cursor_conflict(
