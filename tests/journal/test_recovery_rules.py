@@ -165,3 +165,46 @@ def test_disk_of_release_0_6_rejoins_given_a_leader_and_otherwise_restarts():
 def test_leader_hands_over_only_to_a_steadily_faster_disk(leader_ms, followers_ms, expected):
     followers_s = {name: [ms / 1000 for ms in samples] for name, samples in followers_ms.items()}
     assert choose_successor([ms / 1000 for ms in leader_ms], followers_s) == expected
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_at_most_a_majority_starts_an_election_and_includes_the_most_advanced(seed):
+    rng, epoch = random.Random(seed), create_first_epoch(0, draw_entropy())
+    names = "abcde"[: rng.choice([3, 5])]
+    states = [ReplicaState(name).start_generation(epoch, draw_entropy()) for name in names]
+    states = [replace(state, position=(1, rng.randrange(4))) for state in states]
+    running_names = set(rng.sample(names, rng.randrange(2)))
+
+    def is_started(state, **changes):
+        reports = {
+            other.name: replace(
+                other.build_report(is_voter=False),
+                candidate_index=other.commit_index,
+                is_etcd_running=other.name in running_names,
+            )
+            for other in states
+            if other is not state
+        }
+        changes |= {"replica_count": len(names), "check": rules.Check.VERIFIED, "reports": reports}
+        return decide_action(state, [], **changes) == rules.Run()
+
+    for state in rng.sample(states, len(states)):
+        assert is_started(state, ready_s=rules.ELECTION_TIMEOUT_S)
+        if is_started(state):
+            running_names.add(state.name)
+    assert len(running_names) == rules.count_majority(len(names))
+    assert max(states, key=lambda state: (state.commit_index, state.name)).name in running_names
+
+
+def test_regression_stops_its_own_generation_only():
+    a, b, _ = create_states()
+    b = b.mark_regressed("the journal went back")
+    held = receive_from(a, b)
+    changes = {"check": rules.Check.VERIFIED, "is_etcd_running": True}
+    assert "went back" in decide_action(held, [], regression=held.regression, **changes).reason
+
+    recovered = held.start_generation(
+        create_first_epoch(a.generation, draw_entropy()), draw_entropy()
+    )
+    assert not receive_from(recovered, b).regression
+    assert not receive_from(recovered, receive_from(b, recovered)).regression

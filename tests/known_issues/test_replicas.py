@@ -10,7 +10,7 @@ from hearthline.journal.supervisor import rules
 from hearthline.journal.witness.messages import Phase
 from tests.journal.replicas import test_damaged_entries
 from tests.journal.replicas.test_damaged_disks import store_value
-from tests.journal.replicas.test_forced_recovery import roll_back_unwitnessed
+from tests.journal.replicas.test_unwitnessed_rollback import roll_back_b, write_without_c
 from tests.journal.test_recovery_rules import create_states, decide_action
 from tests.support.journal import ReplicaGroup, corrupt_value, start_router_load
 from tests.support.waiting import wait_for_result
@@ -28,12 +28,19 @@ async def running_group(tmp_path):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K3: nothing shows a loss of a disk's last 0.5 s"
+    strict=True, raises=AssertionError, reason="K3: no router remembers the commits that were lost"
 )
-async def test_disk_that_has_lost_its_last_moments_does_not_vote(running_group):
+async def test_disk_that_has_lost_its_last_moments_with_every_router_does_not_vote(running_group):
     group, load = running_group
-    await roll_back_unwitnessed(group, load)
-    assert await group.wait_for_vote_or_reason("b", "needs a leader") is not Phase.VOTER
+    await load.close()
+    load.resume(await group.open_store())  # Without a state file, as in a router's last 0.2 s.
+    await write_without_c(group, load)
+    group.kill("a", "b")
+    await load.close()
+    roll_back_b(group)
+    load.resume(await group.open_store(router_id="router"))
+    group.start("b", "c")
+    assert await group.wait_for_vote_or_reason("b", "went back") is not Phase.VOTER
 
 
 @pytest.mark.xfail(

@@ -3,6 +3,7 @@
 A member applies no write while it hashes its data, so the members are asked one after another.
 """
 
+import contextlib
 import enum
 import logging
 import random
@@ -86,6 +87,17 @@ class DataCheck:
             raise StoreUnavailableError(f"cannot compare the data of {source_name} with another's")
         if await checksum_scan.find_damaged_entries(self._group.get_endpoint(source_name)):
             raise StoreUnavailableError(f"the data of {source_name} differ from their checksums")
+
+    async def is_majority_behind(self, cluster_id: int, revision: int) -> bool:
+        """Return whether a majority is below `revision` after a commit, given that this one is."""
+        behind_count = 1
+        for name in self._list_other_names():
+            with contextlib.suppress(ConfigError, StoreUnavailableError):
+                digest = await self._fetch_digest(name, 0)
+                behind_count += digest.cluster_id == cluster_id and digest.revision < revision
+            if behind_count >= count_majority(len(self._config.replicas)):
+                return True
+        return False
 
     async def is_equal_to_all(self) -> bool:
         """Return whether every other replica has the same data."""

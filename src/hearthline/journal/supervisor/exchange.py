@@ -22,6 +22,7 @@ ROUTER_RETENTION_S = 600.0
 """A machine counts as recently seen until it has been silent this long while another was not."""
 
 _REGRESSION_RETENTION_S = 3.0
+_MAX_CLUSTER_COUNT = 16
 
 
 class StateExchange:
@@ -36,6 +37,8 @@ class StateExchange:
         """The latest state, which may not be on disk yet."""
         self.check = Check.COMPARING
         self.legacy_names: set[str] = set()
+        self.router_revisions: dict[int, int] = {}
+        """By cluster ID, the highest revision that a router has reported."""
         self._config = config
         self._file = state_file
         self._build_report = build_report
@@ -62,7 +65,8 @@ class StateExchange:
 
     def get_regression(self) -> str:
         regression, reported_at = self._regression
-        return regression if self._loop.time() - reported_at < _REGRESSION_RETENTION_S else ""
+        is_recent = self._loop.time() - reported_at < _REGRESSION_RETENTION_S
+        return self.state.current_regression or (regression if is_recent else "")
 
     def build_own_report(self) -> PeerReport:
         saved = self._saved_state
@@ -101,6 +105,7 @@ class StateExchange:
             self._routers_seen_at = {name: at for name, at in seen_at.items() if at > oldest}
             machines &= self._routers_seen_at.keys()
             self._remembering_machines &= self._routers_seen_at.keys()
+        self._record_commit(*request.last_commit)
         if request.regression:
             self._regression = f"the router on {request.machine} reports: {request.regression}", now
         state = self.state.receive_histories(request.histories, self.check is Check.VERIFIED)
@@ -124,6 +129,12 @@ class StateExchange:
                 async with asyncio.timeout(1.5 * TICK_INTERVAL_S):
                     await has_news.wait()
 
+    def _record_commit(self, cluster_id: int, revision: int) -> None:
+        revisions = self.router_revisions
+        revisions[cluster_id] = max(revisions.pop(cluster_id, 0), revision)
+        if len(revisions) > _MAX_CLUSTER_COUNT:
+            del revisions[next(iter(revisions))]
+
     async def _write_state(self) -> None:
         async with self._save_lock:
             if (state := self.state) != self._saved_state:
@@ -144,4 +155,4 @@ class StateExchange:
 
 def _omit_ticks(state: ReplicaState) -> object:
     counts = [(history.member, history.incarnation_count) for history in state.witnessed]
-    return counts, state.epoch, state.stale_reason, state.has_forked
+    return counts, state.epoch, state.stale_reason, state.has_forked, state.regression

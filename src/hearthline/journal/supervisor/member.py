@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec.structs import replace
 
+from hearthline.journal.etcd.codec import Header
 from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.etcd.maintenance import (
     MemberStatus,
@@ -81,7 +82,7 @@ class MemberRunner:
             try:
                 return await self.run_member(flags, Overrides(format_listen_flag(config, address)))
             finally:
-                replica.is_private = False
+                replica.is_private = replica.is_revision_checked = False
 
     async def run_member(
         self, flags: Sequence[str], overrides: Overrides = NO_OVERRIDES
@@ -121,6 +122,7 @@ class MemberRunner:
                 return process.returncode
             finally:
                 replica.etcd_pid = replica.etcd_status = None
+                replica.ready_at = self._runtime.get_time()
                 await self._runtime.cancel_tasks()
 
     async def _add_ticks(self, report_tick: Callable[[], None]) -> str:
@@ -212,7 +214,16 @@ class MemberRunner:
 
     async def _check_data_once(self) -> str:
         replica = self._replica
-        await self._wait_for_commit()
+        header, expected_revision = await self._fetch_revisions()
+        regression = ""
+        if header.revision < expected_revision:
+            regression = (
+                f"the journal went back from revision {expected_revision} to {header.revision} "
+                f"on {replica.config.name} and the replicas that ran with it"
+            )
+            if await self._data_check.is_majority_behind(header.cluster_id, expected_revision):
+                return await self._mark_regressed(regression)
+        replica.is_revision_checked = not regression
         for check, activity, damage_reason in self._list_data_checks():
             replica.set_phase(Phase.STARTING, activity)
             while (verdict := await check()) is not Verdict.INTACT:
@@ -222,9 +233,26 @@ class MemberRunner:
                     replica.set_phase(Phase.STARTING, _DISPUTE_REASON)
                     await asyncio.sleep(_DISPUTE_INTERVAL_S)
                 await asyncio.sleep(_POLL_INTERVAL_S)
+        if regression:  # Its database is not the cause, because the majority's is equal.
+            return await self._mark_regressed(regression)
         await self._confirm_copy()
         replica.is_data_checked = True
         return "restarting etcd at its client address, because its data is intact"
+
+    async def _fetch_revisions(self) -> tuple[Header, int]:
+        """Return the header of a commit through this voter, and the routers' revision before it."""
+        while True:
+            await self._wait_for_commit()
+            router_revisions = dict(self._exchange.router_revisions)
+            with contextlib.suppress(StoreUnavailableError):
+                header = await commit_barrier(self._endpoint, REQUEST_TIMEOUT_S)
+                return header, router_revisions.get(header.cluster_id, 0)
+
+    async def _mark_regressed(self, regression: str) -> str:
+        _logger.error("the journal has lost commits", extra={"error": regression})
+        self._exchange.state = self._exchange.state.mark_regressed(regression)
+        await self._exchange.save_state()
+        return f"stopped etcd, because {regression}"
 
     async def _check_data_periodically(self) -> str:
         while self._replica.phase is not Phase.VOTER:
@@ -313,6 +341,8 @@ class MemberRunner:
         config, is_plain = self._replica.config, self._exchange.state.has_plain_peer_url
         peer_url = format_peer_url(config.own_replica.peer_address, is_plain)
         await membership.update_peer_url(self._endpoint, member_id, peer_url)
+        if self._replica.is_private:
+            return  # A put would raise the revision, which could hide a regression.
         parameters = {"key": SUPERVISORS_KEY, "value": " ".join(config.supervisor_urls).encode()}
         with contextlib.suppress(StoreFullError):
             await call_method(self._endpoint, b"kv/put", parameters, object, REQUEST_TIMEOUT_S)

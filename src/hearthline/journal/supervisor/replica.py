@@ -54,11 +54,14 @@ class Replica:
         self.is_data_checked = False
         """Whether this process has found the database equal to another replica's."""
         self.is_private = False
+        self.is_revision_checked = False
         self.is_recovering = False
         self.committed_at = -math.inf
         """When a write last committed through this replica's etcd as a voter."""
         self._reason = "the supervisor has just started"
         self._started_at = asyncio.get_running_loop().time()
+        self.ready_at = self._started_at
+        """When this process announced its start, or etcd last stopped."""
 
     def admit_peer(self, peer: Identity) -> bool:
         """Return whether the replica `peer` may learn the secret of the epoch, and record that."""
@@ -128,13 +131,18 @@ class Replica:
             regression=self.exchange.get_regression(),
             peer_address=self.config.own_replica.peer_address,
             log_check=self.log_check,
+            ready_s=asyncio.get_running_loop().time() - self.ready_at,
         )
 
     def _build_report(self, state: ReplicaState) -> PeerReport:
+        is_candidate = not (state.stale_reason or state.is_learner or self.failed_start_count)
         return replace(
             state.build_report(self.is_voting(), self.disk_monitor.samples_s),
             peer_addresses={each.name: each.peer_address for each in self.config.replicas},
             has_voted=self.committed_at > -math.inf,
             is_private=self.is_private,
             is_recovering=self.is_recovering,
+            candidate_index=state.commit_index if is_candidate and state.history else None,
+            is_etcd_running=bool(self.etcd_pid),
+            is_revision_checked=self.is_revision_checked,
         )

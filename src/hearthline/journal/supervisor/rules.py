@@ -10,6 +10,8 @@ Raft is correct if no disk forgets, so these rules only detect forgetting:
 4. etcd takes a damaged log for a shorter one. So before each start it replays the log in isolation,
    and must reach the index that it had synced.
 5. No rejoin lowers etcd's quorum below a majority of the configured replicas.
+6. No history shows a loss of the last moments. So only the most advanced majority holds an
+   election, and none serves or overwrites another log if it is behind the routers' revision.
 """
 
 import enum
@@ -24,6 +26,9 @@ WITNESS_TIMEOUT_S = 5.0
 
 ROUTER_QUORUM_TIMEOUT_S = 60.0
 """After this long, one router's answer replaces those of half of the routers' machines."""
+
+ELECTION_TIMEOUT_S = 15.0
+"""How long a start waits for an election among a majority that is running or more advanced."""
 
 MAX_FAILED_STARTS = 2
 
@@ -73,6 +78,8 @@ class View:
     """How the serving journal is behind a commit that a router has seen, if it is."""
     peer_address: str = ""
     log_check: LogCheck = LogCheck.PASSED
+    ready_s: float = 0.0
+    """The time since this process announced its start, or etcd last stopped."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -137,7 +144,7 @@ def decide_action(state: ReplicaState, view: View) -> Decision:
     if stale_reason:
         remedy = "a leader" if state.histories else "a leader, a restore or the first bootstrap"
         return Wait(f"this disk needs {remedy}, because {stale_reason}")
-    if view.regression and view.check is not Check.VERIFIED:
+    if view.regression and (state.regression or not view.is_etcd_running):
         # Raft would overwrite this log, which may be the only one with the missing commits.
         return Wait(f"this disk is kept for a forced recovery, because {view.regression}")
     if view.check is Check.COMPARING:
@@ -149,6 +156,8 @@ def decide_action(state: ReplicaState, view: View) -> Decision:
     is_authority_retired = not state.authority_fingerprints <= view.authority_fingerprints
     if is_authority_retired and state.epoch != CREDENTIAL_EPOCH:
         return AdvanceEpoch()
+    if not source and _should_await_election(state, view):
+        return Wait("a majority that is running or more advanced is electing a leader")
     if state.has_plain_peer_url and state.epoch == CREDENTIAL_EPOCH and _do_others_vote(view):
         return AdvanceEpoch() if all(state.name < name for name in view.reports) else Run()
     return Run()
@@ -253,6 +262,20 @@ def _decide_announcement(state: ReplicaState, view: View, has_leader: bool) -> W
             reason += " with the histories that were in their witness_directory"
         return Wait(reason, needs_router=True)
     return Announce(needs_gate)
+
+
+def _should_await_election(state: ReplicaState, view: View) -> bool:
+    """In a bare majority, the longest log wins. A further voter lets a shorter one overwrite it."""
+    if view.is_etcd_running or view.ready_s >= ELECTION_TIMEOUT_S:
+        return False
+    if any(report.is_revision_checked for report in view.reports.values()):
+        return False
+    preceding_count = sum(
+        report.is_etcd_running or (report.candidate_index, name) > (state.commit_index, state.name)
+        for name, report in view.reports.items()
+        if report.candidate_index is not None and not _is_gated(state, report)
+    )
+    return preceding_count >= count_majority(view.replica_count)
 
 
 def _is_incarnation_stored(state: ReplicaState, view: View) -> bool:

@@ -67,6 +67,12 @@ class PeerReport(msgspec.Struct, frozen=True):
     is_recovering: bool = False
     """Whether an operator is forcing a recovery from the sender's disk."""
     is_unconfirmed_copy: bool = False
+    regression: str = ""
+    candidate_index: int | None = None
+    """The sender's last known commit index, if its etcd runs or is about to start."""
+    is_etcd_running: bool = False
+    is_revision_checked: bool = False
+    """Whether the sender's private etcd has committed, at the routers' revision or a later one."""
 
 
 class ReplicaState(msgspec.Struct, frozen=True):
@@ -94,6 +100,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
     """Of the journal authorities whose credentials could obtain the secret of `epoch`."""
     is_unconfirmed_copy: bool = False
     """Whether the database came from a leader's snapshot, and has not equalled all others since."""
+    regression: str = ""
+    """How a majority of this generation lacked a commit that a router had seen, if it did."""
 
     @property
     def histories(self) -> Histories:
@@ -107,6 +115,15 @@ class ReplicaState(msgspec.Struct, frozen=True):
     def generation(self) -> int:
         """That of the data on this disk."""
         return self.history.member.generation if self.history else 0
+
+    @property
+    def commit_index(self) -> int:
+        return self.position[1] if self.position else 0
+
+    @property
+    def current_regression(self) -> str:
+        """A restore or a forced recovery ends a regression."""
+        return self.regression if self.generation == get_generation(self.histories) else ""
 
     @property
     def should_rejoin(self) -> bool:
@@ -131,6 +148,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
             is_voter,
             tuple(fsync_samples_s),
             is_unconfirmed_copy=self.is_unconfirmed_copy,
+            regression=self.current_regression,
         )
 
     def receive_histories(self, histories: Histories, is_verified: bool) -> Self:
@@ -157,6 +175,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
     def receive_report(self, report: PeerReport, is_verified: bool) -> Self:
         """Also enter the sender's epoch, if that is later and no history has forked."""
         state = self.receive_histories(report.histories, is_verified)
+        if report.regression and get_generation(report.histories) == state.generation:
+            state = state.mark_regressed(report.regression)
         forks = list_forks(state.histories, report.histories)
         if report.epoch > state.epoch and not forks:
             return replace(state, epoch=report.epoch)
@@ -169,6 +189,9 @@ class ReplicaState(msgspec.Struct, frozen=True):
 
     def mark_stale(self, reason: str) -> Self:
         return replace(self, stale_reason=self.stale_reason or reason)
+
+    def mark_regressed(self, regression: str) -> Self:
+        return replace(self, regression=self.regression or regression)
 
     def mark_damaged(self, reason: str) -> Self:
         """`has_forked` archives the data, in case the others' is damaged too."""

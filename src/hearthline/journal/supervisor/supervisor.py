@@ -154,6 +154,7 @@ class Supervisor:
                 state = exchange.state.add_incarnation(draw_entropy())
                 exchange.state = state.advance_epoch(draw_entropy()) if needs_gate else state
                 exchange.check = rules.Check.ANNOUNCED
+                self._replica.ready_at = asyncio.get_running_loop().time()
             case rules.AdvanceEpoch():
                 state = exchange.state.remove_peers(view.revoked_serial_numbers)
                 state = replace(

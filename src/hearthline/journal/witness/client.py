@@ -90,7 +90,9 @@ class Witness:
 
     @property
     def regression(self) -> str:
-        return self._state.regression
+        """This router's own, or else one that keeps a replica from serving."""
+        regressions = (status.regression for status in self.statuses.values())
+        return self._state.regression or max(regressions, default="")
 
     def get_last_commit(self) -> tuple[int, int]:
         """Return the cluster ID and revision of the latest commit seen."""
@@ -169,10 +171,11 @@ class Witness:
             self._machine,
             self.is_durable,
             state.histories,
-            state.regression,
+            "" if state.cluster_id in self._replaced_cluster_ids else state.regression,
             self._is_router,
             state.has_forgotten,
             self.trust.version if self.trust else None,
+            self.get_last_commit(),
         )
         try:
             if not (endpoint := self._endpoints.get(url)):

@@ -41,7 +41,7 @@ class SupervisorStatus(msgspec.Struct, frozen=True):
     has_slow_disk: bool = False
     has_archived_data: bool = False
     regression: str = ""
-    """The `regression` of any router that has just reported one."""
+    """The `regression` that a replica has found, or that any router has just reported."""
     is_position_unchecked: bool = False
     """Whether the first check of the log, which can lower `position`, has yet to end."""
 
@@ -59,6 +59,8 @@ class WitnessRequest(msgspec.Struct, frozen=True):
     """Whether `histories` may end before a commit that this router has acknowledged."""
     trust_version: int | None = None
     """Of the router's trust list. None if it takes no list from a supervisor."""
+    last_commit: tuple[int, int] = (0, 0)
+    """The cluster ID and revision of the latest commit that this router has seen."""
 
 
 class WitnessResponse(msgspec.Struct, frozen=True):

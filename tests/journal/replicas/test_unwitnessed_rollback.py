@@ -1,0 +1,66 @@
+"""`b` loses writes that no history shows, `c` lags, and only `a` has them."""
+
+import asyncio
+import signal
+
+from hearthline.journal.supervisor import operations
+from hearthline.journal.witness.messages import Phase
+from tests.journal.replicas.test_damaged_disks import wait_for_durable_index
+from tests.journal.replicas.test_forced_recovery import roll_back_unwitnessed
+from tests.support.journal import assert_recovered
+from tests.support.waiting import wait_for_result
+
+
+async def write_without_c(group, load):
+    group.kill("c")
+    group.back_up_disk("b")
+    await load.wait_for_writes(200)
+    await wait_for_durable_index(group, "a")
+
+
+def roll_back_b(group):
+    group.roll_back_etcd("b")
+    group.forget_durable_index("b")
+
+
+async def test_disk_that_has_lost_its_last_moments_does_not_vote(start_group):
+    group, load = await start_group()
+    await roll_back_unwitnessed(group, load)
+    assert await group.wait_for_vote_or_reason("b", "went back") is not Phase.VOTER
+    assert await group.wait_for_vote_or_reason("c", "went back") is not Phase.VOTER
+
+    await load.close()  # From now on, only the disk of `c` knows of the regression.
+    group.kill("b", "c")
+    load.resume(await group.open_store())
+    group.start("a", "c")
+    assert await group.wait_for_vote_or_reason("a", "went back") is Phase.WAITING
+    assert not await operations.force_recovery(group.get_config("a"))
+    group.start("b")
+    await assert_recovered(group, load)
+
+
+async def test_intact_replica_that_was_paused_keeps_its_log(start_group):
+    group, load = await start_group()
+    await write_without_c(group, load)
+    group.send_signal("a", signal.SIGSTOP)
+    group.kill("b")
+    roll_back_b(group)
+    group.start("b", "c")
+    await wait_for_result(lambda: load.store.witness.regression)
+    group.send_signal("a", signal.SIGCONT)
+    await group.wait_for_phase("a", Phase.WAITING, "went back")
+    await operations.force_recovery(group.get_config("a"))
+    await assert_recovered(group, load)
+
+
+async def test_cold_start_elects_the_replica_with_every_write(start_group):
+    """`a` is the last to call an election, so `b` and `c` would elect one of themselves."""
+    group, load = await start_group()
+    await write_without_c(group, load)
+    group.kill("a", "b")
+    roll_back_b(group)
+    group.wrap_etcd("a", 'set -- "$@" --election-timeout=1000')
+    group.start("a", "b", "c")
+    waits = (group.wait_for_vote_or_reason(name, "went back") for name in group.names)
+    assert await asyncio.gather(*waits) == [Phase.VOTER] * 3
+    await assert_recovered(group, load)
