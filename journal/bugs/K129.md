@@ -14,9 +14,8 @@ journal before its submission, and the search's timer is set to the limit itself
 A Responses poll then takes the request's fields from the journal. The late refusals remain, as part of [K49](K49.md), and so does the wait for
 a silent router of another metro, without which nothing is known about the request.
 
-**Test:** `tests/simulator/test_poll_limits.py`
+**Test:** `tests/simulator/test_poll_limits.py`, and the wait for another metro in `tests/known_issues/test_time_limits.py`
 
-**Cost:** While an owner is silent, each Responses poll reads the prompt from the journal. A poll no longer takes a request over from an owner that only
-its own router cannot reach.
+**Cost:** While an owner is silent, each Responses poll reads the prompt from the journal. The fix caused [K331](K331.md).
 
 **Failed attempts:** One try in the simulator showed neither the late 429 nor the late 503.

@@ -10,6 +10,8 @@
 
 **Fix:** None. The design that was considered: a key for each copy, a marker for each delete on which a snapshot's commit is conditional,
 and a delete that follows those keys recursively. It adds a key for each turn and a second form of the outcome's commit.
+The delete would also have to cross metros, and to remove single items, since the documentation of 0.7.0 lets a conversation continue
+after an early turn's delete. Existing snapshots do not say which turn an input item came from.
 
 **Test:** `tests/known_issues/test_storage.py`, expected to fail.
 

@@ -1,25 +1,29 @@
 """An open bug of references to unfinished answers."""
 
-import asyncio
-
 from tests.known_issues.test_core_finds import expect_failure
-from tests.support.simulator import create_cluster, submit_request
+from tests.simulator.test_references import (
+    count_referenced_tokens,
+    store_responses,
+    stream_until_fault,
+)
+from tests.support.simulator import create_cluster
 
 
-@expect_failure("K16: the text of an abandoned attempt is discarded")
-def test_reference_after_a_move_has_the_text_that_was_streamed():
+@expect_failure("K16: only the owner's memory has the text of an abandoned attempt")
+def test_reference_after_a_move_and_an_adoption_has_the_text_that_was_streamed(monkeypatch):
+    store_responses(monkeypatch)
     cluster = create_cluster()
-    owner, *_ = cluster.routers.values()
+    owner, other, _ = cluster.routers.values()
 
-    async def read_after_move():
-        await cluster.wait_until_ready()
-        submission = asyncio.ensure_future(submit_request(cluster, owner.host.name, 900))
-        await asyncio.sleep(2)
+    def partition_homes():
         for home in cluster.homes.values():
             home.host.is_partitioned = True
-        request_id = (await submission).request_id
-        read = owner.process.start_task(owner.router.service.read_output("tenant", request_id))
-        await asyncio.sleep(1)
-        return read.result()
 
-    assert cluster.scheduler.run(read_after_move()).events
+    async def refer_after_adoption():
+        record = await stream_until_fault(cluster, owner, partition_homes)
+        owner.kill()
+        for home in cluster.homes.values():
+            home.host.is_partitioned = False
+        return await count_referenced_tokens(other, record)
+
+    assert cluster.scheduler.run(refer_after_adoption())

@@ -11,11 +11,13 @@ from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.outcomes import get_ttft_ms
 from hearthline.testbed.scenario import Event, Journal, Links, Metro, Tenant
 from tests.known_issues.test_core_finds import expect_failure
+from tests.simulator.test_bills import ENTRY_ROUTER, create_fleet, submit
 from tests.simulator.test_fairness import LIGHT, simulate_tenants
 from tests.support.simulator import (
     METRO,
     create_cluster,
     create_request,
+    make_call,
     run_requests,
     submit_request,
 )
@@ -122,3 +124,18 @@ def test_admitted_prompts_fit_in_1_gib():
     results = cluster.scheduler.run(admit_requests())
     admitted_count = sum(not isinstance(result, Failure) for result in results)
     assert 1.4 * admitted_count * byte_count < 1 << 30
+
+
+@expect_failure("K129: a fetch waits for the timeouts of another metro's silent routers")
+def test_fetch_from_a_silent_metro_returns_within_its_wait():
+    cluster, wait_s = create_fleet(), 0.2
+
+    async def fetch_from_silent_metro():
+        await cluster.wait_until_ready()
+        record = await submit(cluster, ENTRY_ROUTER, is_background=True)
+        for router_id in cluster.plan.metros[METRO].router_ids:
+            cluster.hosts[router_id].is_partitioned = True
+        return await make_call(cluster, record, "fetch", ENTRY_ROUTER, wait_s)
+
+    call = cluster.scheduler.run(fetch_from_silent_metro())
+    assert call.ended_at - call.started_at <= wait_s + 0.5

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from hearthline.journal import keys
+from hearthline.journal.requests import VersionedRecord
 from hearthline.testbed.history import RequestRecord
 from hearthline.testbed.simulator.network import cut_routes
 from tests.simulator.test_bills import (
@@ -144,3 +145,27 @@ def test_cancelled_background_request_pays_for_the_tokens_that_its_home_has_repo
         ((_, token_count),) = run_and_read_bills(cluster, run_script)[0].values()
         token_counts.append(token_count)
     assert token_counts[0] == 1 and token_counts[1] > 100
+
+
+def test_fetch_through_a_replaced_owner_is_billed():
+    """The owner keeps its session and its copy of the request, which has an earlier receipt."""
+    cluster = create_cluster()
+    owner, other, _ = cluster.routers.values()
+
+    async def run_script():
+        record = await submit(cluster, OWNER_ROUTER, timeout_s=1, token_count=90)
+        await asyncio.sleep(0.1)
+        state = owner.router.requests.by_id[record.request_id].state
+        current = VersionedRecord(record.request_id, state.record, state.revision)
+        with cut_routes(owner.host, [cluster.homes[state.record.node_id].host]):
+            takeover = other.router._recovery.take_over_request(current, needs_node=True)
+            other.process.start_task(takeover)
+            while keys.RECORD + record.request_id.encode() in database.entries:
+                await asyncio.sleep(0.02)
+            assert record.request_id in owner.router.requests.by_id
+            call = await make_call(cluster, record, "fetch", OWNER_ROUTER, 0)
+            assert call.result == "completed"
+
+    database = cluster.journals[METRO].database
+    ((_, token_count),) = run_and_read_bills(cluster, run_script)[0].values()
+    assert token_count == 90

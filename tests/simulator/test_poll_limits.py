@@ -2,7 +2,11 @@
 
 import asyncio
 
+import pytest
+
 from hearthline.journal.records import RequestInfo
+from hearthline.testbed.simulator.network import cut_routes
+from tests.simulator.test_bills import submit
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 
 OWNER_ID, OTHER_ID = f"{METRO}-router-0", f"{METRO}-router-1"
@@ -42,3 +46,26 @@ def test_every_poll_returns_at_once_until_the_adopter_has_the_outcome():
         return task.result()
 
     assert cluster.scheduler.run(poll_until_finished()).failure is None
+
+
+@pytest.mark.parametrize("is_poll", [False, True])
+def test_polls_keep_a_request_whose_owner_only_their_router_cannot_reach(is_poll):
+    cluster = create_cluster()
+    other = cluster.routers[OTHER_ID]
+    service = other.router.service
+
+    async def poll_behind_partition():
+        await cluster.wait_until_ready()
+        record = await submit(cluster, OWNER_ID, timeout_s=1, token_count=3000)
+        with cut_routes(cluster.hosts[OWNER_ID], [other.host]):
+            for _ in range(40):
+                if is_poll:
+                    other.process.start_task(
+                        service.describe("tenant", record.request_id, is_poll=True)
+                    )
+                else:
+                    await make_call(cluster, record, "fetch", OTHER_ID, 0)
+                await asyncio.sleep(1)
+        return await make_call(cluster, record, "fetch", OTHER_ID, 120)
+
+    assert cluster.scheduler.run(poll_behind_partition()).result == "completed"

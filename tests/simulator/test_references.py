@@ -2,7 +2,45 @@
 
 import asyncio
 
-from tests.support.simulator import create_cluster, submit_request
+import pytest
+from msgspec.structs import replace
+
+from hearthline.router.api.responses.conversations import Conversation
+from hearthline.router.service import RouterService
+from hearthline.testbed.scenario import Links
+from tests.simulator.test_bills import count_received_tokens
+from tests.support.simulator import create_cluster, make_call, submit_request
+
+WAITS_S = {"running": 3, "completed": 120}
+
+
+def store_responses(monkeypatch):
+    """Give each request a `history`, as the Responses API does."""
+    submit = RouterService.submit
+
+    def submit_with_history(service, submission):
+        return submit(service, replace(submission, history=b'{"input":[]}'))
+
+    monkeypatch.setattr(RouterService, "submit", submit_with_history)
+
+
+async def count_referenced_tokens(router, record):
+    """Return the length of the text that a reference to the first attempt's message gives."""
+    reference = {"type": "item_reference", "id": f"msg_{record.request_id}_1_0"}
+    service = router.router.service
+    conversation = Conversation(None, [reference], lambda id_: service.read_output("tenant", id_))
+    task = router.process.start_task(conversation.resolve_items())
+    while not task.done():
+        await asyncio.sleep(0.05)
+    return len(task.result()[0]["content"][0]["text"].split())
+
+
+async def stream_until_fault(cluster, owner, inject_fault, output_tokens=900):
+    await cluster.wait_until_ready()
+    submission = asyncio.ensure_future(submit_request(cluster, owner.host.name, output_tokens))
+    await asyncio.sleep(2)
+    inject_fault()
+    return await submission
 
 
 def test_reference_after_an_adoption_has_the_text_that_was_streamed():
@@ -21,3 +59,51 @@ def test_reference_after_an_adoption_has_the_text_that_was_streamed():
         return read.result()
 
     assert cluster.scheduler.run(read_after_adoption()).events
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_call_that_meets_an_adoption_waits_for_the_replay(monkeypatch, seed, is_cancelled):
+    store_responses(monkeypatch)
+    cluster = create_cluster(seed=seed, links=Links(rtt_ms=200))
+    owner, other, _ = cluster.routers.values()
+
+    async def refer_during_adoption():
+        record = await stream_until_fault(cluster, owner, owner.kill)
+        if is_cancelled:
+            call = await make_call(cluster, record, "cancel", other.host.name)
+            assert call.error_code == "request_cancelled"
+        return await count_referenced_tokens(other, record), count_received_tokens(record)
+
+    referenced_count, received_count = cluster.scheduler.run(refer_during_adoption())
+    assert referenced_count >= received_count > 0
+
+
+@pytest.mark.parametrize("state", ["waiting", "cancelled", "running", "completed"])
+def test_reference_after_a_move_has_the_text_that_was_streamed(monkeypatch, state):
+    store_responses(monkeypatch)
+    cluster = create_cluster()
+    owner, other, _ = cluster.routers.values()
+
+    def stop_attempt():
+        """Without any home, the request waits."""
+        (request,) = owner.router.requests.by_id.values()
+        if state in WAITS_S:
+            cluster.homes[request.state.record.node_id].panel.set_budget(0)
+        else:
+            for home in cluster.homes.values():
+                home.host.is_partitioned = True
+
+    async def refer_after_move():
+        record = await stream_until_fault(cluster, owner, stop_attempt)
+        assert record.calls[0].error_code == "attempt_abandoned"
+        received_count = count_received_tokens(record)
+        if state == "cancelled":
+            await make_call(cluster, record, "cancel", other.host.name)
+        elif state != "waiting":
+            call = await make_call(cluster, record, "fetch", other.host.name, WAITS_S[state])
+            assert (call.result == "completed") == (state == "completed")
+        return await count_referenced_tokens(other, record), received_count
+
+    referenced_count, received_count = cluster.scheduler.run(refer_after_move())
+    assert referenced_count == received_count > 0

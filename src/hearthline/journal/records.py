@@ -146,6 +146,11 @@ class FirstTokenTiming(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """How long the token waited for the request's commit."""
 
 
+class AttemptOutput(Stored, frozen=True):
+    attempt: int
+    events: list[Event]
+
+
 class Outcome(Stored, frozen=True):
     """The final state of a request: a completion, or a failure if `failure` is set."""
 
@@ -174,6 +179,8 @@ class Outcome(Stored, frozen=True):
     """None if there was no token, or if another router had accepted the request."""
     open_bill: "OpenBill | None" = None
     """Only for a failure. Release 0.7.0 would bill an `adjustment` in full for any query."""
+    abandoned_outputs: tuple[AttemptOutput, ...] = ()
+    """Only with `history`: what was streamed before a move, for references to its items."""
 
     @property
     def awaits_receipt(self) -> bool:

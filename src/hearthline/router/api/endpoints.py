@@ -425,7 +425,9 @@ def _check_framing(request: Request) -> None:
 
 def hold_state(request: Request, state: RequestInfo | PartialOutput | Outcome) -> None:
     if not isinstance(state, RequestInfo):
-        byte_count = sum(map(get_event_size, state.events)) + _EVENT_BYTES * len(state.events)
+        byte_count = 0
+        for events in (state.events, *(each.events for each in state.abandoned_outputs)):
+            byte_count += sum(map(get_event_size, events)) + _EVENT_BYTES * len(events)
         history_bytes = len(state.history) if isinstance(state, Outcome) else 0
         request.connection.hold_outcome(byte_count + history_bytes)
     request.connection.release_query_slot()

@@ -48,6 +48,8 @@ _TAKEOVER_DELAY_S = SESSION_TIMEOUT_S + 1.0
 """An owner that stays unreachable for this long is alive, or its adopter is slow."""
 _STALL_TIMEOUT_S = 12.0
 """How long a query may go on without reaching an owner."""
+_MAX_OWNER_QUERIES = 256
+"""Those that outlast a poll. A later poll of any other request tries again."""
 _OWNER_REPLY_TIMEOUT_S = 0.08
 """Beyond a query's `wait_s`. The journal has already shown that the request was unfinished."""
 
@@ -66,6 +68,7 @@ class Resolver:
     ) -> None:
         self.active_count = 0
         self._waiting_count = 0
+        self._owner_query_ids: set[str] = set()
         self._metro = metro
         self._runtime = dependencies.runtime
         self._journal = dependencies.journal
@@ -209,7 +212,11 @@ class Resolver:
                 ):
                     return answer
                 if query.is_poll and (info := await self._journal.read_info(found)):
+                    if found.record.node_id or info.mode is not Mode.BACKGROUND:
+                        self._start_owner_query(query, found)
                     return Answer(info, None)
+                if found.record.node_id and get_time() >= timeout_at:
+                    self._start_owner_query(query, found)
             if get_time() >= timeout_at:
                 raise RequestError(failures.PENDING)
             if get_time() - tried_at > _TAKEOVER_DELAY_S:
@@ -218,6 +225,27 @@ class Resolver:
                 raise RequestError(failure)
             await self._wait_before_retry(timeout_at)
         raise RequestError(failures.DRAINING)
+
+    def _start_owner_query(self, query: Query, current: VersionedRecord) -> None:
+        """Continue a short call until the owner has seen a client, or has lost the request.
+
+        An owner cancels a first attempt that has had no client for `READER_TIMEOUT_S`.
+        """
+        request_id, record, request_ids = query.request_id, current.record, self._owner_query_ids
+        is_needed = record.attempt == 1 and record.owner in self._membership.members
+        if not is_needed or request_id in request_ids or len(request_ids) >= _MAX_OWNER_QUERIES:
+            return
+
+        async def query_owner() -> None:
+            try:
+                with contextlib.suppress(RequestError, StoreUnavailableError):
+                    description = Query(Operation.DESCRIBE, query.tenant, request_id)
+                    await self._query_own_metro(description, None)
+            finally:
+                request_ids.remove(request_id)
+
+        request_ids.add(request_id)
+        self._runtime.spawn_task(query_owner())
 
     async def _read_request(self, query: Query) -> VersionedRecord | Outcome:
         """Memory is not enough: another router may have taken over, served or deleted it."""
@@ -314,9 +342,13 @@ async def _query_owned_request(request: OwnedRequest, query: Query, sink: Sink |
     if query.operation is Operation.DESCRIBE:
         if query.cursor:
             request.check_cursor(query.cursor)
-        return Answer(request.info, None, request.get_output() if query.needs_output else None)
+        return Answer(
+            request.info, None, await request.read_output() if query.needs_output else None
+        )
     if request.info.mode is Mode.BACKGROUND:
         request.record_receipt(Receipt())  # Only a client that has the ID makes such a call.
+    if query.operation is Operation.CANCEL:
+        await request.wait_for_replay()
     if query.operation in _CANCEL_OPERATIONS:
         request.handle_event(events.Failed(failures.CANCELLED))
     stream = Stream(query.cursor, sink) if query.cursor and sink else None

@@ -95,7 +95,7 @@ class Attempt:
         self._is_provisional = False
         self.age_at_adoption_s = 0.0
         self.may_have_been_streamed = False
-        """By an earlier owner. A reference then gives the replayed events, which are not billed."""
+        """By an earlier owner, until the node's replay ends. A reference gives those events."""
         self._inherited_event_count = 0
         self.started_at, self.predicted_at, self.ended_at = now, predicted_at, math.inf
         self.stall_detector = StallDetector(node, now, predicted_at)
@@ -178,7 +178,11 @@ class Attempt:
                 return
             self.events.append(accepted)
         if self.may_have_been_streamed:
-            self.may_have_been_streamed = self._get_time() < self.started_at + _MAX_REPLAY_S
+            # Only a replay's last message has a count. A protocol 1 node reports none.
+            is_overdue = (
+                self.node.link.version < 2 and self._get_time() > self.started_at + _MAX_REPLAY_S
+            )
+            self.may_have_been_streamed = not (token_count or is_overdue)
             self._inherited_event_count = len(self.events)
         if not token_count:  # A protocol 1 node reports no counts before the end.
             self.token_count += estimate_output_tokens(events)

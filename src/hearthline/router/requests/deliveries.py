@@ -13,5 +13,7 @@ def build_receipt(outcome: Outcome, cursor: Cursor | None = None) -> Receipt | N
         return None
     size_bytes = len(outcome.history) + len(outcome.info.api_context)
     size_bytes += sum(map(get_event_size, outcome.events))
+    for output in outcome.abandoned_outputs:
+        size_bytes += sum(map(get_event_size, output.events))
     attempt, token_count = (cursor.attempt, cursor.token_count) if cursor else (None, 0)
     return Receipt(attempt, token_count, is_complete=True, is_small=size_bytes <= _MAX_SMALL_BYTES)

@@ -14,7 +14,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 from msgspec.structs import replace
 
 from hearthline.journal.clock import MAX_STEP_S
-from hearthline.journal.records import Mode, Outcome, Receipt, UsageRecord, Work
+from hearthline.journal.records import AttemptOutput, Mode, Outcome, Receipt, UsageRecord, Work
 from hearthline.journal.requests import Finalized, OwnershipLostError, VersionedRecord
 from hearthline.journal.store import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR, Result
 from hearthline.protocol.errors import Failure, RequestError
@@ -25,6 +25,7 @@ from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.reservations import Reservation
 from hearthline.router.placement.search import Cancellable
 from hearthline.router.requests import events
+from hearthline.router.requests.abandoned_outputs import select_abandoned_outputs
 from hearthline.router.requests.attempt import Attempt, Cancellation
 from hearthline.router.requests.cancels import wait_for_stop
 from hearthline.router.requests.dependencies import Dependencies
@@ -49,6 +50,9 @@ from hearthline.router.requests.writer import Write
 
 _ADOPTION_LINK_TIMEOUT_S = 2.0
 """A router that has just started or woken may claim a request before its home redials."""
+_REPLAY_TIMEOUT_S = 5.0
+"""A node sends no replay of an attempt without output, so a call cannot wait for one for ever."""
+_REPLAY_POLL_INTERVAL_S = 0.02
 _CREATION_TIMEOUT_S = 1.5
 """From a request's arrival. The next tick refuses it, since its write may need two timeouts."""
 _AVOIDANCE_INTERVAL_S = 10.0
@@ -119,7 +123,9 @@ class OwnedRequest:
         self._attempt: Attempt | None = None
         self._dropped_attempt: Attempt | None = None
         """Until the commit that allows its `Cancel`."""
+        self._abandoned_outputs: tuple[AttemptOutput, ...] = ()
         self._adoption_timeout_at = math.inf
+        self._replay_timeout_at = math.inf
         self._write: Write[Any] | None = None
         self._has_write = False
         self._progress = Progress()
@@ -171,15 +177,37 @@ class OwnedRequest:
         self.handle_event(events.ClientSeen())
 
     def record_receipt(self, receipt: Receipt) -> bool:
-        """Return False if the outcome is already decided, and so needs `receipt` in the journal."""
-        if self.state.phase >= Phase.FINALIZING:
+        """Return False if the outcome is already decided, and so needs `receipt` in the journal.
+
+        A complete receipt shows an outcome, which a later owner may have committed.
+        """
+        if self.state.phase >= Phase.FINALIZING or receipt.is_complete:
             return False
         self.early_receipt.add_receipt(receipt)
         return True
 
-    def get_output(self) -> PartialOutput:
-        events = self._attempt.list_relayed_events() if self._attempt else []
-        return PartialOutput(self.info, self._attempt.number if self._attempt else 1, events)
+    async def wait_for_replay(self) -> None:
+        """After an adoption, wait for the text that an earlier owner may have streamed."""
+        state, get_time = self.state, self._dependencies.runtime.get_time
+        while (
+            state.is_adopted
+            and self._work.history
+            and self.info.mode is not Mode.BLOCKING
+            and state.phase in (Phase.RUNNING, Phase.TRANSFERRING)
+            and (not self._attempt or self._attempt.may_have_been_streamed)
+            and get_time() < self._replay_timeout_at
+        ):
+            await asyncio.sleep(_REPLAY_POLL_INTERVAL_S)
+
+    async def read_output(self) -> PartialOutput:
+        """Raises `OwnershipLostError` if the journal has to be read again."""
+        await self.wait_for_replay()
+        if self.state.phase is Phase.DONE:
+            raise OwnershipLostError
+        attempt = self._attempt
+        events = attempt.list_relayed_events() if attempt else []
+        abandoned_outputs = select_abandoned_outputs(self._abandoned_outputs, events)
+        return PartialOutput(self.info, attempt.number if attempt else 1, events, abandoned_outputs)
 
     def abandon(self) -> None:
         """Note that the submitter left without learning the ID."""
@@ -371,6 +399,7 @@ class OwnedRequest:
     def _send_adopt(self, effect: events.SendAdopt, now: float) -> None:
         dependencies, state = self._dependencies, self.state
         self._adoption_timeout_at = min(self._adoption_timeout_at, now + _ADOPTION_LINK_TIMEOUT_S)
+        self._replay_timeout_at = now + _REPLAY_TIMEOUT_S
         if node := dependencies.fleet.nodes.get(state.record.node_id or ""):
             self._adoption_timeout_at, handle = math.inf, node.allocate_handle()
             self._attempt = Attempt(
@@ -406,6 +435,10 @@ class OwnedRequest:
     def _drop_attempt(self, effect: events.Effect, now: float) -> None:
         if self._attempt:
             self._attempt.end(None)
+            if self._work.history:
+                output = AttemptOutput(self._attempt.number, self._attempt.list_relayed_events())
+                outputs = *self._abandoned_outputs, output
+                self._abandoned_outputs = select_abandoned_outputs(outputs)
         self._dropped_attempt, self._attempt = self._attempt, None
 
     def _stop_attempt(self, effect: events.StopAttempt, now: float) -> None:
@@ -507,12 +540,15 @@ class OwnedRequest:
             is_adopted=state.is_adopted,
             timing=measure_first_token(demand, self._first_event, self._acknowledged_at),
         )
-        bill = settlement.outcome.open_bill
+        outcome, bill = settlement.outcome, settlement.outcome.open_bill
+        if self._abandoned_outputs:
+            outputs = select_abandoned_outputs(self._abandoned_outputs, outcome.events)
+            outcome = replace(outcome, abandoned_outputs=outputs)
         self._usage = bill.total if bill else settlement.deferred_usage or settlement.usage
         send = functools.partial(
             dependencies.journal.finalize_request,
             VersionedRecord(self.info.request_id, state.record, state.revision, self._work_bytes),
-            settlement.outcome,
+            outcome,
             settlement.usage,
             deferred_usage=settlement.deferred_usage,
             is_delivered=False,

@@ -9,7 +9,7 @@ from typing import Protocol
 
 import msgspec
 
-from hearthline.journal.records import Mode, Outcome, Prompt, Receipt, RequestInfo
+from hearthline.journal.records import AttemptOutput, Mode, Outcome, Prompt, Receipt, RequestInfo
 from hearthline.journal.routing import Route
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
@@ -69,6 +69,7 @@ class PartialOutput(msgspec.Struct, frozen=True):
     info: RequestInfo
     attempt: int
     events: list[Event]
+    abandoned_outputs: tuple[AttemptOutput, ...] = ()
 
 
 def get_info(state: RequestInfo | Outcome) -> RequestInfo:

@@ -63,6 +63,8 @@ class _Turn(NamedTuple):
     """None if the response's items may not be referred to."""
     created_at: float = 0.0
     is_running: bool = False
+    abandoned_items: Sequence[msgspec.Raw] = ()
+    """Of attempts before a move. Only a reference gives them."""
 
 
 class _Reference(msgspec.Struct):
@@ -152,7 +154,7 @@ class Conversation:
                 raise _create_missing_item_error(item_id, "is not an output item of a response")
             turn = await self._load_turn(response_id)
             if item_id not in self._items_by_id:
-                # After a restart, a chatbot refers to the text of an abandoned attempt.
+                # An abandoned attempt's text is lost if its request has changed owners.
                 if turn.output is None or not (empty_item := build_empty_item(item_id)):
                     cause = turn.cause if turn.output is None else "has no such item"
                     raise _create_missing_item_error(item_id, f"belongs to a response that {cause}")
@@ -200,7 +202,8 @@ class Conversation:
         if isinstance(turn := self._reads[response_id], BaseException):
             raise turn
         self._turns[response_id] = turn
-        for item in (*(turn.output or ()), *(turn.history.input if turn.history else ())):
+        copies = turn.history.input if turn.history else ()
+        for item in (*(turn.output or ()), *turn.abandoned_items, *copies):
             if (head := _decode_head(item)).id and head.type != "item_reference":
                 self._items_by_id.setdefault(head.id, (response_id, item))
         return turn
@@ -216,6 +219,14 @@ class Conversation:
         info = state.info
         if not info.is_stored:
             return _Turn(None, _MISSING_CAUSES["request_deleted"])
+        abandoned_items: list[msgspec.Raw] = []
+        for each in state.abandoned_outputs:
+            items = await render_partial_items(PartialOutput(info, each.attempt, each.events))
+            abandoned_items += map(_encode_item, items)
+        return (await self._build_turn(state))._replace(abandoned_items=abandoned_items)
+
+    async def _build_turn(self, state: PartialOutput | Outcome) -> _Turn:
+        info = state.info
         if isinstance(state, PartialOutput):
             output = list(map(_encode_item, await render_partial_items(state)))
             return _Turn(None, "is still in progress", output, info.created_at, is_running=True)
