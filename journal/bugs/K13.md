@@ -10,5 +10,5 @@
 
 **Test:** `tests/known_issues/test_metros.py::test_key_that_is_reused_with_another_first_message_is_refused`
 
-**Failed attempts:** No fix was tried, for lack of time. Hashing by the key would scatter a conversation's turns and strand stored keys. Asking every
+**Failed attempts:** The prototype in [K12](K12.md) gave 422 for a later request, and was rejected for the reasons there. Hashing by the key would scatter a conversation's turns and strand stored keys. Asking every
 metro would make each keyed request depend on all of them, and still needs an order for two concurrent requests.

@@ -1,6 +1,6 @@
 # K233: Another metro's backup was restored, and billed twice
 
-**Status:** partly fixed. Open for an etcd backup of 0.7.0 whose restore goes unnoticed.
+**Status:** fixed
 
 **Found by:** an independent model-run test.
 
@@ -12,11 +12,12 @@
 command itself still exits 0, because it does not read an etcd snapshot's keys. A backup of 0.7.0 has no name, so
 routers take the metro from a sample of its request IDs.
 
-What remains: that check runs only after a restore that was noticed, because a renamed metro's own journal holds such IDs too. The restore
-of an etcd backup without a format 2 batch is not noticed if no router was running ([K91](K91.md)).
+That check runs whenever the key is absent, because the restore of an etcd backup without a format 2 batch leaves no trace. A backup with
+no request and no usage passes, and has nothing to bill twice.
 
-**Test:** `tests/journal/test_usage_restores.py` and `tests/journal/test_legacy_journals.py`; the open part in `tests/known_issues/test_operator_finds.py`.
+**Test:** `tests/journal/test_usage_restores.py` and `tests/journal/test_legacy_journals.py`.
 
-**Cost:** The metro is unavailable until the right backup is restored.
+**Cost:** The metro is unavailable until the right backup is restored. A metro that is renamed during its upgrade looks the same, and is
+refused until one router of this release has run under the old name.
 
-**Failed attempts:** None.
+**Failed attempts:** The first version checked only after a restore that it had noticed, to allow such a renaming.

@@ -24,4 +24,6 @@ no file in the directory noticed: if the new journal passes the old cursor and t
 
 **Cost:** The first run after a restore reads each such file once more. The checkpoint has two more fields, which 0.7.0 ignores.
 
-**Failed attempts:** None. Taking every file of 0.7.0 as acknowledged would drop the unbilled records of a `--keep` file.
+**Failed attempts:** None. The open case cannot be decided: 0.7.0 writes the same file and checkpoint with and without `--keep`, and the
+restore undoes the acknowledgement, which was the only difference. Skipping the records loses them from the bill in one history, and
+appending them repeats them in the other. `test_legacy_file_that_may_be_a_copy_is_reported_and_suppresses_nothing` has the same input as the expected failure.

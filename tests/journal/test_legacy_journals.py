@@ -1,5 +1,6 @@
 """Billing in a journal, or from a backup, of an earlier release."""
 
+import contextlib
 import math
 
 import pytest
@@ -35,7 +36,8 @@ async def test_legacy_backup_of_another_metro_is_refused(tmp_path, is_batched, f
         if is_batched:
             await batch_usage(store, format_version=format_version)
         await store.transact(Transaction(deletes=[keys.GENERATION]))
-        await check_metro(store, "boulder")  # Without a restore, the metro was renamed.
+        with pytest.raises(ForeignJournalError):  # A restore of etcd's backup leaves this state.
+            await check_metro(store, "boulder")
         back_up_sqlite(tmp_path / "journal.db", tmp_path / "backup")
         restore_sqlite(tmp_path / "backup", tmp_path / "journal.db", True)
         with pytest.raises(ForeignJournalError, match="metro denver"):
@@ -43,6 +45,30 @@ async def test_legacy_backup_of_another_metro_is_refused(tmp_path, is_batched, f
         with pytest.raises(ForeignJournalError):
             await check_metro(store, "boulder")
         await register_generation(store, sessions, 0, "denver")
+
+
+async def test_unnoticed_restore_of_another_metro_is_refused(tmp_path):
+    """The store has the keys that a restored etcd backup of format 1 has."""
+    async with open_store_with_sessions(tmp_path) as store:
+        await finish_request(create_journal(store, format_version=1), build_work(build_id(0)))
+        await batch_usage(store, format_version=1)
+        await store.transact(Transaction(deletes=[keys.GENERATION]))
+        with contextlib.suppress(ForeignJournalError):
+            await register_generation(store, select_prefix(keys.SESSION, 10), 0, "boulder")
+            assert not await read_usage(store), "boulder accepted the records of denver"
+
+
+async def test_metro_is_renamed_once_a_router_has_registered_its_journal(tmp_path):
+    sessions = select_prefix(keys.SESSION, 10)
+    async with open_store_with_sessions(tmp_path) as store:
+        await finish_request(journal := create_journal(store), build_work(build_id(0)))
+        journal.state.metro = "boulder"
+        with pytest.raises(ForeignJournalError, match="under the old name"):
+            await journal.read_request(build_id(1), "acme")
+        for metro in ("denver", "boulder"):
+            await register_generation(store, sessions, 0, metro)
+        await check_metro(store, "boulder")
+        assert await journal.read_request(build_id(1), "acme") is None
 
 
 @pytest.mark.parametrize("is_fetched", [False, True])

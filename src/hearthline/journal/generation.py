@@ -69,21 +69,23 @@ def is_restored(result: Result) -> bool:
     return generation is not None and (generation.is_restored or not is_registered(result))
 
 
-async def check_registration(store: Store, known_cluster_id: int) -> None:
+async def check_registration(store: Store, metro: str, known_cluster_id: int) -> None:
     """Refuse a restored journal that no router has accepted, because it may be another metro's."""
     result = await store.transact(Transaction(reads=[keys.GENERATION, keys.NEXT_BATCH]))
     if not is_registered(result) and _has_cluster_changed(result, known_cluster_id):
         raise StoreUnavailableError("the journal was restored, and no router has accepted it")
+    await _check_origin(store, result, metro)
 
 
-async def check_metro(store: Store, metro: str, known_cluster_id: int = 0) -> None:
+async def check_metro(store: Store, metro: str) -> None:
     """Refuse another metro's backup, whose usage would be billed twice."""
     result = await store.transact(Transaction(reads=[keys.GENERATION, keys.NEXT_BATCH]))
-    await _check_origin(store, result, metro, known_cluster_id)
+    await _check_origin(store, result, metro)
 
 
-async def _check_origin(store: Store, result: Result, metro: str, known_cluster_id: int) -> None:
-    if is_registered(result) or not _has_cluster_changed(result, known_cluster_id):
+async def _check_origin(store: Store, result: Result, metro: str) -> None:
+    """A restore of a backup of release 0.7.0 can leave no trace, so none is required."""
+    if is_registered(result):
         return
     generation = decode_generation(result)
     if generation and generation.metro:
@@ -92,8 +94,8 @@ async def _check_origin(store: Store, result: Result, metro: str, known_cluster_
         origins = await _read_request_metros(store, result) if metro else set()
     if origins and metro not in origins:
         raise ForeignJournalError(
-            f"the journal was restored from a backup of the metro {min(origins)}; "
-            f"restore one of {metro}"
+            f"the journal is from a backup of the metro {min(origins)}; restore one of {metro}, "
+            "or if the metro was renamed, start one router under the old name first"
         )
 
 
@@ -126,7 +128,7 @@ async def register_generation(
     read = Transaction(reads=[keys.GENERATION, keys.NEXT_BATCH, sessions], is_urgent=True)
     if is_registered(result := await store.transact(read)):
         return
-    await _check_origin(store, result, metro, known_cluster_id)
+    await _check_origin(store, result, metro)
     has_changed = _has_cluster_changed(result, known_cluster_id)
     session_keys = [entry.key for entry in result.entries if entry.key.startswith(keys.SESSION)]
     revision = _find_restored_revision(result, known_cluster_id)

@@ -211,7 +211,7 @@ class RequestJournal(OutcomeStore):
         """A record only ever becomes an outcome, so the second read cannot miss the request."""
         found = await self.read_record(request_id) or await self.read_outcome(request_id, tenant)
         if not found:
-            await check_registration(self._store, self.state.cluster_id)
+            await check_registration(self._store, self.state.metro, self.state.cluster_id)
         return found
 
     async def read_record(self, request_id: str) -> VersionedRecord | None:
@@ -256,7 +256,7 @@ class RequestJournal(OutcomeStore):
 
     async def _check_cluster(self, result: Result) -> None:
         if result.cluster_id != self.state.cluster_id:
-            await check_registration(self._store, self.state.cluster_id)
+            await check_registration(self._store, self.state.metro, self.state.cluster_id)
 
     async def _is_claim_current(self, claim: claims.BucketClaim) -> bool:
         if self.state.time_s < claim.expires_journal_s:

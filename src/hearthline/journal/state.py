@@ -14,6 +14,8 @@ class JournalState:
     """None until the registry has been read. While it is 1, routers of release 0.6.0 may run."""
     registry_read_at: float = -math.inf
     """Monotonic start time of the last read of the registry, or -inf if that read failed."""
+    metro: str = ""
+    """The router's own."""
 
     @property
     def has_format_2(self) -> bool:

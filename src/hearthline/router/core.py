@@ -87,6 +87,7 @@ class Router:
             self._handle_member_change,
             config.metro,
         )
+        membership.journal_state.metro = config.metro
         self.fleet = fleet = Fleet(config.metro, runtime, prefix_affinity=config.prefix_affinity)
         self.homes = Homes(fleet)
         self.registry = RegistryFollower(store, membership, runtime)
