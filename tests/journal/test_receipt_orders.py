@@ -7,8 +7,16 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal import keys
-from hearthline.journal.records import Prompt, Receipt
-from hearthline.journal.store import StoreFullError, StoreStatus
+from hearthline.journal.records import (
+    Hold,
+    Outcome,
+    PendingUsage,
+    Prompt,
+    Receipt,
+    decode_value,
+    encode_value,
+)
+from hearthline.journal.store import StoreFullError, StoreStatus, Transaction
 from hearthline.protocol.events import TokenCounts
 from hearthline.router import failures
 from hearthline.router.requests.events import Completed
@@ -170,3 +178,40 @@ async def test_receipts_rewrite_packs_only_within_the_tenants_share(store):
     journal.space.update_limit(StoreStatus(used_bytes=0, quota_bytes=10_000), router_count=1)
     await send_receipt(journal, build_id(index), FETCH_RECEIPT)
     assert not (await journal.read_outcome(build_id(index), "acme")).adjustment
+
+
+async def erase_as_release_0_7_0(store, outcome):
+    """Its tombstone has no billing fields, and its delete ends the hold of the usage."""
+    name = outcome.info.request_id.encode()
+    tombstone = Outcome(outcome.info, 1, outcome.node_id, outcome.finished_at, is_deleted=True)
+    puts = [(keys.OUTCOME + name, encode_value(tombstone))]
+    for entry in (await store.transact(Transaction(reads=[keys.PENDING_USAGE + name]))).entries:
+        pending = replace(decode_value(entry.value, PendingUsage), hold=Hold.NONE)
+        puts.append((entry.key, encode_value(pending, version=2)))
+    await store.transact(Transaction(puts=puts))
+
+
+@pytest.mark.parametrize(
+    ("result", "receipt", "is_older_router", "expected_count"),
+    [
+        (COMPLETION, FETCH_RECEIPT, False, TOKEN_COUNT),
+        (COMPLETION, FETCH_RECEIPT, True, TOKEN_COUNT),
+        (COMPLETION, Receipt(1, 40), False, 40),
+        (COMPLETION, Receipt(1, 40), True, 40),
+        (failures.CANCELLED, Receipt(1, 40, is_complete=True), False, 40),
+    ],
+)
+async def test_receipt_that_a_delete_overtakes_is_billed_in_format_1(
+    store, result, receipt, is_older_router, expected_count
+):
+    journal = create_journal(store, format_version=1)
+    outcome = await finish_request(journal, 0, result)
+    if is_older_router:
+        await erase_as_release_0_7_0(store, outcome)
+    else:
+        await journal.erase_outcome(outcome)
+    for _ in range(2):
+        await send_receipt(journal, build_id(0), receipt)
+    await run_maintenance(store, 2 * RETENTION_S, format_version=1)
+    (record,), _ = await read_usage(store)
+    assert (record.prompt_tokens, record.completion_tokens) == (3, expected_count)

@@ -11,6 +11,13 @@ from hearthline.journal.records import Receipt
 from hearthline.journal.sqlite_store import SqliteStore
 from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.router.api.responses.conversations import MAX_SOURCE_COUNT
+from tests.journal.test_receipt_orders import (
+    COMPLETION,
+    FETCH_RECEIPT,
+    erase_as_release_0_7_0,
+    finish_request,
+    send_receipt,
+)
 from tests.support.journal_simulation import delete_and_restore
 from tests.support.records import (
     RECORD,
@@ -103,3 +110,17 @@ async def test_closed_stream_is_billed_in_format_1(tmp_path):
         await set_journal_time(store, 100.0, journal)
         await batch_usage(store, format_version=1)
         assert [record.prompt_tokens for record in (await read_usage(store))[0]] == [3]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K341: a delete by release 0.7.0 drops the bill"
+)
+async def test_receipt_that_an_older_routers_delete_overtakes_is_billed(tmp_path):
+    async with open_store_with_sessions(tmp_path) as store:
+        journal = create_journal(store)
+        outcome = await finish_request(journal, 0, COMPLETION)
+        await erase_as_release_0_7_0(store, outcome)
+        await send_receipt(journal, outcome.info.request_id, FETCH_RECEIPT)
+        await set_journal_time(store, 100.0, journal)
+        await batch_usage(store)
+        assert sum(record.completion_tokens for record in (await read_usage(store))[0]) == 100

@@ -86,7 +86,7 @@ async def record_partial_delivery(store: Store, outcome: Outcome, receipt: Recei
         deferred = decode_entry(entry, DeferredUsage)
         if not deferred or deferred.is_billed:
             return
-        if outcome.failure:
+        if outcome.open_bill:
             usage = raise_open_bill(outcome, receipt)
             deferred = replace(deferred, usage=usage or deferred.usage)
         else:

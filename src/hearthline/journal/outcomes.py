@@ -165,7 +165,7 @@ class OutcomeStore:
         outcome = decode_entry(stored, Outcome)
         if outcome and outcome.info.tenant:
             is_erased = self.erasure_logs.has_erasure(request_id)
-            return _build_tombstone(outcome) if is_erased else outcome
+            return _build_billable_tombstone(outcome) if is_erased else outcome
         return build_corrupt_outcome(build_unknown_info(request_id, tenant))
 
     async def record_delivery(
@@ -173,16 +173,23 @@ class OutcomeStore:
     ) -> bool:
         """Bill what `receipt` adds, exactly once. Return False if the outcome is gone."""
         if outcome.is_usage_deferred:
-            if outcome.failure or not (receipt.is_complete or outcome.info.mode is Mode.BACKGROUND):
-                await record_partial_delivery(self._store, outcome, receipt)
-                if not (receipt.is_complete and receipt.token_count):
-                    return True
-            puts = schedule_deletion(outcome.info, self.state.time_s) if receipt.is_complete else []
-            return await bill_deferred_usage(self._store, outcome.info.request_id, wall_time, puts)
+            return await self._record_deferred_delivery(outcome, wall_time, receipt)
+        if outcome.is_deleted:  # An earlier release's tombstone omits `is_usage_deferred`.
+            await self._record_deferred_delivery(outcome, wall_time, receipt)
         if not (outcome.awaits_receipt or outcome.is_deleted):
             return True
         modify = self._bind_receipt(receipt, wall_time)
         return await self._rewrite_outcome(outcome.info, modify, is_receipt=True)
+
+    async def _record_deferred_delivery(
+        self, outcome: Outcome, wall_time: float, receipt: Receipt
+    ) -> bool:
+        if outcome.open_bill or not (receipt.is_complete or outcome.info.mode is Mode.BACKGROUND):
+            await record_partial_delivery(self._store, outcome, receipt)
+            if not (receipt.is_complete and receipt.token_count):
+                return True
+        puts = schedule_deletion(outcome.info, self.state.time_s) if receipt.is_complete else []
+        return await bill_deferred_usage(self._store, outcome.info.request_id, wall_time, puts)
 
     def try_delivery(
         self, request_id: str, tenant: str, receipt: Receipt, wall_time: float
@@ -201,7 +208,7 @@ class OutcomeStore:
         result = yield read
         stored = packs.find_outcome(result.entries, request_id)
         before = decode_entry(stored, Outcome) if stored else None
-        if not (stored and before) or before.is_usage_deferred:
+        if not (stored and before) or before.is_usage_deferred or before.is_deleted:
             return False
         after, puts = modify(before, _find_pending_values(result, request_id))
         if after != before:
@@ -247,12 +254,7 @@ class OutcomeStore:
             puts = []
             if pending.original and pending.original.hold is Hold.RETENTION:
                 puts.append(encode_pending_usage(replace(pending.original, hold=Hold.RESUME)))
-            tombstone = _build_tombstone(stored)
-            if stored.adjustment and not stored.failure:
-                tombstone = replace(tombstone, adjustment=stored.adjustment, usage=stored.usage)
-            elif not stored.is_usage_deferred:
-                tombstone = replace(tombstone, open_bill=stored.open_bill)
-            return tombstone, puts
+            return _build_billable_tombstone(stored), puts
 
         await self._rewrite_outcome(info, erase_text)
 
@@ -340,6 +342,16 @@ def _plan_rewrite(read: Result, outcome: Outcome, usage_puts: Puts) -> Transacti
     if usage_puts:
         conditions += [(key, read.get_revision(key)) for key in get_pending_keys(request_id)]
     return Transaction(conditions, puts, is_quota_exempt=True, tenant=outcome.info.tenant)
+
+
+def _build_billable_tombstone(outcome: Outcome) -> Outcome:
+    """Keep what a receipt needs."""
+    tombstone = _build_tombstone(outcome)
+    if outcome.adjustment and not outcome.failure:
+        return replace(tombstone, adjustment=outcome.adjustment, usage=outcome.usage)
+    return replace(
+        tombstone, is_usage_deferred=outcome.is_usage_deferred, open_bill=outcome.open_bill
+    )
 
 
 def _build_tombstone(outcome: Outcome) -> Outcome:
