@@ -4,7 +4,7 @@
 
 - A leader that is damaged while it serves can send a snapshot before its next check. So can one whose disk had no room for the copy that is verified before an election.
   Both replicas then stop. Of three, the intact one needs `force-recovery`.
-- Damage that no checksum covers (see [K90](K90.md)) is served by the source and its copy. The third keeps its data and `status` exits 1, but an operator must choose.
+- Damage that no checksum covers (see [K90](K90.md)) is served by the source and its copy, unless part 5 finds it. For a value that was written after the copy's replica stopped, no fix is possible: the two then hold what they would after an intact write of the damaged bytes, and must serve. The third keeps its data and `status` exits 1, but an operator must choose.
   If the third is far enough behind to get a snapshot too, etcd overwrites it, and the data is lost.
 - By reading, a replica is not marked as a copy if it is killed within about 0.4 s of the snapshot's arrival, or runs 0.7.0.
 
@@ -17,18 +17,19 @@ The third, with the only good copy, was then called damaged and overwritten. Two
 `supervisor/data_check.py` counts that copy as an independent opinion, so the two are intact and outvote the third. `check_source` guards only rejoins and backups.
 By reading, the same holds for a leader that is disputed or is damaged between two comparisons, and with five replicas two equal damaged copies are never replaced.
 
-**Fix:** Four parts.
+**Fix:** Five parts.
 
 1. Each entry has a checksum ([K90](K90.md)), so a replica is judged on its own data (`supervisor/checksum_scan.py`). If no replica serves, it scans a restored copy of its database before it can vote.
    It scans its running member before it serves, and periodically. A damaged one stops and rejoins.
 2. A replica records `is_unconfirmed_copy` when etcd's metrics show a received snapshot, until it has equalled all others. An eviction by hash needs two replicas without that mark, and valid checksums in the majority.
 3. A comparison continues until a majority is equal, so two equal damaged databases of five no longer confirm each other.
 4. Damage that all voters share, or that a restore installs, is replaced by an undecodable value. Otherwise every replica would stop for it.
+5. If no replica serves, the scan of part 1 remembers up to 500,000 values without a checksum, in memory (`supervisor/prior_values.py`). If a snapshot then changes one, the replica stops, and it gives no hash before it knows. So neither it nor its source serves.
 
 **Test:** `tests/journal/replicas/test_damaged_entries.py`, on real replicas. Damage without a checksum is an expected failure in `tests/known_issues/test_replicas.py`.
 
 **Cost:** Each start and each periodic check reads the whole database through etcd's gateway, and a start without a leader also copies and reads it once more. This was not measured on a large database.
-Five replicas hash two pairs instead of one. With one replica of three down, a damaged entry on a second stops the journal, which used to serve on.
+A replica that gets a snapshot in such a start reads its database once more. Five replicas hash two pairs instead of one. With one replica of three down, a damaged entry on a second stops the journal, which used to serve on.
 
 **Failed attempts:** None was built. We rejected these by reading:
 

@@ -46,7 +46,7 @@ async def test_disk_that_has_lost_its_last_moments_with_every_router_does_not_vo
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="K90: damage that no checksum covers is read until a majority outvotes its replica",
+    reason="K90: a router that reaches one replica reads its damage, if no checksum covers that",
 )
 async def test_value_without_checksum_that_is_damaged_on_one_serving_replica_is_never_read(
     running_group,
@@ -73,10 +73,10 @@ def test_bare_majority_with_one_router_starts_within_15_seconds():
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="K282: a leader and its snapshot serve damage that no checksum covers",
+    reason="K282: a leader and its snapshot serve damage to a value that only the leader had",
 )
-async def test_copied_damage_without_checksum_is_not_served(start_lagging_group):
-    group, _, value, path = await start_lagging_group(has_checksum=False)
+async def test_copied_damage_to_a_later_value_without_checksum_is_not_served(start_lagging_group):
+    group, _, value, path = await start_lagging_group(has_checksum=False, does_c_have_value=False)
     group.kill("a", "b")
     corrupt_value(path, value)
     group.start("a", "c")

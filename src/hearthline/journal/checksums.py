@@ -66,6 +66,13 @@ def remove_valid_trailer(key: bytes, stored: bytes) -> bytes | None:
     return _UNCOMPRESSED_VERSIONS[value[:1]] + _decompressor.decompress(value[1:])
 
 
+def has_value_checksum(stored: bytes) -> bool:
+    """Return whether `remove_checksum` verifies every byte of a value that it has accepted."""
+    if stored[:1] in _COMPRESSED_VERSIONS:
+        return False
+    return stored.startswith(_COMPRESSED_PREFIXES) or stored[-_TRAILER.size : -4] in _HEADERS
+
+
 def mark_undecodable(stored: bytes) -> bytes:
     """Prefix format version 0, which `decode_value` refuses. The bytes remain for the operator."""
     return b"\0" + stored

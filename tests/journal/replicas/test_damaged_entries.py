@@ -1,9 +1,11 @@
 """A damaged key or value reaches no router, and replaces no intact database."""
 
+import asyncio
 import contextlib
 
 import pytest
 
+from hearthline.journal.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
 from hearthline.journal.records import CorruptValueError, decode_value
 from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.journal.supervisor import operations
@@ -26,16 +28,22 @@ async def start_lagging_group(tmp_path):
     def list_snapshots():
         return set((tmp_path / "a/etcd/member/snap").glob("*.snap"))
 
-    async def start(has_checksum):
+    async def start(has_checksum, does_c_have_value=True):
         group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3)))
         group.commands["a"] = NO_PERIODIC_CHECKS_COMMAND
         group.wrap_etcd("a", 'set -- "$@" --snapshot-count=50')
         await group.bootstrap()
         load = await start_router_load(group, max_delay_s=0)
         stack.push_async_callback(load.close)
+        if not does_c_have_value:
+            group.kill("c")
         value, path = await store_value(group, load, "a", has_checksum)
-        await group.read_replica("c", b"key")
-        group.kill("c")
+        if does_c_have_value:
+            await group.read_replica("c", b"key")
+            await wait_for_result(
+                lambda: value in (tmp_path / "c/etcd/member/snap/db").read_bytes()
+            )
+            group.kill("c")
         await load.wait_for_writes(100)
         for _ in range(3):  # The first can be for an old index, and the last not yet in the log.
             previous_paths = list_snapshots()
@@ -65,7 +73,9 @@ async def test_one_damaged_database_does_not_overwrite_the_intact_replicas(start
 
 
 async def test_snapshot_and_its_source_do_not_outvote_the_third_replica(start_lagging_group):
-    group, load, value, path = await start_lagging_group(has_checksum=False)
+    group, load, value, path = await start_lagging_group(
+        has_checksum=False, does_c_have_value=False
+    )
     await load.close()
     group.kill("a", "b")
     corrupt_value(path, value)
@@ -83,6 +93,15 @@ async def test_snapshot_and_its_source_do_not_outvote_the_third_replica(start_la
     load.resume(await group.open_store(router_id="router"))
     await assert_recovered(group, load)
     assert await group.read_replica("a", b"key") == {b"key": value}
+
+
+async def test_copied_damage_without_checksum_is_not_served(start_lagging_group):
+    group, _, value, path = await start_lagging_group(has_checksum=False)
+    group.kill("a", "b")
+    corrupt_value(path, value)
+    group.start("a", "c")
+    assert await group.wait_for_vote_or_reason("c", "differ") is not Phase.VOTER
+    assert (await group.fetch_status("a")).phase is not Phase.VOTER
 
 
 async def test_snapshot_from_a_leader_that_was_damaged_while_serving_is_refused(
@@ -140,6 +159,26 @@ async def test_entry_that_is_damaged_on_a_serving_replica_is_read_elsewhere(
         stack.push_async_callback((store := await group.open_store(names="bca")).close)
         result = await wait_for_result(lambda: store.transact(read))
     assert [(each.key, each.value) for each in result.entries] == [(key, value)]
+
+
+async def test_damaged_value_without_checksum_is_read_elsewhere(start_group, monkeypatch):
+    monkeypatch.setattr(EtcdStore, "_choose_member", lambda *_: asyncio.sleep(0))
+    monkeypatch.setattr("hearthline.journal.etcd.store.MIN_TRY_TIMEOUT_S", MAX_TRY_TIMEOUT_S)
+    group, load = await start_group(commands=dict.fromkeys("abc", NO_PERIODIC_CHECKS_COMMAND))
+    value, path = await store_value(group, load, "b")
+    corrupt_value(path, value)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((store := await group.open_store(names="bca")).close)
+        assert (await wait_for_result(lambda: store.transact(READ))).entries[0].value == value
+        group.kill("c")
+        stack.push_async_callback((store := await group.open_store(names="ba")).close)
+
+        async def is_read_refused():
+            with pytest.raises(StoreUnavailableError) as error:
+                await store.transact(READ)
+            return "differs from another member's" in str(error.value)
+
+        await wait_for_result(is_read_refused)
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])

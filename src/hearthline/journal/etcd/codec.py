@@ -61,6 +61,21 @@ def encode_batch(batch: Sequence[Transaction]) -> bytes:
     return _encoder.encode({"success": operations, "failure": failure})
 
 
+def encode_local_reads(keys: Sequence[bytes]) -> bytes:
+    """Read `keys` from the member's own database. A nested transaction would go through Raft."""
+    reads = [{"request_range": {"key": key, "serializable": True}} for key in keys]
+    return _encoder.encode({"success": reads})
+
+
+def decode_local_reads(body: bytearray) -> list[Entry]:
+    return [
+        Entry(item.key, item.value, item.mod_revision)
+        for response in _batch_decoder.decode(body).responses
+        if response.response_range
+        for item in response.response_range.kvs
+    ]
+
+
 def decode_batch(body: bytearray) -> list[Result]:
     batch = _batch_decoder.decode(body)
     return [

@@ -7,13 +7,14 @@ from collections.abc import Sequence
 
 import msgspec
 
-from hearthline.journal.checksums import verify_result
+from hearthline.journal.checksums import has_value_checksum, verify_result
 from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S
 from hearthline.journal.commit_scheduler import CommitScheduler, create_failed_future
 from hearthline.journal.etcd import maintenance
 from hearthline.journal.etcd.background_loops import restart_on_error
 from hearthline.journal.etcd.codec import decode_batch, encode_batch
 from hearthline.journal.etcd.compaction import Compactor
+from hearthline.journal.etcd.cross_check import find_disputed_entries
 from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.store import (
     Entry,
@@ -130,6 +131,7 @@ class EtcdStore:
                 if not results:
                     raise
                 break
+            disputed_entries = await self._find_disputed_entries(stored_results, responder)
             for index, stored in zip(indexes, stored_results, strict=True):
                 results[index], damaged_entries = verify_result(stored)
                 for entry in damaged_entries:
@@ -138,10 +140,21 @@ class EtcdStore:
                     results[index] = StoreUnavailableError(
                         f"{responder.url}: a journal entry differs from its checksum"
                     )
+                elif disputed_entries and not disputed_entries.isdisjoint(stored.entries):
+                    results[index] = StoreUnavailableError(
+                        f"{responder.url}: a journal entry differs from another member's"
+                    )
             if not (indexes := [i for i in indexes if isinstance(results[i], Exception)]):
                 break
             self._demote_endpoint(responder)
         return list(results.values())
+
+    async def _find_disputed_entries(self, results: list[Result], source: Endpoint) -> set[Entry]:
+        entries = [e for each in results for e in each.entries if not has_value_checksum(e.value)]
+        if not entries:
+            return set()
+        endpoints = [endpoint for endpoint in self._endpoints if endpoint is not source]
+        return await find_disputed_entries(entries, endpoints, self._get_try_timeout_s())
 
     def _is_every_replica(self, endpoints: set[Endpoint]) -> bool:
         return 0 < self.witness.replica_count <= len(endpoints) == len(self._endpoints)

@@ -18,6 +18,7 @@ from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.etcd_process import Overrides
 from hearthline.journal.supervisor.group import Group
+from hearthline.journal.supervisor.prior_values import PriorValues
 
 CHECKSUM_MISMATCH_REASON = "its data differ from their checksums"
 
@@ -41,18 +42,27 @@ class _Page(msgspec.Struct):
     more: bool = False
 
 
-async def find_damaged_entries(endpoint: Endpoint) -> list[_KeyValue]:
+async def find_damaged_entries(
+    endpoint: Endpoint, output_values: PriorValues | None = None
+) -> list[_KeyValue]:
     """Return the damaged entries of the first page that has any."""
-    start = _UNBOUNDED
-    async for end in _list_range_ends(endpoint):
-        async for entries in _read_pages(endpoint, start, end, {"limit": _VALUE_PAGE_SIZE}):
-            if damaged := [e for e in entries if remove_checksum(e.key, e.value) is None]:
-                key = damaged[0].key.decode(errors="backslashreplace")
-                fields = {"key": key, "url": endpoint.url}
-                _logger.error("journal entry differs from its checksum", extra=fields)
-                return damaged
-        start = end
+    async for entries in _read_database(endpoint):
+        if damaged := [e for e in entries if remove_checksum(e.key, e.value) is None]:
+            key = damaged[0].key.decode(errors="backslashreplace")
+            fields = {"key": key, "url": endpoint.url}
+            _logger.error("journal entry differs from its checksum", extra=fields)
+            return damaged
+        if output_values:
+            for entry in entries:
+                output_values.add_value(entry.key, entry.mod_revision, entry.value)
     return []
+
+
+async def has_changed_value(endpoint: Endpoint, prior_values: PriorValues) -> bool:
+    async for entries in _read_database(endpoint):
+        if any(prior_values.is_value_changed(e.key, e.mod_revision, e.value) for e in entries):
+            return True
+    return False
 
 
 async def invalidate_entries(endpoint: Endpoint, entries: Sequence[_KeyValue]) -> None:
@@ -81,7 +91,7 @@ async def invalidate_restored_entries(
 
 
 async def is_stopped_database_damaged(
-    config: SupervisorConfig, disk: ReplicaDisk, group: Group
+    config: SupervisorConfig, disk: ReplicaDisk, group: Group, output_values: PriorValues
 ) -> bool:
     """Scan a copy, because a member without a leader serves no reads after its start."""
     directory = disk.scratch_directory
@@ -90,7 +100,7 @@ async def is_stopped_database_damaged(
         path = await snapshots.find_own_database(config, disk)
         await snapshots.restore_database(config, path, directory, has_checksum=False)
         async with _serve_restored_data(config, disk, group, directory) as endpoint:
-            return bool(await find_damaged_entries(endpoint))
+            return bool(await find_damaged_entries(endpoint, output_values))
     finally:
         await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
 
@@ -109,6 +119,14 @@ async def _serve_restored_data(
                     raise StoreUnavailableError(f"etcd exited with code {exit_code}")
                 await asyncio.sleep(isolation.POLL_INTERVAL_S)
             yield endpoint
+
+
+async def _read_database(endpoint: Endpoint) -> AsyncIterator[Sequence[_KeyValue]]:
+    start = _UNBOUNDED
+    async for end in _list_range_ends(endpoint):
+        async for entries in _read_pages(endpoint, start, end, {"limit": _VALUE_PAGE_SIZE}):
+            yield entries
+        start = end
 
 
 async def _list_range_ends(endpoint: Endpoint) -> AsyncIterator[bytes]:

@@ -17,7 +17,7 @@ from hearthline.journal.etcd.maintenance import (
 )
 from hearthline.journal.store import StoreFullError, StoreUnavailableError
 from hearthline.journal.supervisor import membership, rules
-from hearthline.journal.supervisor.checksum_scan import CHECKSUM_MISMATCH_REASON
+from hearthline.journal.supervisor.checksum_scan import CHECKSUM_MISMATCH_REASON, has_changed_value
 from hearthline.journal.supervisor.data_check import DataCheck, Verdict
 from hearthline.journal.supervisor.disk_monitor import parse_metrics
 from hearthline.journal.supervisor.durable_index import DurableIndexTracker
@@ -49,6 +49,7 @@ _DATA_CHECK_INTERVAL_FACTOR = 100
 """The least mean time between two comparisons, as a multiple of their duration."""
 _DISPUTE_INTERVAL_S = 1.0
 _DISPUTE_REASON = "its data differ from another replica's, and no independent majority agrees yet"
+_CHANGED_VALUE_REASON = "the values in the leader's snapshot differ from those that it had stored"
 _BARRIER_INTERVAL_S = 0.15
 _MEMBERSHIP_INTERVAL_S = 2.0
 _POLL_INTERVAL_S = 0.05
@@ -224,6 +225,8 @@ class MemberRunner:
             if await self._data_check.is_majority_behind(header.cluster_id, expected_revision):
                 return await self._mark_regressed(regression)
         replica.is_revision_checked = not regression
+        if await self._has_snapshot_changed_value():
+            return self._mark_data_damaged(_CHANGED_VALUE_REASON)
         for check, activity, damage_reason in self._list_data_checks():
             replica.set_phase(Phase.STARTING, activity)
             while (verdict := await check()) is not Verdict.INTACT:
@@ -247,6 +250,21 @@ class MemberRunner:
             with contextlib.suppress(StoreUnavailableError):
                 header = await commit_barrier(self._endpoint, REQUEST_TIMEOUT_S)
                 return header, router_revisions.get(header.cluster_id, 0)
+
+    async def _has_snapshot_changed_value(self) -> bool:
+        replica = self._replica
+        while replica.prior_values:
+            if text := await replica.group.fetch_metrics(replica.config.name):
+                self._record_snapshots(text)
+                with contextlib.suppress(StoreUnavailableError):
+                    if self._exchange.state.is_unconfirmed_copy and await has_changed_value(
+                        self._endpoint, replica.prior_values
+                    ):
+                        return True
+                    replica.prior_values = None
+                    break
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        return False
 
     async def _mark_regressed(self, regression: str) -> str:
         _logger.error("the journal has lost commits", extra={"error": regression})

@@ -13,6 +13,7 @@ from hearthline.journal.supervisor.disk_monitor import DiskMonitor
 from hearthline.journal.supervisor.exchange import StateExchange
 from hearthline.journal.supervisor.group import Group
 from hearthline.journal.supervisor.leadership import is_disk_slow
+from hearthline.journal.supervisor.prior_values import PriorValues
 from hearthline.journal.supervisor.revocations import Revocations
 from hearthline.journal.supervisor.rules import LogCheck, View, list_gated_names
 from hearthline.journal.supervisor.state import PeerReport, ReplicaState
@@ -53,6 +54,8 @@ class Replica:
         """The index at which the last check of the log stopped short. None if etcd exited."""
         self.is_data_checked = False
         """Whether this process has found the database equal to another replica's."""
+        self.prior_values: PriorValues | None = None
+        """From a start without a leader, until they are compared with the member's."""
         self.is_private = False
         self.is_revision_checked = False
         self.is_recovering = False

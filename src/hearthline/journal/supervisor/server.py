@@ -124,6 +124,8 @@ class _Endpoints:
 
     async def _send_digest(self, request: web.Request) -> web.Response:
         revision, config = msgspec.json.decode(await request.read(), type=int), self._replica.config
+        if revision and self._replica.prior_values:  # Its hash could confirm a damaged leader's.
+            raise StoreUnavailableError("the database is not verified yet")
         digest = await fetch_digest(config, self._replica.group, config.name, revision)
         return _create_response(digest)
 

@@ -35,6 +35,7 @@ from hearthline.journal.supervisor.etcd_process import (
     format_peer_url,
 )
 from hearthline.journal.supervisor.member import MemberRunner
+from hearthline.journal.supervisor.prior_values import PriorValues
 from hearthline.journal.supervisor.replica import Replica
 from hearthline.journal.supervisor.state import (
     CREDENTIAL_EPOCH,
@@ -229,14 +230,16 @@ class Supervisor:
         """Keep a damaged database out of an election. A leader sends its own to lagging members."""
         replica, exchange = self._replica, self._exchange
         replica.set_phase(Phase.WAITING, "verifying its checksums")
+        values = PriorValues()
         try:
             is_damaged = await checksum_scan.is_stopped_database_damaged(
-                self._config, self._disk, replica.group
+                self._config, self._disk, replica.group, values
             )
         except (ConfigError, StoreUnavailableError) as error:
             # The disk may have no room for a copy. The member is scanned again before it serves.
             _logger.warning("cannot verify a copy of the database", extra={"error": str(error)})
             return
+        replica.prior_values = replica.prior_values or values  # A snapshot may have come since.
         if is_damaged:
             exchange.state = exchange.state.mark_damaged(checksum_scan.CHECKSUM_MISMATCH_REASON)
             await exchange.save_state()
@@ -349,7 +352,7 @@ class Supervisor:
         self._exchange.state, self._exchange.check = state, rules.Check.VERIFIED
         self._first_start_flags, self._replica.failed_start_count = flags, 0
         self._replica.is_data_checked, self._replica.readable_index = True, math.inf
-        self._replica.log_check = rules.LogCheck.PENDING
+        self._replica.log_check, self._replica.prior_values = rules.LogCheck.PENDING, None
         await self._exchange.save_state()
 
     def _check_empty(self) -> None:
