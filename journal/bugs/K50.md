@@ -1,16 +1,18 @@
 # K50: A flood delays or refuses some requests of another tenant
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the project's records
 
 **Symptom:** Beside 15,000 connections with large headers, 92 to 96% of a light tenant's requests were on time, and 85% at ten times a router's peak.
 Beside a tenant that filled the journal, one stream got 503.
 
-**Cause:** The accept backlog and the router's core are shared before a call's tenant is known. A burst of prompts can reach a small journal's quota
-before its tenant is refused.
+**Cause:** The accept backlog and the router's core are shared before a call's tenant is known. For the journal: a tenant's limit followed the journal's size only once a second, flex requests were checked before their wait for a commit, and one status above 80% of the quota refused every tenant. etcd's size includes history and has brief peaks: one status read 91% among others of at most 77%.
 
-**Test:** `tests/known_issues/test_time_limits.py::test_burst_of_flex_prompts_leaves_room_for_another_tenant` shows the 503, with a quota of 5 MB. The
-simulator has no CPU time and no sockets, so only `scripts/isolation-benchmark` and `scripts/overload-benchmark` show the rest.
+**Fix:** The writes since the last status count against the free space, and a flex request is checked again at its turn to commit. Small tenants are admitted up to 90% of the quota, by the lowest of three statuses. `full-journal` then passed with seeds 2 to 4. Still open: floods of connections and of requests.
 
-**Failed attempts:** No fix was tried, for lack of time.
+**Test:** `tests/simulator/test_journal_shares.py` (the two bursts) and `tests/journal/test_space.py::test_history_of_a_large_tenant_does_not_refuse_a_small_one`. The open part has no expected failure: the simulator has no CPU time and no sockets, so only `scripts/isolation-benchmark` and `scripts/overload-benchmark` show it.
+
+**Cost:** With many small tenants, 10% of the quota instead of 20% remains for accepted requests' outcomes.
+
+**Failed attempts:** Judged by the latest status alone, `full-journal` still had one 503 in one of three runs. No fix of the floods was tried.

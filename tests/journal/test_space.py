@@ -43,3 +43,16 @@ async def test_deletes_rewrite_no_more_than_the_free_space_between_compactions(j
     journal.state.time_s += 120
     await update_limit(journal, store)
     await journal.erase_outcome(await journal.read_outcome(build_id(59), "acme"))
+
+
+async def test_history_of_a_large_tenant_does_not_refuse_a_small_one(journal):
+    """etcd keeps deleted prompts and the originals of packed outcomes until its next compaction."""
+    space = journal.space
+    space.outcomes.add_bytes("large", 0.5 * QUOTA_BYTES)
+    space.outcomes.add_bytes("small", 0.01 * QUOTA_BYTES)
+    space.update_limit(StoreStatus(round(0.85 * QUOTA_BYTES), QUOTA_BYTES), router_count=2)
+    assert (space.has_space("large"), space.has_space("small")) == (False, True)
+    for has_space in (True, True, False):
+        space.update_limit(StoreStatus(round(0.9 * QUOTA_BYTES), QUOTA_BYTES), router_count=2)
+        assert (space.has_space("large"), space.has_space("small")) == (False, has_space)
+    assert not space.has_space("new")

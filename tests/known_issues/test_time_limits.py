@@ -9,7 +9,7 @@ from hearthline.protocol.errors import Failure
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.outcomes import get_ttft_ms
-from hearthline.testbed.scenario import Event, Journal, Links, Metro, Tenant
+from hearthline.testbed.scenario import Event, Links, Metro, Tenant
 from tests.known_issues.test_core_finds import expect_failure
 from tests.simulator.test_bills import ENTRY_ROUTER, create_fleet, submit
 from tests.simulator.test_fairness import LIGHT, simulate_tenants
@@ -75,25 +75,6 @@ def test_refusal_without_a_journal_takes_at_most_800_ms():
 
     (call,) = cluster.scheduler.run(submit_without_journal()).calls
     assert call.ended_at - call.started_at <= 0.8
-
-
-@expect_failure("K50: a burst fills a small journal before its tenant is refused")
-def test_burst_of_flex_prompts_leaves_room_for_another_tenant():
-    cluster = create_cluster(journal=Journal(quota_bytes=5_000_000))
-    burst = [
-        replace(each, row=replace(each.row, tenant="heavy"), is_flex=True, is_background=True)
-        for each in (create_request(i, i, 1, 20_000) for i in range(200))
-    ]
-
-    async def submit_after_burst():
-        started_at = await cluster.wait_until_ready()
-        replay = asyncio.ensure_future(cluster.create_client().replay(burst, started_at))
-        await asyncio.sleep(1)
-        record = await submit_request(cluster, ROUTER_ID, 2)
-        replay.cancel()
-        return record
-
-    assert cluster.scheduler.run(submit_after_burst()).calls[0].http_status == 200
 
 
 @expect_failure("K51: long prompts take the fast GPUs that are not reserved")

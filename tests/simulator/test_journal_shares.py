@@ -45,3 +45,41 @@ def test_flex_batch_with_long_answers_waits_for_its_share(monkeypatch):
         assert not any(key.startswith(b"record/") for key in database.entries)
 
     run_script(cluster, check_shares)
+
+
+def test_burst_of_flex_prompts_leaves_room_for_another_tenant():
+    cluster = create_cluster(journal=Journal(quota_bytes=5_000_000))
+    burst = [
+        replace(each, row=replace(each.row, tenant="heavy"), is_flex=True, is_background=True)
+        for each in (create_request(i, i, 1, 20_000) for i in range(200))
+    ]
+
+    async def submit_after_burst():
+        started_at = await cluster.wait_until_ready()
+        replay = asyncio.ensure_future(cluster.create_client().replay(burst, started_at))
+        await asyncio.sleep(1)
+        record = await submit_request(cluster, f"{METRO}-router-0", 2)
+        replay.cancel()
+        return record
+
+    assert cluster.scheduler.run(submit_after_burst()).calls[0].http_status == 200
+
+
+def test_burst_of_flex_prompts_stays_within_its_share():
+    cluster, sizes = create_cluster(journal=Journal(quota_bytes=5_000_000)), []
+    database = cluster.journals[METRO].database
+    burst = [
+        replace(each, is_flex=True, is_background=True)
+        for each in (create_request(i, 0, 1, 20_000) for i in range(300))
+    ]
+
+    async def measure_journal():
+        started_at = await cluster.wait_until_ready()
+        replay = asyncio.ensure_future(cluster.create_client().replay(burst, started_at))
+        for _ in range(50):
+            await asyncio.sleep(0.1)
+            sizes.append(database.get_status().used_bytes)
+        replay.cancel()
+
+    cluster.scheduler.run(measure_journal())
+    assert 0.5 < max(sizes) / database.quota_bytes < ADMISSION_QUOTA_FRACTION

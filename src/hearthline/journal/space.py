@@ -6,14 +6,24 @@ to its own writes and to an equal part of the free space, which needs no exchang
 """
 
 import math
+from collections import deque
 
 from hearthline.journal.state import JournalState
 from hearthline.journal.store import StoreStatus
 
 ADMISSION_QUOTA_FRACTION = 0.8
-"""All new requests are refused above this fraction. The rest is for accepted requests' outcomes."""
+"""The free space of that rule ends at this fraction."""
 FREE_SPACE_MULTIPLE = 4
 
+_MAX_QUOTA_FRACTION = 0.9
+"""All new requests are refused above this fraction. The rest is for accepted requests' outcomes."""
+_RESERVE_MULTIPLE = 0.5
+"""A tenant may always hold this multiple of the space below `_MAX_QUOTA_FRACTION`.
+
+A large tenant can overrun its limit, with later outcomes and with history that awaits a compaction.
+"""
+_RESERVE_STATUS_COUNT = 3
+"""The lowest of these statuses counts for the reserve, since etcd's size has brief peaks."""
 _DECAY_STEP_COUNT = 20
 """The counts decay this many times in one lifetime."""
 _MIN_COUNTED_BYTES = 256
@@ -27,6 +37,8 @@ class _Ledger:
     """Bytes by tenant. Exponential decay over `lifetime_s` stands for their expiry."""
 
     def __init__(self, lifetime_s: float) -> None:
+        self.added_bytes = 0.0
+        """The sum of the positive changes since its owner reset it."""
         self._lifetime_s = lifetime_s
         self._bytes_by_tenant: dict[str, float] = {}
         self._decayed_journal_s = 0.0
@@ -35,6 +47,7 @@ class _Ledger:
         return self._bytes_by_tenant.get(tenant, 0.0)
 
     def add_bytes(self, tenant: str, size_bytes: float) -> None:
+        self.added_bytes += max(0.0, size_bytes)
         self._bytes_by_tenant[tenant] = max(0.0, self.get_bytes(tenant) + size_bytes)
 
     def compute_decay(self, since_journal_s: float) -> float:
@@ -61,7 +74,18 @@ class JournalSpace:
         self.receipts = _Ledger(_HISTORY_LIFETIME_S)
         """The same for receipts, which a tenant's deletes must not delay."""
         self._state = state
-        self._limit_bytes = self._rewrite_limit_bytes = math.inf
+        self._free_bytes = self._max_free_bytes = self._rewrite_limit_bytes = math.inf
+        """This router's parts, at the last status."""
+        self._recent_used_bytes = deque[int](maxlen=_RESERVE_STATUS_COUNT)
+
+    @property
+    def _limit_bytes(self) -> float:
+        """A burst must not outrun the status, so the writes since then count too."""
+        added_bytes = self.prompts.added_bytes + self.outcomes.added_bytes
+        return max(
+            FREE_SPACE_MULTIPLE * (self._free_bytes - added_bytes),
+            _RESERVE_MULTIPLE * (self._max_free_bytes - added_bytes),
+        )
 
     def has_space(self, tenant: str) -> bool:
         return self.prompts.get_bytes(tenant) + self.outcomes.get_bytes(tenant) < self._limit_bytes
@@ -78,7 +102,11 @@ class JournalSpace:
 
     def update_limit(self, status: StoreStatus, router_count: int) -> None:
         free_bytes = ADMISSION_QUOTA_FRACTION * status.quota_bytes - status.used_bytes
-        self._limit_bytes = FREE_SPACE_MULTIPLE * free_bytes / max(1, router_count)
+        self._recent_used_bytes.append(status.used_bytes)
+        max_free_bytes = _MAX_QUOTA_FRACTION * status.quota_bytes - min(self._recent_used_bytes)
+        self._free_bytes = free_bytes / max(1, router_count)
+        self._max_free_bytes = max_free_bytes / max(1, router_count)
+        self.prompts.added_bytes = self.outcomes.added_bytes = 0.0
         rewrite_bytes = max(free_bytes, _MIN_REWRITE_QUOTA_FRACTION * status.quota_bytes)
         self._rewrite_limit_bytes = rewrite_bytes / max(1, router_count)
         # A delete through another router is not counted here, but shows in the space in use.

@@ -116,7 +116,7 @@ class RequestTable:
             canonical_hash=submission.canonical_hash,
         )
         if submission.is_flex:
-            ticket.wait_for_commit_turn(lambda: request.handle_event(events.Submitted()))
+            ticket.wait_for_commit_turn(lambda: self._start_flex_request(request))
         else:
             request.handle_event(events.Submitted())
         return request
@@ -170,6 +170,13 @@ class RequestTable:
         wall_age_s = self._dependencies.runtime.get_wall_time() - info.created_at
         is_plausible = abs(wall_age_s - journal_age_s) < _MAX_CLOCK_DIFFERENCE_S
         return max(0.0, wall_age_s if is_plausible else journal_age_s)
+
+    def _start_flex_request(self, request: OwnedRequest) -> None:
+        """The requests that waited ahead of it may have used up the share that admitted it."""
+        has_space = self._dependencies.journal.space.has_space(request.info.tenant)
+        request.handle_event(
+            events.Submitted() if has_space else events.Failed(failures.JOURNAL_FULL)
+        )
 
     def _create_state(
         self, info: RequestInfo, record: Record, revision: int, *, needs_confirmation: bool
