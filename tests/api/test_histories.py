@@ -50,7 +50,7 @@ class Responses:
             finished_at=self.now,
             events=build_text_events(response_id),
             usage=json.dumps(USAGE).encode(),
-            history=conversation.encode_history(self.now, MARGIN_S),
+            history=conversation.encode_history(self.now, MARGIN_S, None),
         )
         return response_id, texts
 

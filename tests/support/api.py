@@ -96,6 +96,11 @@ class ScriptedService:
     def get_retention_s(self, metro: str | None) -> float:
         return self.retention_s
 
+    def select_turn_metro(
+        self, tenant: str, model: str, parent_metro: str, *, is_keyed: bool
+    ) -> str | None:
+        return parent_metro
+
     def authenticate(self, api_key: str) -> str:
         if api_key not in (API_KEY, OTHER_API_KEY):
             raise RequestError(failures.INVALID_API_KEY)

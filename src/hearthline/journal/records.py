@@ -76,6 +76,8 @@ class RequestInfo(Stored, frozen=True):
     is_flex: bool = False
     is_stored: bool = True
     """False for `store: false`: the outcome's text is erased a minute after its delivery."""
+    is_streamed_background: bool = False
+    """A background request with `stream: true`."""
 
 
 class Prompt(Stored, frozen=True):

@@ -90,6 +90,11 @@ class RouterService:
     def get_retention_s(self, metro: str | None) -> float:
         return self._resolver.get_retention_s(metro)
 
+    def select_turn_metro(
+        self, tenant: str, model: str, parent_metro: str, *, is_keyed: bool
+    ) -> str | None:
+        return self.forwarder.select_turn_metro(tenant, model, parent_metro, is_keyed=is_keyed)
+
     def authenticate(self, api_key: str) -> str:
         try:
             return self._tenants.authenticate(api_key)

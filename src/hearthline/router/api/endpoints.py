@@ -277,6 +277,7 @@ class Endpoints(abc.ABC):
             is_retry=request.call.head.is_retry,
             is_flex=parsed.options.service_tier == "flex",
             is_stored=parsed.options.store is not False,
+            is_streamed_background=is_streaming and parsed.mode is Mode.BACKGROUND,
         )
         return submission, is_streaming
 

@@ -381,7 +381,7 @@ class OwnedRequest:
                 info.request_id,
                 self.state.record.attempt,
                 self._work.prompt.body,
-                info.mode is Mode.STREAMING and not info.is_flex,
+                (info.mode is Mode.STREAMING or info.is_streamed_background) and not info.is_flex,
                 max_overrun_ms=self._max_overrun_ms if effect.has_deadline else None,
                 prompt_tokens=self._work.prompt.token_count,
                 prefixes=tuple(self._work.prompt.prefixes) if info.is_flex else (),

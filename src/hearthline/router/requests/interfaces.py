@@ -50,6 +50,7 @@ class Submission(msgspec.Struct, frozen=True):
     """The client has said that it sent the request before."""
     canonical_hash: bytes = b""
     """`body_hash` with `1.0` written as `1`, if that differs."""
+    is_streamed_background: bool = False
 
 
 class Cursor(msgspec.Struct):
@@ -114,6 +115,11 @@ class RequestService(Protocol):
 
     def get_retention_s(self, metro: str | None) -> float:
         """Return the retention that `metro` stated in its latest answer, or else this metro's."""
+
+    def select_turn_metro(
+        self, tenant: str, model: str, parent_metro: str, *, is_keyed: bool
+    ) -> str | None:
+        """Return the metro of a request that refers to `parent_metro`, or None for any metro."""
 
     @property
     def has_format_1(self) -> bool:

@@ -91,6 +91,7 @@ class RequestTable:
             key_id=submission.key_hash[:KEY_ID_LENGTH],
             is_flex=submission.is_flex,
             is_stored=submission.is_stored,
+            is_streamed_background=submission.is_streamed_background,
         )
         record = Record(
             dependencies.membership.session_id or "",

@@ -127,10 +127,17 @@ class Conversation:
                 raise create_invalid_request_error(message, "input", "context_length_exceeded")
         return list(map(msgspec.json.decode, reversed(resolved)))
 
-    def encode_history(self, wall_time: float, max_source_age_s: float) -> bytes:
-        """Return what a later turn needs besides this request's output."""
+    def encode_history(self, wall_time: float, max_source_age_s: float, metro: str | None) -> bytes:
+        """Return what a later turn needs besides this request's output, which `metro` stores.
+
+        A source in another metro may expire or be lost before that output.
+        """
         ages_s = [abs(wall_time - self._turns[each].created_at) for each in self.source_ids]
-        if len(ages_s) > MAX_SOURCE_COUNT or max(ages_s, default=0) > max_source_age_s:
+        if (
+            len(ages_s) > MAX_SOURCE_COUNT
+            or max(ages_s, default=0) > max_source_age_s
+            or any(parse_metro(each) != metro for each in self.source_ids)
+        ):
             snapshot = _History(self._snapshot_items[::-1], None, (*self._running_ids,))
             return msgspec.json.encode(snapshot)
         return msgspec.json.encode(_History(self._own_items, self._parent_id, (*self.source_ids,)))

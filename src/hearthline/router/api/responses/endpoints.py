@@ -7,7 +7,6 @@ import msgspec
 from hearthline.journal.records import HISTORY_MARGIN_FRACTION, Outcome, RequestInfo
 from hearthline.journal.routing import Route
 from hearthline.protocol.errors import Failure, RequestError
-from hearthline.protocol.request_ids import parse_metro
 from hearthline.router import failures
 from hearthline.router.api.body_hashes import hash_body
 from hearthline.router.api.connection import Request
@@ -19,7 +18,7 @@ from hearthline.router.api.endpoints import (
     hash_api_key,
     hold_state,
 )
-from hearthline.router.api.inputs import RetrieveQuery, decode_body
+from hearthline.router.api.inputs import RetrieveQuery, decode_body, parse_create_headers
 from hearthline.router.api.response import Response
 from hearthline.router.api.responses.conversations import Conversation
 from hearthline.router.api.responses.rendering import (
@@ -70,13 +69,18 @@ class ResponsesEndpoints(Endpoints):
                 return Refusal(items, hash_body(self.path, fields), route, bool(options.stream))
             is_sequential = not self._service.has_format_1
             parsed = translate_request(fields, options, items, has_sequential_items=is_sequential)
-            parsed.metro = conversation.metro
+            metro = None
+            if conversation.metro:
+                headers = parse_create_headers(request.call.head.headers)
+                is_keyed = headers.idempotency_key is not None
+                metro = self._service.select_turn_metro(
+                    tenant, options.model, conversation.metro, is_keyed=is_keyed
+                )
+            parsed.metro = conversation.metro if metro else None
             if options.store is not False:
-                metros = map(parse_metro, conversation.source_ids)
-                retention_s = min(map(self._service.get_retention_s, metros), default=0.0)
-                margin_s = HISTORY_MARGIN_FRACTION * retention_s
+                margin_s = HISTORY_MARGIN_FRACTION * self._service.get_retention_s(metro)
                 wall_time = self._runtime.get_wall_time()
-                parsed.history = conversation.encode_history(wall_time, margin_s)
+                parsed.history = conversation.encode_history(wall_time, margin_s, metro)
             return build(fields, parsed)
 
         result = connection.run_parser(build_submission)

@@ -8,6 +8,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from hearthline.journal.records import Mode, Outcome, Receipt, RequestInfo
+from hearthline.journal.routing import Route
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
@@ -89,6 +90,25 @@ class Forwarder:
     def is_ready(self) -> bool:
         return self._metros.has_ready_router
 
+    def select_turn_metro(
+        self, tenant: str, model: str, parent_metro: str, *, is_keyed: bool
+    ) -> str | None:
+        """A keyed turn stays even if its metro lacks the model, so that a repeat finds it."""
+        if not (routing := self._replica.routing):
+            return self._metro
+        if (
+            is_keyed
+            or tenant in routing.tenant_metros
+            or not self._lacks_model(parent_metro, model)
+        ):
+            return routing.rank_metros(tenant, Route(metro=parent_metro))[0]
+        return None
+
+    def _lacks_model(self, metro: str, model: str) -> bool:
+        if metro == self._metro:
+            return not self._fleet.get_pool(model)
+        return self._metros.lacks_model(metro, model)
+
     async def submit(self, submission: Submission) -> RequestHandle:
         """Try the ranked metros in order. A request with an idempotency key has only its owner."""
         self._metros.used_at = self._runtime.get_time()
@@ -134,7 +154,10 @@ class Forwarder:
                 continue
             elif failure.code != failures.TABLE_CHANGED.code:
                 refusing_metros.append(metro)
+            previous_metro = metro
             metro, router = self._select_target(submission, refusing_metros, tried)
+            if submission.history and submission.route.metro and metro != previous_metro:
+                break  # Its history may need outcomes that only `previous_metro` keeps.
         assert failure
         # A busy reply promises that nothing ran, and a try that ended with 503 may have.
         if unavailability and failure.status in _REFUSAL_STATUSES:

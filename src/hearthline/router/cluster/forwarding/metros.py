@@ -97,6 +97,12 @@ class RemoteMetros:
         routers = (router for each in self._routers.values() for router in each.values())
         return {name for router in routers if router.status for name in router.status.models}
 
+    def lacks_model(self, metro: str, model: str) -> bool:
+        """False while no ready router of `metro` has answered a poll."""
+        routers = self._routers.get(metro, {}).values()
+        statuses = [router.status for router in routers if router.is_ready and router.status]
+        return bool(statuses) and all(model not in status.models for status in statuses)
+
     def is_configured(self, metro: str) -> bool:
         return metro == self._metro or metro in self._configured_addresses
 
