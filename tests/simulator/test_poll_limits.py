@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from hearthline.journal.records import RequestInfo
+from hearthline.journal.requests import RequestJournal
 from hearthline.testbed.simulator.network import cut_routes
 from tests.simulator.test_bills import submit
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
@@ -69,3 +70,31 @@ def test_polls_keep_a_request_whose_owner_only_their_router_cannot_reach(is_poll
         return await make_call(cluster, record, "fetch", OTHER_ID, 120)
 
     assert cluster.scheduler.run(poll_behind_partition()).result == "completed"
+
+
+def test_polls_read_a_bounded_amount_of_prompts_at_once(monkeypatch):
+    cluster, in_flight_bytes, read_info = create_cluster(), [0], RequestJournal.read_info
+    other = cluster.routers[OTHER_ID]
+
+    async def read_and_measure(journal, current, *arguments):
+        in_flight_bytes.append(in_flight_bytes[-1] + current.record.large_work_bytes)
+        info = await read_info(journal, current, *arguments)
+        in_flight_bytes.append(in_flight_bytes[-1] - current.record.large_work_bytes)
+        return info
+
+    async def poll_large_request():
+        await cluster.wait_until_ready()
+        options = {"is_background": True, "is_flex": True, "prompt_tokens": 20_000}
+        request_id = (await submit(cluster, OWNER_ID, token_count=3000, **options)).request_id
+        cluster.hosts[OWNER_ID].is_partitioned = True
+        describe = other.router.service.describe
+        polls = [
+            other.process.start_task(describe("tenant", request_id, is_poll=True))
+            for _ in range(100)
+        ]
+        await asyncio.sleep(7)
+        return {type(poll.result()) for poll in polls}
+
+    monkeypatch.setattr(RequestJournal, "read_info", read_and_measure)
+    assert cluster.scheduler.run(poll_large_request()) == {RequestInfo}
+    assert 0 < max(in_flight_bytes) <= 512 << 10

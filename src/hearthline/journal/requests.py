@@ -219,10 +219,12 @@ class RequestJournal(OutcomeStore):
         entry = (await self._store.transact(Transaction(reads=[key]))).find_entry(key)
         return _decode_record(entry) if entry else None
 
-    async def read_info(self, current: VersionedRecord) -> RequestInfo | None:
+    async def read_info(self, current: VersionedRecord, tenant: str) -> RequestInfo | None:
         """Read a whole prompt for its `info`. Return None if the request has finished since."""
         key, is_bulk = keys.WORK + _encode_id(current.request_id), current.record.large_work_bytes
-        result = await self._store.transact(Transaction(reads=[key], is_bulk=bool(is_bulk)))
+        result = await self._store.transact(
+            Transaction(reads=[key], is_bulk=bool(is_bulk), tenant=tenant)
+        )
         entry = result.find_entry(key)
         work = decode_entry(entry, Work) if entry else None
         return work.info if work else None

@@ -13,7 +13,7 @@ import math
 from msgspec.structs import replace
 
 from hearthline.journal.outcomes import build_unknown_info
-from hearthline.journal.records import Mode, Outcome, Receipt
+from hearthline.journal.records import LARGE_WORK_BYTES, Mode, Outcome, Receipt, RequestInfo
 from hearthline.journal.requests import OwnershipLostError, VersionedRecord
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.journal.store import StoreUnavailableError
@@ -48,6 +48,8 @@ _TAKEOVER_DELAY_S = SESSION_TIMEOUT_S + 1.0
 """An owner that stays unreachable for this long is alive, or its adopter is slow."""
 _STALL_TIMEOUT_S = 12.0
 """How long a query may go on without reaching an owner."""
+_MAX_POLLED_BYTES = 512 << 10
+"""Of the prompts that polls read at once, or one larger prompt. Adoptions share their queue."""
 _MAX_OWNER_QUERIES = 256
 """Those that outlast a poll. A later poll of any other request tries again."""
 _OWNER_REPLY_TIMEOUT_S = 0.08
@@ -68,6 +70,7 @@ class Resolver:
     ) -> None:
         self.active_count = 0
         self._waiting_count = 0
+        self._polled_bytes = 0
         self._owner_query_ids: set[str] = set()
         self._metro = metro
         self._runtime = dependencies.runtime
@@ -211,10 +214,11 @@ class Resolver:
                     found, self._shorten_wait(query, timeout_at), sink
                 ):
                     return answer
-                if query.is_poll and (info := await self._journal.read_info(found)):
+                if query.is_poll and (info := await self._read_polled_info(query, found)):
                     if found.record.node_id or info.mode is not Mode.BACKGROUND:
                         self._start_owner_query(query, found)
                     return Answer(info, None)
+                query = replace(query, is_poll=False)  # It now has to wait for an owner.
                 if found.record.node_id and get_time() >= timeout_at:
                     self._start_owner_query(query, found)
             if get_time() >= timeout_at:
@@ -225,6 +229,17 @@ class Resolver:
                 raise RequestError(failure)
             await self._wait_before_retry(timeout_at)
         raise RequestError(failures.DRAINING)
+
+    async def _read_polled_info(self, query: Query, current: VersionedRecord) -> RequestInfo | None:
+        """Return None if the request has finished, or other polls' reads are at their limit."""
+        size_bytes = max(LARGE_WORK_BYTES, current.record.large_work_bytes)
+        if self._polled_bytes and self._polled_bytes + size_bytes > _MAX_POLLED_BYTES:
+            return None
+        self._polled_bytes += size_bytes
+        try:
+            return await self._journal.read_info(current, query.tenant)
+        finally:
+            self._polled_bytes -= size_bytes
 
     def _start_owner_query(self, query: Query, current: VersionedRecord) -> None:
         """Continue a short call until the owner has seen a client, or has lost the request.
