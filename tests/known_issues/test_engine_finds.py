@@ -44,3 +44,8 @@ async def test_image_with_a_valid_signature_and_corrupt_data_is_refused():
 async def test_text_with_an_image_marker_is_served():
     adapter = await create_vision_adapter()
     assert adapter.adapt_request(build_request("What does [img-0] mean?"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K324: no `pattern` is checked")
+def test_two_matching_patterns_violate_one_of():
+    assert SchemaChecker({"oneOf": [{"pattern": "^a"}, {"pattern": "a$"}]}).find_violation("a")

@@ -146,3 +146,13 @@ def test_tools_example_with_the_key_ref_does_not_reach_llama_server():
 def test_ollama_serves_a_strict_tool_with_a_property_named_ref():
     tools = [build_tool({"properties": {"$ref": {"type": "string"}}}, strict=True)]
     assert adapt_request("ollama", tools=tools)[0]["tools"] == tools
+
+
+def test_pattern_elsewhere_does_not_excuse_two_matches_of_one_of():
+    properties = {
+        "code": {"oneOf": [{"pattern": "^a$"}, {"pattern": "^b$"}]},
+        "size": {"oneOf": [{"type": "number"}, {"type": "integer"}]},
+    }
+    checker = SchemaChecker({"properties": properties})
+    assert checker.find_violation({"code": "a", "size": 1}) == "oneOf"
+    assert checker.find_violation({"code": "a", "size": 1.5}) is None

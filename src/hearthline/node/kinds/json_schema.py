@@ -116,7 +116,8 @@ def resolve_reference(root: JsonObject, reference: str) -> Schema:
 class SchemaChecker:
     def __init__(self, root: JsonObject) -> None:
         self._root = root
-        self._has_pattern = b'"pattern":"' in msgspec.json.encode(root)
+        self._pattern_count = 0
+        """How often the check has taken a `pattern` as satisfied."""
         self._step_count = 0
         self._keywords: dict[int, Keywords] = {}
         self._enum_keys: dict[int, set[Hashable]] = {}
@@ -144,6 +145,7 @@ class SchemaChecker:
             self._count_steps(len(keywords.ref) // 64)
             subchecks.append((resolve_reference(self._root, keywords.ref), value))
         if isinstance(value, str):
+            self._pattern_count += keywords.pattern is not None
             violation = _check_count("Length", len(value), keywords.min_length, keywords.max_length)
             if keywords.format and keywords.format in FORMAT_CHECKS:
                 self._count_steps(1 + len(value) // 64)
@@ -185,12 +187,19 @@ class SchemaChecker:
                 return "enum"
         if keywords.any_of and all(self._check_value(one, value) for one in keywords.any_of):
             return "anyOf"
-        if keywords.one_of:
-            match_count = sum(not self._check_value(one, value) for one in keywords.one_of)
-            # Patterns may be all that separates the alternatives.
-            if not match_count or (match_count > 1 and not self._has_pattern):
-                return "oneOf"
+        if keywords.one_of and not self._matches_one(keywords.one_of, value):
+            return "oneOf"
         return None
+
+    def _matches_one(self, alternatives: list[Schema], value: Any) -> bool:
+        """A match that depends on a `pattern` is uncertain, so it never counts as a second one."""
+        has_match, certain_count = False, 0
+        for alternative in alternatives:
+            pattern_count = self._pattern_count
+            if not self._check_value(alternative, value):
+                has_match = True
+                certain_count += self._pattern_count == pattern_count
+        return has_match and certain_count <= 1
 
     def _build_key(self, value: Any) -> Hashable:
         """Return equal keys for values that are equal in JSON, where `true` differs from 1."""
