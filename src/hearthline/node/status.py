@@ -6,6 +6,7 @@ import math
 import os
 import time
 from collections.abc import Sequence
+from typing import BinaryIO
 
 import msgspec
 
@@ -55,7 +56,7 @@ class NodeStatus(msgspec.Struct):
 async def publish_status(agent: Agent, engines: Sequence[TrackedEngine], runtime: Runtime) -> None:
     """Update the status file until cancelled."""
     # One write in place, padded with spaces: replacing the file would flush it to disk each time.
-    with open_state_file(agent.config.state_directory / _STATUS_FILE) as file:
+    with await _open_status_file(agent.config) as file:
         size_bytes = os.fstat(file.fileno()).st_size
         while True:
             content = msgspec.json.encode(_build_status(agent, engines, runtime))
@@ -63,6 +64,13 @@ async def publish_status(agent: Agent, engines: Sequence[TrackedEngine], runtime
             with contextlib.suppress(OSError):  # The disk may be full.
                 os.pwrite(file.fileno(), content.ljust(size_bytes), 0)
             await asyncio.sleep(_UPDATE_INTERVAL_S)
+
+
+async def _open_status_file(config: NodeConfig) -> BinaryIO:
+    while True:
+        with contextlib.suppress(ConfigError):  # The disk may have no free inode.
+            return open_state_file(config.state_directory / _STATUS_FILE)
+        await asyncio.sleep(_UPDATE_INTERVAL_S)
 
 
 def read_status(config: NodeConfig) -> NodeStatus:
