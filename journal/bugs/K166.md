@@ -1,6 +1,7 @@
 # K166: A revoked key worked for a moment after a restore
 
-**Status:** fixed
+**Status:** partly fixed. While every router that knows the revocation is partitioned from the others, the key is accepted after a restore.
+That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 
 **Found by:** an independent model-run test
 

@@ -1,6 +1,7 @@
 # K167: `key rotate` left an earlier key valid everywhere
 
-**Status:** fixed
+**Status:** partly fixed. A key of unknown age stays valid if the rotation reaches no metro that has it.
+That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 
 **Found by:** an independent model-run test
 

@@ -1,6 +1,7 @@
 # K174: Concurrent rotations revoked both new keys
 
-**Status:** fixed
+**Status:** partly fixed. Both keys are still revoked if the commands' clocks are over 60 s from the routers', or with 0.7.0.
+That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 
 **Found by:** an independent model-run test
 

@@ -1,6 +1,7 @@
 # K183: One flex batch filled the journal for every tenant
 
-**Status:** fixed.
+**Status:** partly fixed. The outputs of requests that are already running can still fill a small journal.
+That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 
 **Found by:** an independent model-run test.
 

@@ -1,6 +1,7 @@
 # K189: Deletes were missing from a tenant's share
 
-**Status:** fixed.
+**Status:** partly fixed. Beside other tenants' data, deletes through another router do not lower the count, so the tenant can get 503 although it holds nothing.
+That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 
 **Found by:** an independent model-run test.
 

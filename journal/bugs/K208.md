@@ -1,6 +1,7 @@
 # K208: Calls by ID ignored routers that were learned from peers
 
-**Status:** fixed
+**Status:** partly fixed. Without a forwarding table, a router learns no address of another metro.
+That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 
 **Found by:** an independent model-run test
 

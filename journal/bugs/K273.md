@@ -1,6 +1,7 @@
 # K273: An SQLite restore left routers of 0.7.0 at 503, and did not say so
 
-**Status:** fixed in the manual and the command's output. Those routers still need a restart.
+**Status:** partly fixed. The manual and the command say so, but those routers still need a restart.
+That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 
 **Found by:** an independent model-run test.
 

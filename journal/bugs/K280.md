@@ -1,6 +1,7 @@
 # K280: A cancelled prompt that ended with `</think>` was billed as one token
 
-**Status:** fixed
+**Status:** partly fixed. A cancelled prompt still costs about one token if its text is in tools or has no spaces.
+That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 
 **Found by:** an independent model-run test
 

@@ -13,7 +13,7 @@ The journal stayed down, also after the intact replica returned.
 That needs no applied entry, so it also advances while commits are slow or the member hashes.
 
 **Test:** `test_log_that_loses_commits_of_its_data_comparison_does_not_vote` in `tests/journal/replicas/test_damaged_disks.py`, and `tests/journal/test_durable_index.py`.
-Commits of over 2 s were not tested on a real etcd.
+The latter also has a member whose barriers never commit. Commits of over 2 s were not tested on a real etcd.
 
 **Cost:** A replica commits an empty entry every 0.15 s during its comparison too, and reads etcd's metrics as often.
 

@@ -1,6 +1,7 @@
 # K97: An SQLite journal that filled its disk never recovered
 
-**Status:** fixed.
+**Status:** partly fixed. If another program fills the disk, deletes fail until it frees space, so outcomes do not expire.
+That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 
 **Found by:** an independent model-run test.
 

@@ -2,6 +2,7 @@
 
 import json
 import random
+from unittest.mock import AsyncMock
 
 import openai
 import pydantic
@@ -179,6 +180,14 @@ async def test_token_limit_gives_an_incomplete_response(http, service):
     last_event = (await read_stream(http))[-1]
     assert last_event["type"] == "response.incomplete"
     assert last_event["response"]["incomplete_details"] == {"reason": "max_output_tokens"}
+
+
+async def test_retrieve_of_an_unfinished_response_does_not_wait_for_its_owner(sdk, service):
+    service.is_finished.clear()
+    await sdk.responses.create(**REQUEST, background=True)
+    service.describe = AsyncMock(wraps=service.describe)
+    assert (await sdk.responses.retrieve(REQUEST_ID)).status == "in_progress"
+    assert service.describe.await_args.kwargs["is_poll"]
 
 
 async def test_background_call_returns_before_the_outcome(sdk, service):

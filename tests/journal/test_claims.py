@@ -17,6 +17,7 @@ from tests.support.records import (
     RETENTION_S,
     DelayingStore,
     batch_usage,
+    build_ending,
     build_id,
     build_work,
     create_journal,
@@ -53,6 +54,16 @@ async def test_key_has_one_request_while_claims_move_into_buckets(store, seed):
     await batch_usage(store)
     assert await list_keys(store, keys.IDEMPOTENCY) == []
     assert len(await list_keys(store, keys.CLAIM_BUCKET)) == 2
+
+
+async def test_claim_keeps_both_body_hashes_in_a_bucket(journal, store):
+    work = build_work("r0", build_hash(0))
+    current = await journal.create_request(work, RECORD, b"literal", canonical_hash=b"canonical")
+    await journal.finalize_request(current, *build_ending(work))
+    await batch_usage(store)
+    assert await list_keys(store, keys.IDEMPOTENCY) == []
+    claim = await journal.read_claim(build_hash(0))
+    assert (claim.body_hash, claim.canonical_hash) == (b"literal", b"canonical")
 
 
 async def test_claims_of_one_bucket_expire_separately(journal, store):

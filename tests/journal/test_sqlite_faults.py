@@ -143,10 +143,16 @@ async def test_damaged_page_loses_only_its_own_values(path, is_index):
         assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
 
 
-def test_journal_that_fills_its_disk_can_still_delete(tmp_path):
+def run_on_small_disk(tmp_path, python_source):
+    """Return the output of `python_source`, whose argument is a directory on a disk of 6 MiB."""
     command = [shutil.which("unshare") or "false", "--map-root-user", "--mount", "sh", "-c"]
     mount = 'mount -t tmpfs -o size=6m tmpfs "$0"'
     if subprocess.run([*command, mount, tmp_path], check=False).returncode:
         pytest.skip("a small disk needs a mount namespace")
     script = f'{mount} && exec "$1" -c "$2" "$0"'
-    subprocess.run([*command, script, tmp_path, sys.executable, FULL_DISK_SCRIPT], check=True)
+    arguments = [*command, script, tmp_path, sys.executable, python_source]
+    return subprocess.check_output(arguments, text=True)
+
+
+def test_journal_that_fills_its_disk_can_still_delete(tmp_path):
+    assert run_on_small_disk(tmp_path, FULL_DISK_SCRIPT) == ""

@@ -19,5 +19,6 @@ def test_restarted_router_keeps_a_revocation_that_a_newer_list_lacks(tmp_path):
         expected_numbers.add(serial_number)
         signer._publish_trust_list([f"{serial_number:x}"], seen_version=2**40 + version)
         signer.write_trust_files(tmp_path / "router")
-        attach_trust_cache(trust := TrustStore(tmp_path / "router"), tmp_path / "cache.json")
-        assert trust.revoked_serial_numbers == expected_numbers
+        for _ in range(2):  # The first start replaces the cached list with the newer one.
+            attach_trust_cache(trust := TrustStore(tmp_path / "router"), tmp_path / "cache.json")
+            assert trust.revoked_serial_numbers == expected_numbers

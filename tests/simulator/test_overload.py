@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from hearthline.router.placement.placer import Placer
+from hearthline.testbed.checker.tolerances import SIMULATED_TOLERANCES
 from hearthline.testbed.load.client import RetryingClient
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.scenario import Burst, GpuClass, Metro, Workload, load_scenario
@@ -91,21 +92,22 @@ def test_stalled_router_starts_no_request_late(stall_s):
     """The checker is not told of the stall, so it reports each refusal that the stall delays."""
     metros = (Metro(METRO, nodes=10, routers=2),)
     cluster = create_cluster(gpu_classes=UNIFORM_GPUS, metros=metros)
-    router_id = next(iter(cluster.routers))
+    router_id, resume_times = next(iter(cluster.routers)), []
 
     async def stall_router():
         await asyncio.sleep(2.01)
         await cluster.pause("router", router_id)
         await asyncio.sleep(stall_s)
         await cluster.resume("router", router_id)
+        resume_times.append(cluster.runtime.get_wall_time())
 
     requests = [create_request(index, 20 * index, output_tokens=10) for index in range(250)]
     run = run_requests(cluster, requests, stall_router)
     kinds = {violation.partition(":")[0] for violation in run.violations}
     assert (kinds, run.leaks) == ({"late_busy"} if stall_s > 0.8 else set(), {})
-    limit_s = max(0.8, stall_s + 0.02)  # A call can precede the stall by the interval of arrivals.
     for call in (call for record in run.history.requests for call in record.calls):
-        assert call.http_status == 200 or call.ended_at - call.started_at < limit_s
+        due_at = max(call.started_at + 0.8, resume_times[0] + SIMULATED_TOLERANCES.reply_s)
+        assert call.http_status == 200 or call.ended_at <= due_at
     assert "failed" not in map(get_status, run.history.requests)
     codes = {record.calls[0].error_code for record in run.history.requests}
     assert ("router_stalled" in codes) == (stall_s > 0.8)

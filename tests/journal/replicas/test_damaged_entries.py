@@ -197,4 +197,10 @@ async def test_entry_without_an_intact_copy_becomes_undecodable(start_group, rep
     result = await wait_for_result(lambda: load.store.transact(READ))
     with pytest.raises(CorruptValueError):
         decode_value(result.entries[0].value, object)
+
+    async def has_valid_checksum():
+        """A router also returns shared damage as undecodable, so only the stored value shows it."""
+        return (await group.read_replica("a", b"key"))[b"key"] is not None
+
+    await wait_for_result(has_valid_checksum)
     await assert_recovered(group, load)

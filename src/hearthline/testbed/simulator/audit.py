@@ -96,7 +96,7 @@ class Audit:
     def check_usage(self) -> None:
         """Require exactly one usage record, with the same status, for each outcome.
 
-        A completion or a failure with an `OpenBill` may also have one adjustment with counts.
+        A completion or a failure with an `OpenBill` may also have one adjustment.
         A completion may be deferred or never fetched. `check_calls` requires that no client got it.
         """
         billed: Counter[tuple[str, str]] = Counter()
@@ -105,10 +105,12 @@ class Audit:
             for key, entry in journal.database.entries.items():
                 usage: list[UsageRecord] = []
                 if key.startswith(keys.PENDING_USAGE):
-                    usage = [decode_value(entry.value, PendingUsage).usage]
+                    pending = decode_value(entry.value, PendingUsage).usage
+                    # An adjustment without counts marks a delivery, and must reach no batch.
+                    usage = [pending] if pending.has_counts or not pending.is_adjustment else []
                 elif key.startswith(keys.USAGE_BATCH) and (batch := decode_usage_batch(entry)):
                     usage = batch.records
-                adjusted_ids.update(u.request_id for u in usage if u.is_adjustment and u.has_counts)
+                adjusted_ids.update(each.request_id for each in usage if each.is_adjustment)
                 for each in (each for each in usage if not each.is_adjustment):
                     is_unbilled = each.status == NEVER_FETCHED_STATUS
                     billed[each.request_id, "completed" if is_unbilled else each.status] += 1

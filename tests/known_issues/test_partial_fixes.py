@@ -1,0 +1,196 @@
+"""The cases that a fix has left open. `journal/bugs/` has a file for each ID."""
+
+import asyncio
+import contextlib
+import random
+import sqlite3
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from hearthline.journal import registry as changes
+from hearthline.journal.registry import ApiKey, RegistryError
+from hearthline.journal.registry_entries import INITIAL_VERSION, RegistryEntry
+from hearthline.journal.store import Transaction
+from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
+from hearthline.router.placement.prompts import build_prompt
+from hearthline.router.requests.prompt_tokens import estimate_billed_tokens
+from hearthline.testbed.scenario import GpuClass, Journal, Metro
+from tests.journal.test_space import update_limit
+from tests.journal.test_sqlite_faults import open_journal, run_on_small_disk
+from tests.known_issues.test_core_finds import expect_failure, submit_background
+from tests.operations.test_registry_merges import (
+    FIRST_HASH,
+    OLD_HASH,
+    SECOND_HASH,
+    apply_change,
+    create_caches,
+    list_valid_keys,
+    replicate_caches,
+)
+from tests.simulator.test_registry_staleness import (
+    KEY_HASH,
+    check_key,
+    commit_change,
+    restore_database,
+    sample_values,
+)
+from tests.support.records import (
+    build_work,
+    create_journal,
+    finish_request,
+    open_store_with_sessions,
+)
+from tests.support.simulator import METRO, create_cluster, create_request, make_call, submit_request
+
+SHARED_DISK_SCRIPT = """
+import asyncio, contextlib, os, pathlib, sys
+from hearthline.journal.sqlite_store import SqliteStore
+from hearthline.journal.store import StoreUnavailableError, Transaction
+
+async def delete_on_full_disk():
+    directory = pathlib.Path(sys.argv[1])
+    store = await SqliteStore.open(directory / "journal.db", 1 << 30)
+    keys = [b"%d" % index for index in range(50)]
+    for key in keys:
+        await store.transact(Transaction(puts=[(key, os.urandom(20_000))]))
+    with contextlib.suppress(OSError):
+        (directory / "other-program").write_bytes(bytes(8 << 20))
+    try:
+        for key in keys:
+            await store.transact(Transaction(deletes=[key]))
+    except StoreUnavailableError as error:
+        print(error, end="")
+    await store.close()
+
+asyncio.run(delete_on_full_disk())
+"""
+
+
+@expect_failure("K97: a delete needs room in the write-ahead log")
+def test_sqlite_journal_deletes_on_a_disk_that_another_program_has_filled(tmp_path):
+    assert run_on_small_disk(tmp_path, SHARED_DISK_SCRIPT) == ""
+
+
+@expect_failure("K273: a restore replaces the file, which release 0.7.0 opens only once")
+async def test_connection_that_is_never_reopened_reads_a_restored_sqlite_journal(tmp_path):
+    path, rows = tmp_path / "journal.db", []
+    async with open_journal(path):
+        back_up_sqlite(path, tmp_path / "backup")
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        query = "SELECT revision, cluster_id FROM counter, identity"
+        connection.execute(query).fetchall()
+        restore_sqlite(tmp_path / "backup", path, may_replace=True)
+        with contextlib.suppress(sqlite3.Error):
+            rows = connection.execute(query).fetchall()
+    assert rows
+
+
+@expect_failure("K166: a router that does not answer within 2 s counts as not running")
+def test_key_stays_revoked_after_a_restore_while_the_router_that_knows_is_partitioned():
+    cluster = create_cluster(metros=(Metro(METRO, nodes=4, routers=2),))
+    (restarted_id, running_id), database = cluster.routers, cluster.journals[METRO].database
+
+    async def restore_and_sample():
+        await cluster.wait_until_ready()
+        await commit_change(cluster, restarted_id, changes.AddKey("tenant", KEY_HASH))
+        backup = list(database.entries.values())
+        await commit_change(cluster, restarted_id, changes.RevokeKey(KEY_HASH))
+        await asyncio.sleep(1)
+        cluster.hosts[running_id].is_partitioned = True
+        restore_database(database, backup)
+        await cluster.restart("router", restarted_id, "intact")
+        return await sample_values(lambda: check_key(cluster, restarted_id), 10)
+
+    assert 200 not in cluster.scheduler.run(restore_and_sample())
+
+
+@expect_failure("K167: a key from a router's file has no creation time")
+def test_rotation_revokes_a_configured_key_that_its_metro_missed():
+    austin, boston = caches = create_caches()
+    austin.set_entry(RegistryEntry.create("api_keys", OLD_HASH, INITIAL_VERSION, ApiKey("a")))
+    apply_change(boston, changes.AddKey("a", FIRST_HASH, revokes_others=True), 20.0)
+    replicate_caches(caches)
+    assert list_valid_keys(austin) == {FIRST_HASH}
+
+
+@expect_failure("K174: routers ignore an `issued_at` that is over 60 s from their clock")
+def test_concurrent_rotations_from_a_slow_clock_leave_one_key():
+    austin, boston = caches = create_caches()
+    first = changes.AddKey("a", FIRST_HASH, revokes_others=True, issued_at=10.0)
+    second = changes.AddKey("a", SECOND_HASH, revokes_others=True, issued_at=10.01)
+    orders = [(austin, first), (boston, second), (austin, second), (boston, first)]
+    for index, (cache, change) in enumerate(orders):
+        with contextlib.suppress(RegistryError):
+            apply_change(cache, change, 100 + 0.02 * index)
+    replicate_caches(caches)
+    assert len(list_valid_keys(austin)) == 1
+
+
+@expect_failure("K183: the outputs of running requests are not reserved in the journal")
+def test_running_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch):
+    monkeypatch.setattr("hearthline.journal.records._MIN_COMPRESSED_BYTES", 1 << 30)
+    cluster = create_cluster(
+        gpu_classes=(GpuClass("fast", 1, 12, 8000, 1000, 0.0, 50, 40),),
+        metros=(Metro(METRO, nodes=2, routers=1),),
+        journal=Journal(quota_bytes=1_200_000),
+    )
+    (router_id,), request = cluster.routers, create_request(output_tokens=4000, prompt_tokens=10)
+    request = replace(request, row=replace(request.row, tenant="batch"), is_flex=True)
+
+    async def submit_after_batch():
+        await cluster.wait_until_ready()
+        await asyncio.gather(*(submit_background(cluster, router_id, request) for _ in range(24)))
+        await asyncio.sleep(30)
+        return await submit_request(cluster, router_id, 2)
+
+    assert cluster.scheduler.run(submit_after_batch()).calls[0].error_code is None
+
+
+@expect_failure("K189: a delete lowers the tenant's count only at the router that handles it")
+async def test_deletes_through_another_router_leave_the_share_beside_other_data(tmp_path):
+    async with open_store_with_sessions(tmp_path) as store:
+        journal, deleter, rng = create_journal(store), create_journal(store), random.Random(0)
+        await store.transact(Transaction(puts=[(b"other", rng.randbytes(2_700_000))]))
+        for index in range(100):
+            work = build_work(f"r{index}", api_context=rng.randbytes(150_000))
+            await finish_request(journal, work)
+            await deleter.erase_outcome(await deleter.read_outcome(f"r{index}", "acme"))
+            await update_limit(journal, store)
+            assert journal.space.has_space("acme")
+
+
+@expect_failure("K208: only the polls of forwarding report another metro's routers")
+def test_fetch_uses_an_unlisted_router_without_a_forwarding_table():
+    cluster = create_cluster(
+        metros=(Metro(METRO, nodes=4, routers=2), Metro("west", nodes=4, routers=1))
+    )
+    west = cluster.routers["west-router-0"].router
+    metros = tuple(replace(m, link_addresses=m.link_addresses[:1]) for m in west.config.metros)
+    west.apply_config(replace(west.config, metros=metros))
+
+    async def fetch_without_listed_router():
+        await cluster.wait_until_ready()
+        record = await submit_request(cluster, f"{METRO}-router-1", 2)
+        if (await make_call(cluster, record, "fetch", "west-router-0", 0)).result != "completed":
+            raise RuntimeError("the fetch failed while the listed router was running")
+        await asyncio.sleep(5)
+        cluster.routers[f"{METRO}-router-0"].kill()
+        await asyncio.sleep(5)
+        return await make_call(cluster, record, "fetch", "west-router-0", 0)
+
+    assert cluster.scheduler.run(fetch_without_listed_router()).error_code is None
+
+
+@expect_failure("K280: the estimate of a cancelled prompt omits tools and splits only at spaces")
+@pytest.mark.parametrize("is_in_tool", [False, True])
+def test_cancelled_prompt_of_1000_words_costs_over_100_tokens(is_in_tool):
+    function = {"name": "f", "description": "word " * 1000 * is_in_tool}
+    request = {
+        "model": "model",
+        "messages": [{"role": "user", "content": "Hi" if is_in_tool else "word," * 1000}],
+        "tools": [{"type": "function", "function": function}],
+    }
+    prompt = build_prompt("tenant", request, msgspec.json.encode(request))
+    assert estimate_billed_tokens(prompt) > 100
