@@ -136,3 +136,33 @@ def test_log_does_not_quote_the_answer_to_a_canary(caplog):
     reasons = [record.reason for record in caplog.records if record.msg == "home quarantined"]
     assert reasons
     assert all(reason.endswith("the last began [...]") for reason in reasons)
+
+
+def run_overload(is_bad_home_busy, seed=0):
+    """Corrupt one of four homes whose only slots are held for 100 s. Return it and the verdicts."""
+    gpu_class = GpuClass("small", 1.0, 1, 3000, 50, 0.1, 50, 40)
+    cluster = create_cluster(audits=True, gpu_classes=(gpu_class,), seed=seed, duration_s=200)
+    node_id, quarantined_ids = next(iter(cluster.homes)), []
+
+    def truncate_selected_answer(request):
+        if "fake_label" not in request:
+            truncate_answer(request)
+        elif not is_bad_home_busy:
+            request["metadata"]["fake_output_tokens"] = "20"
+
+    async def corrupt_home_in_overload():
+        await asyncio.sleep(5)
+        corrupt_home(cluster.homes[node_id], truncate_selected_answer)
+        await asyncio.sleep(70)
+        for server in cluster.routers.values():
+            quarantined_ids.append(sorted(server.router.auditor.quarantines.by_home))
+
+    requests = [create_request(index, 12_000 + 730 * index, 5000, 100) for index in range(100)]
+    run_requests(cluster, requests, corrupt_home_in_overload)
+    return node_id, quarantined_ids
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_bad_home_is_quarantined_although_the_other_homes_have_no_free_slot(seed):
+    node_id, quarantined_ids = run_overload(is_bad_home_busy=False, seed=seed)
+    assert quarantined_ids == [[node_id]] * 3

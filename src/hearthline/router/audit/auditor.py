@@ -79,7 +79,7 @@ class Auditor:
         self.suspended_models: set[str] = set()
         """Models whose canaries no home passes. Their homes serve without a passed examination."""
         self.unconfirmed_models: set[str] = set()
-        """Models with a GPU that has failed, and too few other homes to show who is at fault."""
+        """Models with a GPU that has failed, and too few idle homes to show who is at fault."""
         self._passed_models: set[str] = set()
         """Whose present entry a GPU has passed. Each allows one quarantine without controls."""
         self.examiner = examiner
@@ -255,14 +255,15 @@ class Auditor:
                 if not control.failure:
                     return True
                 failure_count += 1
-        if len(controls) < _MIN_FAILED_CONTROLS:
-            if name in self._passed_models:
+        if failure_count < _MIN_FAILED_CONTROLS:
+            # The controls are too few or too busy.
+            is_uncontradicted = len(controls) < _MIN_FAILED_CONTROLS or not failure_count
+            if is_uncontradicted and name in self._passed_models:
                 self._passed_models.remove(name)  # The canaries may have become outdated since.
                 return True
             self.unconfirmed_models.add(name)
             if self._audits.get((node_id, audit.gpu.index)) is audit:
                 self._set_withheld(audit.gpu, True)
-        if failure_count < _MIN_FAILED_CONTROLS:
             raise InconclusiveError
         if name not in self.suspended_models:
             self.suspended_models.add(name)

@@ -67,9 +67,14 @@ class Examiner:
         tenant = self._runtime.generate_secret(SECRET_BYTES).hex()
         total_score = failure_count = 0
         for index in range(_MAX_CANARY_COUNT):
-            score, failure = await self._score_canary(
-                gpu, model, canaries[index % len(canaries)], tenant
-            )
+            try:
+                score, failure = await self._score_canary(
+                    gpu, model, canaries[index % len(canaries)], tenant
+                )
+            except InconclusiveError:
+                if total_score < 0 and gpu.node.is_open:
+                    continue  # A busy GPU must not shed the failures that it has had.
+                raise
             self.canary_counts["failed" if failure else "passed"] += 1
             total_score += score
             failure_count += bool(failure)
