@@ -1,6 +1,6 @@
 # K202: Keys ran twice when a metro joined the fleet
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** an independent model-run test
 
@@ -19,3 +19,6 @@ yet blocks no key.
 
 **Failed attempts:** Asking every configured metro was rejected: pushing the file of a new metro would refuse all keyed requests until that metro
 runs.
+
+**What remains:** Until a `forwarding set` adds a later metro to the table, its earlier keys are found only through that metro.
+`tests/known_issues/test_metros.py::test_key_of_a_metro_outside_the_table_does_not_run_again` shows it.

@@ -1,6 +1,6 @@
 # K302: A metro in the forwarding table stops all keyed requests until its bootstrap
 
-**Status:** fixed
+**Status:** partly fixed. Open for the first table of a fleet.
 
 **Found by:** an independent model-run test
 
@@ -8,10 +8,11 @@
 
 **Cause:** `ForwardingTable.list_earlier_owners` makes a metro that never settled an earlier owner of every key. `_build_table` in `cli/forwarding.py` leaves out a metro that is not up, but adds it again if the command names it.
 
-**Fix:** The command leaves out every metro that is not in the table and does not answer, also from a first table, and refuses to give it a weight or a fixed tenant. The seed omits metros of weight 0.
+**Fix:** The command does not add a metro that does not answer to an existing table, and refuses to give it a weight or a fixed tenant.
 
-**Test:** `tests/simulator/test_metro_changes.py`.
+**Test:** `tests/simulator/test_metro_changes.py`. The open part: `tests/known_issues/test_metros.py::test_seed_with_a_new_entry_does_not_block_keys`.
 
-**Cost:** `forwarding show` lists an entry only after a `forwarding set`. Until then, as in [K202](K202.md), a key that a metro of weight 0 accepted before the fleet had a table is found only through that metro. A seed's metro with a weight must still be bootstrapped before keys work, because it cannot be told from one that is down and holds keys.
+**Cost:** `forwarding show` lists a later entry only after a `forwarding set` that it has answered.
 
-**Failed attempts:** None. Letting owners skip a silent metro was rejected, because it may hold keys.
+**Failed attempts:** Leaving such a metro out of the first table too made keys run twice ([K349](K349.md)), and was undone. A metro that has
+no journal yet cannot be told from one that is down and holds keys, so owners cannot skip a silent one either.

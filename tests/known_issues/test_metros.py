@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from hearthline.journal.routing import ForwardingTable, Routing
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.router.failures import ROUTER_BUSY
+from hearthline.testbed.plan import Plan
 from tests.known_issues.test_core_finds import expect_failure
 from tests.simulator.test_forwarding import (
     ENTRY_ROUTER,
@@ -14,6 +15,7 @@ from tests.simulator.test_forwarding import (
     create_requests,
     submit_keyed,
 )
+from tests.simulator.test_metro_changes import repeat_keys_of_west
 
 
 async def start_keyed_requests(cluster, requests):
@@ -39,6 +41,25 @@ def test_key_of_a_lost_metro_does_not_run_again():
 
     first, repeats = cluster.scheduler.run(repeat_requests())
     assert {each.request_id for each in repeats} <= {None, *(each.request_id for each in first)}
+
+
+@expect_failure("K202: no owner asks a metro that the table does not name")
+def test_key_of_a_metro_outside_the_table_does_not_run_again():
+    first_ids, repeat_ids = repeat_keys_of_west(ForwardingTable.from_seed({"east": 1.0}))
+    assert set(repeat_ids) <= {None, *first_ids}
+
+
+@expect_failure("K302: a metro without a journal cannot be told from one that is down")
+def test_seed_with_a_new_entry_does_not_block_keys(monkeypatch):
+    weights = {"entry": 0.0, "east": 8.0, "west": 4.0, "north": 0.0}
+    monkeypatch.setattr(Plan, "forwarding_weights", weights)
+    cluster = create_fleet()
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        return await submit_keyed(cluster, create_requests(4, output_tokens=2))
+
+    assert {record.calls[0].http_status for record in cluster.scheduler.run(run_script())} == {200}
 
 
 @expect_failure("K13: the first message decides which metro is asked for the key")

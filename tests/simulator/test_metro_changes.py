@@ -11,8 +11,7 @@ from hearthline.cli import forwarding
 from hearthline.cli._admin import AdminError
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.routing import ForwardingTable
-from hearthline.testbed.plan import Plan
-from hearthline.testbed.scenario import Journal
+from hearthline.testbed.scenario import Journal, Metro
 from tests.simulator.test_forwarding import (
     ENTRY_ROUTER,
     create_fleet,
@@ -20,6 +19,7 @@ from tests.simulator.test_forwarding import (
     set_weights,
     submit_keyed,
 )
+from tests.support.simulator import create_cluster
 
 
 def test_new_entry_does_not_block_keys_before_its_bootstrap():
@@ -55,21 +55,9 @@ def test_metro_settles_once_its_journal_has_no_claim(monkeypatch):
     assert cluster.scheduler.run(run_script())
 
 
-def test_seed_with_a_new_entry_does_not_block_keys(monkeypatch):
-    weights = {"entry": 0.0, "east": 8.0, "west": 4.0, "north": 0.0}
-    monkeypatch.setattr(Plan, "forwarding_weights", weights)
-    cluster = create_fleet()
-
-    async def run_script():
-        await cluster.wait_until_ready()
-        return await submit_keyed(cluster, create_requests(4, output_tokens=2))
-
-    assert {record.calls[0].http_status for record in cluster.scheduler.run(run_script())} == {200}
-
-
-@pytest.mark.parametrize("table", [None, ForwardingTable.from_seed({"east": 1.0})])
-def test_metro_that_does_not_answer_does_not_enter_the_table(table):
+def test_metro_that_does_not_answer_does_not_enter_an_existing_table():
     metros = [SimpleNamespace(name=name) for name in ("east", "north")]
+    table = ForwardingTable.from_seed({"east": 1.0})
     states = {"east": SimpleNamespace(table=table, settled_ids={})}
     with click.Context(forwarding.command) as context:
         context.params["names"] = ()
@@ -78,6 +66,44 @@ def test_metro_that_does_not_answer_does_not_enter_the_table(table):
         for weights, tenant_metros in (({"north": "1"}, {}), ({"east": "1"}, {"acme": "north"})):
             with pytest.raises(AdminError, match="north is not in the forwarding table"):
                 forwarding._build_table(metros, weights, tenant_metros, (), states)
+
+
+def build_first_table(weights):
+    """Run `forwarding set` while only east answers."""
+    metros = [SimpleNamespace(name=name) for name in ("east", "west")]
+    states = {"east": SimpleNamespace(table=None, settled_ids={})}
+    with click.Context(forwarding.command) as context:
+        context.params["names"] = ()
+        return forwarding._build_table(metros, weights, {}, (), states)
+
+
+def repeat_keys_of_west(table):
+    """Return the IDs from west before any table, and those of the repeats through east."""
+    metros = (Metro("east", nodes=2, routers=1), Metro("west", nodes=2, routers=1))
+    cluster, requests = create_cluster(metros=metros), create_requests(2, output_tokens=2)
+
+    async def repeat_requests():
+        await cluster.wait_until_ready()
+        first = await submit_keyed(cluster, requests, "west-router-0")
+        cluster.routers["east-router-0"].router.forwarding.merge_table(table)
+        await asyncio.sleep(10)
+        return first, await submit_keyed(cluster, requests, "east-router-0")
+
+    records = cluster.scheduler.run(repeat_requests())
+    return [[record.request_id for record in each] for each in records]
+
+
+@pytest.mark.parametrize(
+    ("build_table", "weights"),
+    [
+        (ForwardingTable.from_seed, {"east": 1.0, "west": 0.0}),
+        (build_first_table, {"east": "1", "west": "0"}),
+        (build_first_table, {"east": "1"}),
+    ],
+)
+def test_first_table_keeps_the_keys_of_a_metro_of_weight_0(build_table, weights):
+    first_ids, repeat_ids = repeat_keys_of_west(build_table(weights))
+    assert repeat_ids == first_ids != [None] * 2
 
 
 def test_metro_settles_soon_after_its_last_key_has_expired():

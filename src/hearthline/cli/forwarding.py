@@ -100,7 +100,8 @@ def _build_table(
         routing = msgspec.convert(fields, Routing, strict=False)
     except msgspec.ValidationError as error:
         raise ConfigError(f"invalid forwarding table: {error}") from error
-    routing = _omit_absent_metros(routing, {*states, *(current.weights if current else ())})
+    if current:  # A first table names every metro, because one that is down may hold keys.
+        routing = _omit_absent_metros(routing, {*states, *current.weights})
     if not table:
         table = ForwardingTable({routing.compute_id(): routing})
     elif msgspec.structs.replace(routing, version=table.current.version) != current:

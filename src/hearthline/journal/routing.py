@@ -87,11 +87,8 @@ class ForwardingTable(Stored, frozen=True):
 
     @classmethod
     def from_seed(cls, weights: dict[str, float]) -> "ForwardingTable":
-        """Return a table whose only routing has a lower ID than any that an operator can set.
-
-        It omits the metros of weight 0, which may have no journal yet to ask for keys.
-        """
-        seed = Routing(1, {metro: weight for metro, weight in weights.items() if weight})
+        """Return a table whose only routing has a lower ID than any that an operator can set."""
+        seed = Routing(1, weights)
         return cls({f"{0:09d}-{seed.compute_id().partition('-')[2]}": seed})
 
     def merge(self, other: "ForwardingTable | None") -> "ForwardingTable":
