@@ -9,6 +9,8 @@ router has run out of memory in a test.
 
 **Cause:** The two budgets are constants, separate from `api_memory_limit_mib`. The output of running requests has no common budget.
 
+**Fix:** None.
+
 **Test:** `tests/known_issues/test_time_limits.py::test_admitted_prompts_fit_in_1_gib` shows what admission accepts. It does not measure memory.
 
-**Failed attempts:** No fix was tried, for lack of time.
+**Failed attempts:** None was run. Budgets that fit in 1 GiB would refuse the flex batches of 500 MiB that release 0.7.0 documents. Reading a queued flex prompt from the journal at its grant would remove one budget, but not that of background prompts or the output.

@@ -8,4 +8,8 @@
 
 **Cause:** In `RateLimits`, each router has the whole bucket, and learns of the others' requests a tick later.
 
+**Fix:** None.
+
 **Test:** `tests/known_issues/test_core_finds.py::test_burst_of_a_rate_limit_applies_to_all_routers_together`
+
+**Failed attempts:** None was run. Dividing the burst among the routers would refuse a documented burst through one of them. An exact limit needs one router that grants each request of the tenant, which costs a round trip and a new method between routers.
