@@ -186,14 +186,18 @@ async def test_entry_without_an_intact_copy_becomes_undecodable(start_group, rep
     commands = {"a": FREQUENT_CHECKS_COMMAND}
     group, load = await start_group(replica_count, commands=commands)
     value, _ = await store_value(group, load, "a", has_checksum=True)
+    await load.close()  # The forced recovery can keep only the writes that `a` has received.
+    assert await load.count_lost_writes(group) == {}
     group.kill(*group.names)
     for name in group.names:
         corrupt_value(group.directory / name / "etcd/member/snap/db", value)
+    load.resume(await group.open_store(router_id="router"))
     group.start(*group.names)
     if replica_count > 1:
         for name in group.names:
             await group.wait_for_phase(name, Phase.WAITING, "differ from their checksums")
-        assert "1 of its entries" in await operations.force_recovery(group.config)
+        warning = await operations.force_recovery(group.config)
+        assert warning == "1 of its entries were damaged, and are lost"
     result = await wait_for_result(lambda: load.store.transact(READ))
     with pytest.raises(CorruptValueError):
         decode_value(result.entries[0].value, object)
