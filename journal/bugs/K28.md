@@ -8,7 +8,7 @@
 
 **Cause:** The silent process may be the only witness of a rollback. The rejoin's delay is in etcd, which asks every member for its version.
 
-**Fix:** None. Shorter waits would widen [K3](K3.md), and this round prefers correctness to availability.
+**Fix:** None. Shorter waits would widen [K3](K3.md), whose fix also needs the routers' answers, and this round prefers correctness to availability.
 
 **Test:** An expected failure in `tests/known_issues/test_replicas.py`.
 
