@@ -1,19 +1,22 @@
-# K324: merged subschemas lost a `pattern`
+# K324: an answer passed a strict schema through a `pattern` that nothing enforced
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a reading of the code by an independent model-run test, confirmed by a property test
 
-**Symptom:** A value passed the grammar and the check, but violated its strict schema, if one member of `allOf` or `anyOf` named a property or a first item, and another had a `pattern` under `additionalProperties` or `items`.
+**Symptom:** A value passed the grammar and the check, but violated its strict schema, if:
 
-**Cause:** After the merge, those keywords no longer applied to the named members. The check runs no `pattern`, so it could not notice.
+1. one member of `allOf` or `anyOf` named a property or a first item, and another had a `pattern` under `additionalProperties` or `items`;
+2. the engine followed one alternative and violated a keyword that only the check covers, and another alternative had a `pattern`;
+3. it matched two alternatives of `oneOf`, of which one had a `pattern`;
+4. a `pattern` applied to a member of an `enum` or `const`, or to a property whose name the model wrote with an escape.
 
-**Fix:** Before a merge, each side's named members take on the other side's schema for unnamed ones. A `pattern` anywhere in a schema also excused two matches of any `oneOf`; now only one that such a match depends on does, and that case stays open.
+**Cause:** The check runs no `pattern`, and took each as satisfied, even where the grammar had not applied it.
 
-Still open too: in `anyOf` or `oneOf`, the engine can follow one alternative and violate a keyword that only the check covers, and the check can then accept the value as another alternative, whose `pattern` it does not run. That needs alternatives that no type, constant or required name separates. The property test found it with `additionalProperties: false` in a merge, which it now leaves out. Closing it needs a matcher of patterns with a bounded cost, since the agent runs no tenant's regular expression; none was attempted.
+**Fix:** Before a merge, each side's named members take on the other side's schema for unnamed ones. The rewrite records each alternative's grammar. A match that depends on a `pattern` counts only if the value satisfies every alternative whose grammar allows it, and in `oneOf` only if no other alternative may match. A pattern's literal prefix is compared as text. An answer that cannot be verified counts as a violation, and a `pattern` within a constant gets 400 at once.
 
-**Test:** `test_value_that_passes_the_grammar_and_the_check_satisfies_a_merged_schema` in `tests/node/test_schema_formats.py`, and `test_formats_and_merged_patterns_are_enforced` on both real engines. The open part is in `tests/known_issues/test_engine_finds.py`.
+**Test:** `tests/node/test_schema_alternatives.py`, `test_value_that_passes_the_grammar_and_the_check_satisfies_a_merged_schema` in `tests/node/test_schema_formats.py`, and two tests on both real engines.
 
-**Cost:** If that gives one member two different patterns, a strict schema gets 400.
+**Cost:** With `strict: true`, some valid answers get 400 `invalid_output` after their generation, such as every answer for a `oneOf` of `^[0-9]+$` and `^[a-z]+$`. Two different patterns for one member get 400 too. Without `strict`, an answer that cannot be verified is still served.
 
 **Failed attempts:** None.

@@ -3,16 +3,8 @@
 import pytest
 
 from hearthline.node.chunks import EngineError
-from hearthline.node.kinds.json_schema import SchemaChecker
 from tests.node.test_ollama_images import PNG, adapt_image, create_vision_adapter
 from tests.support.engine_calls import adapt_request, build_request, read_recording
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K324: no `pattern` is checked")
-def test_value_of_one_alternatives_grammar_does_not_pass_as_an_alternative_with_a_pattern():
-    first = {"properties": {"amount": {"maximum": 1}}}
-    second = {"properties": {"code": {"pattern": "^a$"}}}
-    assert SchemaChecker({"anyOf": [first, second]}).find_violation({"amount": 2, "code": "b"})
 
 
 @pytest.mark.xfail(
@@ -44,8 +36,3 @@ async def test_image_with_a_valid_signature_and_corrupt_data_is_refused():
 async def test_text_with_an_image_marker_is_served():
     adapter = await create_vision_adapter()
     assert adapter.adapt_request(build_request("What does [img-0] mean?"))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K324: no `pattern` is checked")
-def test_two_matching_patterns_violate_one_of():
-    assert SchemaChecker({"oneOf": [{"pattern": "^a"}, {"pattern": "a$"}]}).find_violation("a")

@@ -347,3 +347,19 @@ def test_run_of_invalid_bytes_is_no_stall(home):
     )
     assert chunks[-1].choices[0].finish_reason == "length"
     assert last.usage.prompt_tokens > 10
+
+
+def test_answer_does_not_pass_through_an_alternative_that_the_grammar_has_not_followed(home):
+    def create_answer(*alternatives):
+        schema = {"properties": {"value": {"anyOf": alternatives}}, "required": ["value"]}
+        options = {"temperature": 0, "max_tokens": 60, "response_format": build_format(schema)}
+        completion = home.create_chat('Repeat: {"value": ["Paris", "Paris"]}', **options)
+        return json.loads(completion.choices[0].message.content)["value"]
+
+    counts = {"type": "array", "minItems": 2, "maxItems": 2}
+    digits = counts | {"items": {"pattern": r"^\d$"}}
+    with pytest.raises(openai.BadRequestError, match="has not enforced it"):
+        create_answer(counts | {"items": {"const": "Paris"}, "uniqueItems": True}, digits)
+    letters = {"type": "array", "minItems": 3, "maxItems": 3, "items": {"pattern": "^[a-z]$"}}
+    answer = create_answer(letters | {"maxProperties": 1}, digits)
+    assert re.fullmatch(r"[a-z]{3}|\d\d", "".join(answer))

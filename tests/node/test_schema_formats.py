@@ -13,6 +13,7 @@ from hypothesis import strategies as st
 
 from hearthline.node.chunks import EngineError
 from hearthline.node.kinds.json_schema import SchemaChecker
+from tests.node.test_schema_alternatives import find_refusal
 from tests.node.test_structured_output import (
     KINDS,
     build_format,
@@ -87,31 +88,41 @@ def test_format_that_the_grammar_does_not_ensure_is_provisional(kind, schema, is
     assert decoder.is_provisional() == is_provisional
 
 
-def build_random_schema(rng, is_object, depth):
+def build_random_schema(rng, is_object, depth, may_be_closed):
     def build_member():
-        return rng.choice([{"type": "string"}, {"type": "string", "pattern": "^a$"}])
+        # The check would compare a literal prefix, and so hide a pattern that the grammar lacks.
+        return rng.choice([{"type": "string"}, {"type": "string", "pattern": "^[a]$"}])
 
     if is_object:
         keywords = {
             "properties": {name: build_member() for name in rng.sample("xy", rng.randint(1, 2))},
-            "additionalProperties": build_member(),
+            "additionalProperties": not (may_be_closed and rng.random() < 0.5) and build_member(),
         }
     else:
         keywords = {"prefixItems": [build_member()], "items": build_member()}
     schema = {key: value for key, value in keywords.items() if rng.random() < 0.5}
     if depth:
-        members = [build_random_schema(rng, is_object, depth - 1) for _ in range(rng.randint(1, 2))]
+        members = [
+            build_random_schema(rng, is_object, depth - 1, may_be_closed)
+            for _ in range(rng.randint(1, 2))
+        ]
         schema[rng.choice(["allOf", "anyOf"])] = members
     return schema
 
 
-@pytest.mark.parametrize("is_object", [True, False], ids=["object", "array"])
-def test_value_that_passes_the_grammar_and_the_check_satisfies_a_merged_schema(is_object):
+@pytest.mark.parametrize(
+    ("is_object", "may_be_closed"),
+    [(True, False), (True, True), (False, False)],
+    ids=["object", "closed object", "array"],
+)
+def test_value_that_passes_the_grammar_and_the_check_satisfies_a_merged_schema(
+    is_object, may_be_closed
+):
     rng, accepted_count = random.Random(1), 0
     rows = [row for length in (1, 2) for row in itertools.product("ab", repeat=length)]
     values = [dict(zip("xy", row, strict=False)) if is_object else list(row) for row in rows]
     for _ in range(400):
-        schema = build_random_schema(rng, is_object, rng.randint(1, 2))
+        schema = build_random_schema(rng, is_object, rng.randint(1, 2), may_be_closed)
         try:
             grammar = get_engine_schema("llama-server", build_format(schema, strict=True))
         except EngineError:
@@ -119,7 +130,7 @@ def test_value_that_passes_the_grammar_and_the_check_satisfies_a_merged_schema(i
         # The engine generates no item after `prefixItems`.
         text = json.dumps(grammar).replace('"prefixItems"', '"items": false, "prefixItems"')
         for value in filter(jsonschema.Draft202012Validator(json.loads(text)).is_valid, values):
-            if not SchemaChecker(schema).find_violation(value):
+            if not find_refusal(schema, json.dumps(value), strict=True):
                 accepted_count += 1
                 assert jsonschema.Draft202012Validator(schema).is_valid(value), (schema, value)
     assert accepted_count > 400
@@ -153,6 +164,6 @@ def test_pattern_elsewhere_does_not_excuse_two_matches_of_one_of():
         "code": {"oneOf": [{"pattern": "^a$"}, {"pattern": "^b$"}]},
         "size": {"oneOf": [{"type": "number"}, {"type": "integer"}]},
     }
-    checker = SchemaChecker({"properties": properties})
-    assert checker.find_violation({"code": "a", "size": 1}) == "oneOf"
-    assert checker.find_violation({"code": "a", "size": 1.5}) is None
+    schema = {"properties": properties}
+    assert "violates `oneOf`" in find_refusal(schema, '{"code": "a", "size": 1}', strict=True)
+    assert find_refusal(schema, '{"code": "a", "size": 1.5}', strict=True) is None

@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 
 from hearthline.node.interfaces import JsonObject
+from hearthline.node.kinds.grammar_alternatives import GrammarAlternatives
 from hearthline.node.kinds.grammar_patterns import MAX_REPETITION_COUNT, PatternTranslator
 from hearthline.node.kinds.json_formats import FORMAT_CHECKS, GRAMMAR_PATTERNS, INEXACT_FORMATS
 from hearthline.node.kinds.json_schema import (
@@ -79,6 +80,8 @@ class SchemaRewriter:
         """Whether the last schema has a `pattern`."""
         self.is_exact = True
         """Whether the last schema's grammar certainly allows no value that the schema forbids."""
+        self.alternatives = GrammarAlternatives()
+        """Of the last schema."""
         self._max_grammar_bytes = max_grammar_bytes
         self._is_compiled = is_compiled
         self._name_count = self._pattern_characters = 0
@@ -92,7 +95,7 @@ class SchemaRewriter:
         """Raise `SchemaError`. Unless `is_enforced`, unsupported parts become descriptions."""
         self._root, self._is_enforced, self._is_tool = root, is_enforced, is_tool
         self._names, self._pending_references, self.has_pattern = {}, [], False
-        self.is_exact = True
+        self.is_exact, self.alternatives = True, GrammarAlternatives()
         rewritten: JsonObject
         if is_tool:  # Templates read the `properties` at the top level.
             rewritten = {"type": "object"}
@@ -106,7 +109,8 @@ class SchemaRewriter:
         counts: dict[str, float] = {}
         for name in definitions:
             _count_alternatives({"$ref": name}, definitions, counts)
-        return rewritten | {"$defs": definitions} if definitions else rewritten
+        self.alternatives.root = rewritten | {"$defs": definitions} if definitions else rewritten
+        return self.alternatives.root
 
     def _add_size(self, byte_count: int) -> None:
         self.grammar_bytes += byte_count
@@ -285,12 +289,20 @@ class SchemaRewriter:
             self.is_exact &= constraints.keys() <= {"type"}
             alternatives = [one for one in alternatives if not is_unsatisfiable(one)] or [False]
             schemas = (_combine_schemas(constraints, one) for one in alternatives)
-            return {"anyOf": [self._rewrite_node(one, name_bytes + 6, depth) for one in schemas]}
+            forms = [self._rewrite_node(one, name_bytes + 6, depth) for one in schemas]
+            for alternative, form in zip(alternatives, forms, strict=True):
+                self.alternatives.add_form(alternative, form)
+            return {"anyOf": forms}
         keywords = parse_keywords(constraints)
         if choices := {key: constraints[key] for key in ("const", "enum") if key in constraints}:
             if keywords.pattern is not None:
                 with self._skip_on_error({"pattern": keywords.pattern}, hints):
                     raise SchemaError("`pattern` cannot be combined with `enum` or `const`")
+            if self._is_enforced and _may_constrain_choices(keywords):
+                raise SchemaError(
+                    "an object or array in `enum` or `const` cannot be combined with a `pattern` "
+                    "or `$ref` for its members"
+                )
             self._add_size(4 * len(msgspec.json.encode(choices)))
             if self._is_compiled and _has_ref_key(choices):
                 raise SchemaError("a value of `enum` or `const` cannot have the key `$ref`")
@@ -449,6 +461,16 @@ def _has_ref_key(value: Any) -> bool:
     """The engine takes every key `$ref` for a reference, even in a value."""
     encoded = msgspec.json.encode(value)
     return b'{"$ref":' in encoded or b',"$ref":' in encoded
+
+
+def _may_constrain_choices(keywords: Keywords) -> bool:
+    """Return whether a `pattern` may apply within a value of `enum` or `const`."""
+    values = [keywords.const, *(keywords.enum or ())]
+    if not any(isinstance(value, dict | list) for value in values):
+        return False
+    members = keywords.properties, keywords.additional_properties, keywords.split_items()
+    encoded = msgspec.json.encode(members)
+    return b'"pattern":' in encoded or _has_ref_key(members)
 
 
 def _select_keys(fields: JsonObject, *keys: str) -> JsonObject:

@@ -1,10 +1,13 @@
 """The keywords of a tenant's JSON Schema, and the check of a value against them.
 
-The check runs no tenant's regular expression, so it takes every `pattern` as satisfied.
+The check runs no tenant's regular expression. It relies on the engine's grammar for a `pattern`,
+which holds only in the alternatives of `anyOf` and `oneOf` that the grammar has followed.
 """
 
+import enum
 import operator
-from collections.abc import Hashable
+import re
+from collections.abc import Callable, Hashable
 from fractions import Fraction
 from typing import Annotated, Any, Literal, TypeAlias
 from urllib.parse import unquote
@@ -18,6 +21,10 @@ from hearthline.node.kinds.json_formats import FORMAT_CHECKS, matches_format
 Schema: TypeAlias = JsonObject | bool
 TypeName: TypeAlias = Literal["string", "number", "integer", "boolean", "null", "object", "array"]
 
+UNVERIFIABLE = "an unverifiable pattern"
+"""The violation of a value that is valid only if a `pattern` holds that nothing has enforced."""
+
+_LITERAL_PREFIX = re.compile(r"\^([A-Za-z0-9_-]{1,64})(?![*?{])")
 _Count: TypeAlias = Annotated[int, Meta(ge=0)]
 _Schemas: TypeAlias = Annotated[list[Schema], Meta(min_length=1)]
 _MAX_STEP_COUNT = 100_000
@@ -113,19 +120,51 @@ def resolve_reference(root: JsonObject, reference: str) -> Schema:
     return target
 
 
+class _Match(enum.IntEnum):
+    """How a value matches a schema, best first."""
+
+    CERTAIN = 0
+    IF_GENERATED = 1
+    """It depends on patterns that hold if the grammar of this schema generated the value."""
+    UNKNOWN = 2
+    NONE = 3
+
+
 class SchemaChecker:
-    def __init__(self, root: JsonObject) -> None:
+    def __init__(
+        self,
+        root: JsonObject,
+        may_generate: Callable[[Schema, Any], bool] = lambda alternative, value: True,
+        *,
+        trusts_patterns: bool = False,
+    ) -> None:
+        """`may_generate` returns whether the grammar of an alternative may allow a value.
+
+        With `trusts_patterns`, no value is `UNVERIFIABLE`.
+        """
         self._root = root
-        self._pattern_count = 0
-        """How often the check has taken a `pattern` as satisfied."""
+        self._may_generate = may_generate
+        self._trusts_patterns = trusts_patterns
+        self._match = _Match.CERTAIN
+        """The worst of the parts that the innermost `_rate_match` has checked."""
         self._step_count = 0
         self._keywords: dict[int, Keywords] = {}
         self._enum_keys: dict[int, set[Hashable]] = {}
         """Both are indexed by the `id` of an object that stays alive."""
 
-    def find_violation(self, value: Any) -> str | None:
-        """Return the keyword that `value` violates. Raise `SchemaError` or `RecursionError`."""
-        return self._check_value(self._root, value)
+    def find_violation(self, value: Any, *, has_escaped_key: bool = False) -> str | None:
+        """Return the keyword that `value` violates. Raise `SchemaError` or `RecursionError`.
+
+        With an escape in its name, the grammar can take a property for an additional one.
+        """
+        self._match = _Match.CERTAIN
+        violation = self._check_value(self._root, value)
+        worst_match = _Match.CERTAIN if has_escaped_key else _Match.IF_GENERATED
+        is_verified = self._trusts_patterns or self._match <= worst_match
+        return violation or (None if is_verified else UNVERIFIABLE)
+
+    def _parse_keywords(self, schema: JsonObject) -> Keywords:
+        return parse_keywords(schema)
 
     def _count_steps(self, count: int) -> None:
         self._step_count += count
@@ -137,15 +176,20 @@ class SchemaChecker:
         if isinstance(schema, bool) or is_unsatisfiable(schema):
             return None if schema is True else "false"
         if (keywords := self._keywords.get(id(schema))) is None:
-            keywords = self._keywords[id(schema)] = parse_keywords(schema)
-        if violation := self._check_choices(keywords, value):
+            keywords = self._keywords[id(schema)] = self._parse_keywords(schema)
+        if violation := self._check_choices(keywords, value) or self._check_alternatives(
+            schema, value
+        ):
             return violation
         subchecks = [(member, value) for member in keywords.all_of or ()]
         if keywords.ref is not None:
             self._count_steps(len(keywords.ref) // 64)
             subchecks.append((resolve_reference(self._root, keywords.ref), value))
         if isinstance(value, str):
-            self._pattern_count += keywords.pattern is not None
+            if keywords.pattern is not None:
+                if not value.startswith(_get_literal_prefix(keywords.pattern)):
+                    return "pattern"
+                self._match = max(self._match, _Match.IF_GENERATED)
             violation = _check_count("Length", len(value), keywords.min_length, keywords.max_length)
             if keywords.format and keywords.format in FORMAT_CHECKS:
                 self._count_steps(1 + len(value) // 64)
@@ -185,21 +229,48 @@ class SchemaChecker:
                 self._enum_keys[id(keywords)] = set(map(self._build_key, keywords.enum))
             if self._build_key(value) not in self._enum_keys[id(keywords)]:
                 return "enum"
-        if keywords.any_of and all(self._check_value(one, value) for one in keywords.any_of):
-            return "anyOf"
-        if keywords.one_of and not self._matches_one(keywords.one_of, value):
-            return "oneOf"
         return None
 
-    def _matches_one(self, alternatives: list[Schema], value: Any) -> bool:
-        """A match that depends on a `pattern` is uncertain, so it never counts as a second one."""
-        has_match, certain_count = False, 0
+    def _check_alternatives(self, schema: JsonObject, value: Any) -> str | None:
+        """`Keywords` has copies of the alternatives, which `may_generate` would not recognize."""
+        for name in ("anyOf", "oneOf"):
+            if alternatives := schema.get(name):
+                match = self._rate_alternatives(alternatives, value, is_exclusive=name == "oneOf")
+                if match is _Match.NONE:
+                    return name
+                self._match = max(self._match, match)
+        return None
+
+    def _rate_alternatives(
+        self, alternatives: list[Schema], value: Any, *, is_exclusive: bool
+    ) -> _Match:
+        matches = []
         for alternative in alternatives:
-            pattern_count = self._pattern_count
-            if not self._check_value(alternative, value):
-                has_match = True
-                certain_count += self._pattern_count == pattern_count
-        return has_match and certain_count <= 1
+            matches.append(match := self._rate_match(alternative, value))
+            is_sufficient = match is _Match.CERTAIN or (
+                self._trusts_patterns and match is not _Match.NONE
+            )
+            if is_sufficient and not is_exclusive:
+                return match
+        if matches.count(_Match.CERTAIN) > 1:
+            return _Match.NONE
+        if is_exclusive and len(matches) - matches.count(_Match.NONE) > 1:
+            return _Match.UNKNOWN
+        if min(matches) is not _Match.IF_GENERATED or self._trusts_patterns:
+            return min(matches)
+        may_have_followed_other = any(
+            match > _Match.IF_GENERATED
+            and not is_unsatisfiable(alternative)
+            and self._may_generate(alternative, value)
+            for alternative, match in zip(alternatives, matches, strict=True)
+        )
+        return _Match.UNKNOWN if may_have_followed_other else _Match.IF_GENERATED
+
+    def _rate_match(self, schema: Schema, value: Any) -> _Match:
+        outer_match, self._match = self._match, _Match.CERTAIN
+        match = _Match.NONE if self._check_value(schema, value) else self._match
+        self._match = outer_match
+        return match
 
     def _build_key(self, value: Any) -> Hashable:
         """Return equal keys for values that are equal in JSON, where `true` differs from 1."""
@@ -209,6 +280,12 @@ class SchemaChecker:
         if isinstance(value, list):
             return ("array", *map(self._build_key, value))
         return isinstance(value, bool), value
+
+
+def _get_literal_prefix(pattern: str) -> str:
+    """Return a text with which every match of `pattern` starts."""
+    match = _LITERAL_PREFIX.match(pattern)
+    return match[1] if match and "|" not in pattern else ""
 
 
 def _check_count(noun: str, count: int, minimum: int, maximum: int | None) -> str | None:

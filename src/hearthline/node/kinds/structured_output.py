@@ -16,8 +16,9 @@ import msgspec
 from hearthline.node.chunks import EngineError
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.generic import ChunkFilter, StreamDecoder, create_refusal
+from hearthline.node.kinds.grammar_alternatives import GrammarAlternatives
 from hearthline.node.kinds.grammar_schemas import SchemaRewriter
-from hearthline.node.kinds.json_schema import SchemaChecker, SchemaError
+from hearthline.node.kinds.json_schema import UNVERIFIABLE, SchemaChecker, SchemaError
 from hearthline.protocol.messages import StopReason
 
 _MAX_FORMAT_GRAMMAR_BYTES = 1_000_000
@@ -25,6 +26,8 @@ _MAX_TOOL_GRAMMAR_BYTES = 8_000_000
 _BUILT_IN_RULE_BYTES = 4096
 _FORMAT_NAME = "`response_format`"
 _OPENING_FENCE = re.compile(r"\A\s*```(json)?")
+_JSON_STRING = re.compile(r'"((?:[^"\\]++|\\.)*+)"(\s*+:)?')
+_ASCII_ESCAPE = re.compile(r"\\u00[2-7]")
 
 
 class OutputSchemas:
@@ -42,6 +45,10 @@ class OutputSchemas:
         self._is_format_enforced = True
         self._is_format_strict = False
         self._is_grammar_exact = True
+        self._format_alternatives = GrammarAlternatives()
+        self._tool_alternatives: defaultdict[str, GrammarAlternatives] = defaultdict(
+            GrammarAlternatives
+        )
         match request.get("response_format"):
             case {"type": "json_schema", "json_schema": {"schema": schema} as settings} if schema:
                 self.format_schema = schema
@@ -74,6 +81,7 @@ class OutputSchemas:
             self.format_schema or {}, is_enforced=self._is_format_enforced, is_tool=False
         )
         self._is_grammar_exact &= rewriter.is_exact
+        self._format_alternatives = rewriter.alternatives
         return schema, rewriter.grammar_bytes + _BUILT_IN_RULE_BYTES
 
     def rewrite_tools(self) -> list[JsonObject]:
@@ -89,6 +97,7 @@ class OutputSchemas:
                         schema, is_enforced=is_strict, is_tool=True
                     )
                 self._is_grammar_exact &= rewriter.is_exact or not is_strict
+                self._tool_alternatives[function["name"]] = rewriter.alternatives
             tools.append(tool | {"function": function})
         self._is_grammar_exact &= len({tool["function"]["name"] for tool in tools}) == len(tools)
         return tools
@@ -109,8 +118,23 @@ class OutputSchemas:
         if format_schema is None and not self._strict_schemas:
             return decoder
         is_provisional = not self._is_grammar_exact or bool(format_schema and prefill)
+        # An exact grammar follows only alternatives that the answer satisfies.
+        trusts_patterns = self._is_grammar_exact
+        format_checker = None
+        if format_schema:
+            format_checker = SchemaChecker(
+                format_schema,
+                self._format_alternatives.may_generate,
+                trusts_patterns=trusts_patterns or not self._is_format_strict,
+            )
+        tool_checkers = {
+            name: SchemaChecker(
+                schema, self._tool_alternatives[name].may_generate, trusts_patterns=trusts_patterns
+            )
+            for name, schema in self._strict_schemas.items()
+        }
         return AnswerChecker(
-            decoder, format_schema, self._strict_schemas, self._has_stop, prefill, is_provisional
+            decoder, format_checker, tool_checkers, self._has_stop, prefill, is_provisional
         )
 
 
@@ -120,15 +144,15 @@ class AnswerChecker(ChunkFilter):
     def __init__(
         self,
         decoder: StreamDecoder,
-        format_schema: JsonObject | None,
-        tool_schemas: dict[str, JsonObject],
+        format_checker: SchemaChecker | None,
+        tool_checkers: dict[str, SchemaChecker],
         has_stop: bool,
         prefill: str,
         is_provisional: bool,
     ) -> None:
         super().__init__(decoder)
-        self._format_schema = format_schema
-        self._tool_schemas = tool_schemas
+        self._format_checker = format_checker
+        self._tool_checkers = tool_checkers
         self._has_stop = has_stop
         self._is_provisional = is_provisional
         # The grammar allows reasoning and a code fence before the JSON.
@@ -156,7 +180,7 @@ class AnswerChecker(ChunkFilter):
 
     def _has_ended_in_reasoning(self) -> bool:
         """No grammar applies before the answer, and a stream has already delivered the rest."""
-        is_checked = self._format_schema and not (self._is_provisional or self._has_stop)
+        is_checked = self._format_checker and not (self._is_provisional or self._has_stop)
         has_answer = self._names or any(map(str.strip, self._texts))
         return bool(is_checked and self._has_reasoning and not has_answer)
 
@@ -176,18 +200,15 @@ class AnswerChecker(ChunkFilter):
                             self._arguments[index].append(str(function.get("arguments") or ""))
 
     def _check_answer(self) -> None:
-        checkers: dict[str, SchemaChecker] = {}
         for index, name in self._names.items():
-            if name in self._tool_schemas:
-                checker = checkers.get(name) or SchemaChecker(self._tool_schemas[name])
-                checkers[name] = checker
+            if checker := self._tool_checkers.get(name):
                 self._check_text("".join(self._arguments[index]) or "{}", checker, _name_tool(name))
-        if self._format_schema and not self._names:
+        if self._format_checker and not self._names:
             text = "".join(self._texts)
             # A server that does not continue a prefill sends a whole answer.
             if self._json_prefix and (self._has_stop or _is_json(self._json_prefix + text)):
                 text = self._json_prefix + text
-            self._check_text(text, SchemaChecker(self._format_schema), _FORMAT_NAME)
+            self._check_text(text, self._format_checker, _FORMAT_NAME)
 
     def _check_text(self, text: str, checker: SchemaChecker, schema_name: str) -> None:
         try:
@@ -202,7 +223,13 @@ class AnswerChecker(ChunkFilter):
         ignored_errors = () if self._is_provisional else (SchemaError, RecursionError)
         keyword = None
         with _refuse_schema_errors(schema_name), contextlib.suppress(*ignored_errors):
-            keyword = checker.find_violation(value)
+            keyword = checker.find_violation(value, has_escaped_key=_has_escaped_key(text))
+        if keyword == UNVERIFIABLE:
+            raise create_refusal(
+                f"the model's output satisfies the schema of {schema_name} only if a `pattern` "
+                "holds or fails where the engine has not enforced it; separate the alternatives "
+                "of `anyOf` and `oneOf` with a required `const`, or set `strict` to false"
+            )
         if keyword:
             raise create_refusal(
                 f"the model's output violates `{keyword}` in the schema of {schema_name}, which "
@@ -212,6 +239,13 @@ class AnswerChecker(ChunkFilter):
 
 def _remove_reasoning(text: str) -> str:
     return text.partition("</think>")[2] if text.lstrip().startswith("<think>") else text
+
+
+def _has_escaped_key(text: str) -> bool:
+    """Return whether a key in `text`, which is valid JSON, escapes a printable ASCII character."""
+    return bool(_ASCII_ESCAPE.search(text)) and any(
+        match[2] and _ASCII_ESCAPE.search(match[1]) for match in _JSON_STRING.finditer(text)
+    )
 
 
 def _is_json(text: str) -> bool:

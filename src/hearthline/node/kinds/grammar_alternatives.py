@@ -1,0 +1,69 @@
+"""Which alternatives of `anyOf` and `oneOf` the engine's grammar may have followed."""
+
+import functools
+from collections import defaultdict
+from typing import Any
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from hearthline.node.interfaces import JsonObject
+from hearthline.node.kinds.grammar_patterns import PatternTranslator
+from hearthline.node.kinds.json_formats import GRAMMAR_PATTERNS, INEXACT_FORMATS
+from hearthline.node.kinds.json_schema import Keywords, Schema, SchemaChecker
+
+
+class GrammarAlternatives:
+    """The rewritten forms of one schema's alternatives."""
+
+    def __init__(self) -> None:
+        self.root: JsonObject = {}
+        """The rewritten schema, to which the forms' references point."""
+        self._forms: defaultdict[int, list[JsonObject]] = defaultdict(list)
+        """Indexed by the `id` of an alternative of the original schema, which stays alive."""
+
+    def add_form(self, alternative: Schema, rewritten: JsonObject) -> None:
+        self._forms[id(alternative)].append(rewritten)
+
+    def may_generate(self, alternative: Schema, value: Any) -> bool:
+        forms = self._forms.get(id(alternative))
+        return not forms or any(self._checker.allows_value(form, value) for form in forms)
+
+    @functools.cached_property
+    def _checker(self) -> "_GrammarChecker":
+        return _GrammarChecker(self.root, trusts_patterns=True)
+
+
+class _GrammarChecker(SchemaChecker):
+    """Applies only those keywords of a rewritten schema that its grammar certainly enforces."""
+
+    def allows_value(self, schema: JsonObject, value: Any) -> bool:
+        return not self._check_value(schema, value)
+
+    def _parse_keywords(self, schema: JsonObject) -> Keywords:
+        keywords = super()._parse_keywords(schema)
+        if keywords.const is not UNSET:
+            return Keywords(const=keywords.const)
+        if keywords.enum:
+            return Keywords(enum=keywords.enum)
+        if keywords.pattern is not None or keywords.format:
+            keywords = replace(keywords, min_length=0, max_length=None)
+        if keywords.format and keywords.pattern != _translate_formats().get(keywords.format):
+            keywords = replace(keywords, format=None)
+        if "number" in keywords.list_types():
+            keywords = replace(
+                keywords, minimum=None, maximum=None, exclusive_minimum=None, exclusive_maximum=None
+            )
+        return replace(
+            keywords, multiple_of=None, unique_items=False, min_properties=0, max_properties=None
+        )
+
+
+@functools.cache
+def _translate_formats() -> dict[str, str]:
+    """Return the `pattern` that the rewrite gives each `format` that it enforces exactly."""
+    return {
+        name: PatternTranslator(pattern).translate()
+        for name, pattern in GRAMMAR_PATTERNS.items()
+        if name not in INEXACT_FORMATS
+    }

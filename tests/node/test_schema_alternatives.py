@@ -1,0 +1,157 @@
+"""No answer passes a strict schema through a `pattern` that the grammar has not enforced."""
+
+import itertools
+import json
+import random
+
+import jsonschema
+import pytest
+
+from hearthline.node.chunks import EngineError
+from hearthline.node.kinds.json_schema import SchemaChecker
+from tests.node.test_structured_output import KINDS, build_format, build_tool, get_engine_schema
+from tests.support.api import build_chunk_fields
+from tests.support.engine_calls import adapt_request
+
+DIGITS = {"type": "string", "pattern": "^[0-9]+$"}
+AMOUNT = {"type": "number", "maximum": 1}
+
+
+def build_object(**properties):
+    return {"properties": properties, "required": list(properties), "additionalProperties": False}
+
+
+def find_refusal(schema, text, is_tool=False, **settings):
+    """Return the agent's error for the answer `text`, or None."""
+    fields, delta = {"response_format": build_format(schema, **settings)}, {"content": text}
+    if is_tool:
+        fields = {"tools": [build_tool(schema, **settings)]}
+        delta = {"tool_calls": [{"index": 0, "function": {"name": "f", "arguments": text}}]}
+    _, decoder = adapt_request("llama-server", **fields)
+    chunks = build_chunk_fields(delta), build_chunk_fields({}, "stop")
+    try:
+        list(
+            decoder.decode_chunks(
+                b"".join(b"data: %b\n\n" % json.dumps(chunk).encode() for chunk in chunks)
+            )
+        )
+    except EngineError as error:
+        return str(error)
+    return None
+
+
+def test_value_of_one_alternatives_grammar_does_not_pass_as_an_alternative_with_a_pattern():
+    first = {"properties": {"amount": {"maximum": 1}}}
+    second = {"properties": {"code": {"pattern": "^a$"}}}
+    assert SchemaChecker({"anyOf": [first, second]}).find_violation({"amount": 2, "code": "b"})
+
+
+def test_two_matching_patterns_violate_one_of():
+    assert SchemaChecker({"oneOf": [{"pattern": "^a"}, {"pattern": "a$"}]}).find_violation("a")
+
+
+@pytest.mark.parametrize("is_tool", [False, True])
+@pytest.mark.parametrize(
+    ("schema", "text"),
+    [
+        ({"anyOf": [{"type": "string", "format": "hostname"}, DIGITS]}, f'"{"a" * 64}.com"'),
+        (
+            {"anyOf": [{"items": {"enum": ["x"]}, "uniqueItems": True}, {"items": DIGITS}]},
+            '["x", "x"]',
+        ),
+        ({"oneOf": [DIGITS, {"type": "string"}]}, '"1"'),
+        ({"properties": {"a": DIGITS}, "additionalProperties": True}, r'{"a": "1", "\u0061": "x"}'),
+    ],
+    ids=["format", "uniqueItems", "oneOf", "escaped key"],
+)
+def test_unverifiable_answer_is_refused(schema, text, is_tool):
+    schema, text = build_object(value=schema), f'{{"value": {text}}}'
+    assert "has not enforced it" in find_refusal(schema, text, is_tool, strict=True)
+    assert find_refusal(schema, text, is_tool) is None
+
+
+@pytest.mark.parametrize("is_tool", [False, True])
+@pytest.mark.parametrize(
+    ("alternatives", "value"),
+    [
+        ([AMOUNT, DIGITS, False], "12"),
+        ([{"format": "date"}, {"maxLength": 1}, {"enum": ["none"]}, DIGITS], "12"),
+        ([build_object(a=AMOUNT), build_object(a=AMOUNT, b=DIGITS)], {"a": 1, "b": "2"}),
+        ([build_object(a={"const": 1}, b=DIGITS), {"$ref": "#/$defs/B"}], {"a": 1, "b": "2"}),
+        ([{"pattern": "^user_[0-9]+$"}, {"pattern": "^team_[0-9]+$"}], "team_1"),
+    ],
+    ids=["type", "string keywords", "additional name", "constant", "prefix"],
+)
+@pytest.mark.parametrize("keyword", ["anyOf", "oneOf"])
+def test_alternatives_that_the_grammar_separates_are_served(keyword, alternatives, value, is_tool):
+    schema = build_object(value={keyword: alternatives}, amount=AMOUNT)
+    schema["$defs"] = {"B": build_object(a={"const": 2}, b=DIGITS)}
+    text = json.dumps({"value": value, "amount": 1})
+    assert find_refusal(schema, text, is_tool, strict=True) is None
+
+
+@pytest.mark.parametrize("pattern", ["^ab?$", "^ab*$", "^ab{0,1}$", "^b|a", "b?", "^a+$"])
+def test_literal_prefix_refuses_no_match(pattern):
+    assert SchemaChecker({"pattern": pattern}).find_violation("a") is None
+
+
+@KINDS
+@pytest.mark.parametrize("choices", [{"const": {"a": "x"}}, {"enum": [1, {"a": "x"}]}])
+def test_pattern_within_a_constant_is_refused(kind, choices):
+    schema = choices | {"properties": {"a": DIGITS}}
+    with pytest.raises(EngineError, match="cannot be combined with a `pattern`"):
+        adapt_request(kind, response_format=build_format(schema, strict=True))
+
+
+def build_random_schema(rng, depth):
+    members = [
+        *({"type": "string"}, {"pattern": "^[a]$"}, {"pattern": "[b]$"}, {"pattern": "^b"}),
+        *({"const": "a"}, {"enum": ["b", 2]}, AMOUNT, {"multipleOf": 2}, {"minLength": 2}),
+    ]
+
+    def build_member():
+        if rng.random() < 0.2:
+            return {rng.choice(["anyOf", "oneOf"]): rng.sample(members, 2)}
+        return rng.choice(members)
+
+    keywords = {
+        "properties": {name: build_member() for name in rng.sample("xy", rng.randint(1, 2))},
+        "additionalProperties": rng.choice([False, build_member()]),
+        "required": rng.sample("xy", 1),
+        rng.choice(["minProperties", "maxProperties"]): rng.randint(1, 2),
+    }
+    schema = {
+        key: value for key, value in keywords.items() if rng.random() < 0.8 - 0.5 * bool(depth)
+    }
+    if depth:
+        alternatives = [build_random_schema(rng, depth - 1) for _ in range(rng.randint(1, 3))]
+        schema[rng.choice(["allOf", "anyOf", "anyOf", "oneOf"])] = alternatives
+    return schema
+
+
+def remove_checked_keywords(schema):
+    """Return what llama.cpp enforces of a rewritten `schema`."""
+    checked_keys = {"maximum", "multipleOf", "minProperties", "maxProperties"}
+    checked_keys |= {"minLength"} if "pattern" in schema else set()
+    for key in ("const", "enum"):
+        if key in schema:
+            return {key: schema[key]}
+    return {key: value for key, value in schema.items() if key not in checked_keys}
+
+
+def test_served_answer_satisfies_a_random_schema_with_alternatives():
+    rng, served_count = random.Random(1), 0
+    rows = [row for length in (1, 2) for row in itertools.product(["a", "b", 1, 2], repeat=length)]
+    values = [dict(zip("xy", row, strict=False)) for row in rows]
+    for _ in range(600):
+        schema = build_random_schema(rng, rng.randint(1, 2))
+        try:
+            rewritten = get_engine_schema("llama-server", build_format(schema, strict=True))
+        except EngineError:
+            continue
+        grammar = json.loads(json.dumps(rewritten), object_hook=remove_checked_keywords)
+        for value in filter(jsonschema.Draft202012Validator(grammar).is_valid, values):
+            if not find_refusal(schema, json.dumps(value), strict=True):
+                served_count += 1
+                assert jsonschema.Draft202012Validator(schema).is_valid(value), (schema, value)
+    assert served_count > 400
