@@ -25,4 +25,5 @@ async def test_refused_model_is_not_loading(home, failing_method):
     with patch("hearthline.node.health.fetch_body", AsyncMock(return_value=b'{"models":[]}')):
         home.runtime.spawn_task(monitor.watch_health(lambda _: None))
         await sleep(10)
+    assert not record.is_loading
     assert record.has_hidden_work(home.runtime.get_time()) == (failing_method is None)

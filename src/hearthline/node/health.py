@@ -101,8 +101,10 @@ class HealthMonitor:
         except ValueError:
             # No model is loading. `is_load_requested` covers the load below.
             self._record.loaded_at = self._runtime.get_time()
-            await adapter.fetch_limits()
             await asyncio.sleep(self._next_load_at - self._runtime.get_time())
+            if self._config.is_managed:
+                adapter.check_import(self._record.process_id)
+            await adapter.fetch_limits()
             if not self.has_power():
                 raise
             self._next_load_at = self._runtime.get_time() + _LOAD_RETRY_INTERVAL_S

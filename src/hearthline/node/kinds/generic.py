@@ -133,6 +133,9 @@ class EngineAdapter:
     def check_health(self, body: bytes) -> None:
         """Raise `ValueError` if `body`, from `health_url`, shows that the engine is not ready."""
 
+    def check_import(self, process_id: int) -> None:
+        """Raise `ValueError` if the managed server `process_id` may have an outdated model."""
+
     async def load_model(self) -> None:
         """Load the model, if the engine does not do so by itself. This draws power."""
 

@@ -6,10 +6,12 @@ Ollama ignores `cache_salt`, and a request can neither name a slot nor skip its 
 one slot, whose cached prompt the agent overwrites between two tenants.
 """
 
+import contextlib
 import re
 from typing import Any
 
 import msgspec
+import psutil
 
 from hearthline.node.config import EngineConfig
 from hearthline.node.http import fetch_body, parse_endpoint
@@ -18,6 +20,8 @@ from hearthline.node.kinds.generic import EngineAdapter, EngineCommand, EngineLi
 from hearthline.node.kinds.ollama_chat import OllamaStreamDecoder, translate_request
 from hearthline.node.kinds.ollama_images import adapt_images
 from hearthline.node.kinds.structured_output import OutputSchemas
+
+MISSING_TEMPLATE_ERROR = "Ollama has no chat template"
 
 _MIN_VERSION = (0, 13)
 """Much older releases ignore `truncate` and `shift`."""
@@ -105,6 +109,15 @@ class OllamaAdapter(EngineAdapter):
         if not any(model.name.lower() in (name, f"{name}:latest") for model in loaded.models):
             raise ValueError(f"the model {self._config.model!r} is not loaded")
 
+    def check_import(self, process_id: int) -> None:
+        """Until the subshell of `_SERVE_SCRIPT` ends, the model's name may be an earlier file's."""
+        with contextlib.suppress(psutil.Error):
+            server = psutil.Process(process_id)
+            has_import = any(map(_is_import_shell, server.children()))
+            if not has_import and server.status() != psutil.STATUS_ZOMBIE:
+                return
+        raise ValueError(f"Ollama has not imported {self._config.model_path} yet")
+
     async def load_model(self) -> None:
         body, _ = self.adapt_request({"messages": []})
         await fetch_body(self._root_url + self.chat_path, _LOAD_TIMEOUT_S, body)
@@ -117,7 +130,7 @@ class OllamaAdapter(EngineAdapter):
         model = await self._fetch_json("/api/show", _Description, {"model": config.model})
         if model.drops_messages():
             raise ValueError(
-                f"Ollama has no chat template for {config.model!r}; use llama-server, "
+                f"{MISSING_TEMPLATE_ERROR} for {config.model!r}; use llama-server, "
                 "or your own Ollama with a model that has a TEMPLATE"
             )
         slots, context_tokens = self.configured_limits
@@ -164,3 +177,10 @@ class OllamaAdapter(EngineAdapter):
             "shift": False,
         }
         return body | extra_fields | fixed_fields
+
+
+def _is_import_shell(process: psutil.Process) -> bool:
+    try:
+        return process.cmdline()[:2] == ["/bin/sh", "-c"]
+    except psutil.NoSuchProcess:
+        return False

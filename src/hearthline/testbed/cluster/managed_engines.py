@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from hearthline.config import ConfigError
 from hearthline.node.config import EngineConfig, EngineKind, NodeConfig
+from hearthline.node.kinds.ollama import MISSING_TEMPLATE_ERROR
 from hearthline.node.state_files import map_engine_record
 from hearthline.node.status import read_status
 from hearthline.node.watchdog.managed_engine import WAITING_FOR_POWER
@@ -71,6 +72,9 @@ async def wait_for_managed_engines(config: NodeConfig) -> list[tuple[int, int]]:
                 cause = record.process_error.decode(errors="replace")
                 log_path = config.state_directory.with_name("watchdog.log")
                 raise ConfigError(f"{config.node_id}: {cause}; see {log_path}")
+            cause = record.health_error.decode(errors="replace")
+            if record.checked_at and MISSING_TEMPLATE_ERROR in cause:
+                raise ConfigError(f"{config.node_id}: {cause}")
         await asyncio.sleep(_POLL_INTERVAL_S)
     return [(record.process_id, record.slots) for record in records]
 
