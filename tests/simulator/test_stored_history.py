@@ -40,7 +40,9 @@ def test_history_is_stored_until_a_delete(monkeypatch, held_ratio, metro):
 
     async def check_history():
         share_bytes = database.quota_bytes / len(cluster.routers)
-        program.router._journal.space.outcomes.add_bytes("tenant", held_ratio * share_bytes)
+        ledger = program.router._journal.space.outcomes
+        ledger.add_bytes("tenant", held_ratio * share_bytes)
+        ledger.added_bytes = 0  # The tenant holds them, but they are no burst since the status.
         request_id = (await submit_request(cluster, router_id, output_tokens=4)).request_id
         assert is_stored()
         await call_router(cluster, router_id, lambda r: r.service.delete("tenant", request_id))
