@@ -77,10 +77,11 @@ async def check_registration(store: Store, metro: str, known_cluster_id: int) ->
     await _check_origin(store, result, metro)
 
 
-async def check_metro(store: Store, metro: str) -> None:
-    """Refuse another metro's backup, whose usage would be billed twice."""
+async def check_metro(store: Store, metro: str) -> int:
+    """Refuse another metro's backup, whose usage would be billed twice. Return the cluster ID."""
     result = await store.transact(Transaction(reads=[keys.GENERATION, keys.NEXT_BATCH]))
     await _check_origin(store, result, metro)
+    return result.cluster_id
 
 
 async def _check_origin(store: Store, result: Result, metro: str) -> None:
@@ -112,6 +113,8 @@ async def _read_request_metros(store: Store, result: Result) -> set[str]:
     batch_key = get_batch_key(keys.USAGE_BATCH, position.number - 1 if position else 0)
     key_ranges = [select_prefix(prefix, 1) for prefix in _REQUEST_PREFIXES]
     sample = await store.transact(Transaction(reads=[batch_key, *key_ranges], is_bulk=True))
+    if sample.cluster_id != result.cluster_id:
+        raise StoreUnavailableError("the journal was replaced while its metro was checked")
     metros = set()
     for entry in sample.entries:
         if entry.key != batch_key:

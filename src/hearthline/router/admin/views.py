@@ -13,6 +13,7 @@ from typing import TypeAlias, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.stores import get_witness
 from hearthline.journal.witness.messages import Phase
@@ -91,7 +92,8 @@ class Views:
         self._witness = get_witness(router.store)
         address = config.advertised_link_address or config.link_address
         self._roster = Roster(config.router_id, address)
-        self._stored_roster = StoredRoster(router.store, self._roster)
+        checked_store = CheckedStore(router.store, router.membership.journal_state)
+        self._stored_roster = StoredRoster(checked_store, self._roster)
         self._history = TrafficHistory(self._started_at)
         router.peers.handlers[Method.ADMIN] = self._answer_peer
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from hearthline.journal import keys
 from hearthline.journal.batching import UsageBatcher
+from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.clock import MAX_STEP_S, JournalClock
 from hearthline.journal.expiry import ExpiryBound, expire_batches, expire_texts
 from hearthline.journal.format_1_usage import expire_deferred_usage
@@ -54,7 +55,7 @@ class JournalMaintenance:
         self._runtime = runtime
         self._membership = membership
         self._outcomes = outcomes
-        self._store = store
+        self._store = store = CheckedStore(store, membership.journal_state)
         self._retention_s = retention_s
         self._clock = JournalClock(store, membership.journal_state, runtime)
         self._batcher = UsageBatcher(store, membership.journal_state, retention_s)

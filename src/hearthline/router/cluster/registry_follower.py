@@ -6,6 +6,7 @@ import logging
 from collections.abc import Sequence
 
 from hearthline.journal import keys
+from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.clock import decode_reading
 from hearthline.journal.registry import ApiKey, RegistryError, Tenant
 from hearthline.journal.registry_client import RegistryClient
@@ -28,7 +29,8 @@ _logger = logging.getLogger(__name__)
 
 class RegistryFollower(RegistryClient):
     def __init__(self, store: Store, membership: Membership, runtime: Runtime) -> None:
-        super().__init__(store, membership.journal_state, runtime)
+        state = membership.journal_state
+        super().__init__(CheckedStore(store, state), state, runtime)
         self._membership = membership
         self._pending_seeds: Sequence[TenantConfig] = ()
         self._last_error = ""

@@ -9,6 +9,7 @@ import contextlib
 import itertools
 from collections.abc import Callable, Sequence
 
+from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.registry_client import RegistryClient
 from hearthline.journal.registry_log import encode_verification
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership, read_members
@@ -43,7 +44,7 @@ class RegistryVerification:
         """Called whenever `is_verified` becomes True."""
         self._metro = config.metro
         self._link_address = config.advertised_link_address or config.link_address
-        self._store = store
+        self._store = CheckedStore(store, membership.journal_state)
         self._registry = registry
         self._replication = replication
         self._membership = membership

@@ -1,0 +1,48 @@
+"""Keeps another metro's backup from the parts of a router that work without a session."""
+
+from msgspec.structs import replace
+
+from hearthline.journal import keys
+from hearthline.journal.generation import check_metro, is_registered
+from hearthline.journal.state import JournalState
+from hearthline.journal.store import Result, Store, StoreStatus, StoreUnavailableError, Transaction
+
+
+class CheckedStore:
+    """Raises `ForeignJournalError` in place of each result from another metro's journal.
+
+    The transaction has run by then, so a caller's writes must follow from its reads.
+    """
+
+    def __init__(self, store: Store, state: JournalState) -> None:
+        self._store = store
+        self._state = state
+        self._checked_cluster_id: int | None = None
+
+    async def transact(self, transaction: Transaction) -> Result:
+        if self._checked_cluster_id is None and not self._state.cluster_id:
+            result = await self._transact_with_generation(transaction)
+        else:
+            result = await self._store.transact(transaction)
+        if result.cluster_id not in (self._checked_cluster_id, self._state.cluster_id or None):
+            if await check_metro(self._store, self._state.metro) != result.cluster_id:
+                raise StoreUnavailableError("the journal was replaced before its metro was checked")
+            self._checked_cluster_id = result.cluster_id
+        return result
+
+    async def _transact_with_generation(self, transaction: Transaction) -> Result:
+        """Spare a starting router the check's round trip. No caller reads `GENERATION` itself."""
+        reads = [*transaction.reads, keys.GENERATION]
+        result = await self._store.transact(replace(transaction, reads=reads))
+        if is_registered(result):
+            self._checked_cluster_id = result.cluster_id
+        return replace(result, entries=[e for e in result.entries if e.key != keys.GENERATION])
+
+    async def get_status(self) -> StoreStatus:
+        return await self._store.get_status()
+
+    async def reclaim_space(self) -> None:
+        await self._store.reclaim_space()
+
+    async def close(self) -> None:
+        await self._store.close()
