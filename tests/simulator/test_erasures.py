@@ -73,6 +73,41 @@ def test_delete_that_no_majority_has_synced_fails_and_its_retry_is_logged(monkey
     run_script(cluster, run_steps)
 
 
+@pytest.mark.parametrize("is_committed", [True, False])
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_delete_whose_commit_is_unconfirmed_is_completed_and_logged(
+    monkeypatch, is_committed, is_cancelled
+):
+    cluster, erase_text = create_cluster(), OutcomeStore._erase_text
+    database, (router_id, other_id, _) = cluster.journals[METRO].database, cluster.routers
+
+    async def lose_reply(journal, info):
+        monkeypatch.undo()
+        if is_committed:
+            await erase_text(journal, info)
+        await asyncio.sleep(1)
+        raise StoreUnavailableError("no response in 1 s")
+
+    async def abandon_delete(router, request_id):
+        with pytest.raises(TimeoutError if is_cancelled else RequestError):
+            async with asyncio.timeout(0.5 if is_cancelled else 1.5):
+                await router.service.delete("tenant", request_id)
+
+    async def run_steps():
+        request_id = (await submit_request(cluster, router_id)).request_id
+        backup = dict(database.entries)
+        monkeypatch.setattr(OutcomeStore, "_erase_text", lose_reply)
+        await call_router(cluster, router_id, lambda router: abandon_delete(router, request_id))
+        await asyncio.sleep(5)
+        assert await fetch_result(cluster, other_id, request_id) == "request_deleted"
+        cluster.routers[router_id].kill()
+        restore_database(database, backup)
+        await asyncio.sleep(8)
+        assert await fetch_result(cluster, other_id, request_id) == "request_deleted"
+
+    run_script(cluster, run_steps)
+
+
 @pytest.mark.parametrize("dead_count", [1, 2])
 def test_dead_routers_fail_no_delete(dead_count):
     cluster = create_cluster()

@@ -13,7 +13,7 @@ class Erasure(NamedTuple):
     request_id: str
     tenant: str
     cluster_id: int
-    """Of the store that has committed the erasure."""
+    """Of the store that has committed the erasure, or 0 if the commit is unconfirmed."""
 
 
 class ErasureLog:

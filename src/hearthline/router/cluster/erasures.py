@@ -13,7 +13,7 @@ from hearthline.journal.erasure_log import Erasure
 from hearthline.journal.outcomes import OutcomeStore
 from hearthline.journal.records import Outcome
 from hearthline.journal.sessions import Membership
-from hearthline.journal.store import StoreUnavailableError
+from hearthline.journal.store import QueueTimeoutError, StoreFullError, StoreUnavailableError
 from hearthline.protocol.peer_messages import Method
 from hearthline.router.cluster.peers import Peers, PeerUnavailableError
 from hearthline.runtime import Runtime
@@ -44,7 +44,15 @@ class ErasureReplication:
 
     async def erase_outcome(self, outcome: Outcome) -> None:
         """After `StoreUnavailableError`, the journal may already hold the tombstone."""
-        erasure = await self._journal.erase_outcome(outcome)
+        try:
+            erasure = await self._journal.erase_outcome(outcome)
+        except (QueueTimeoutError, StoreFullError):
+            raise
+        except (StoreUnavailableError, asyncio.CancelledError):
+            # It may commit. No cluster has the ID 0, so the routers repeat it as after a restore.
+            erasure = Erasure(outcome.info.request_id, outcome.info.tenant, cluster_id=0)
+            self._runtime.spawn_task(self._replicate_erasure(erasure))
+            raise
         timeout_at = self._runtime.get_time() + _TIMEOUT_S
         while (is_durable := await self._replicate_erasure(erasure)) is None:
             if self._runtime.get_time() >= timeout_at:
