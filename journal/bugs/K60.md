@@ -8,7 +8,15 @@
 
 **Cause:** An overloaded router limits its key lookups and does not wait for a slow one. Only the metro that stores a key can answer for it.
 
-**Test:** `tests/known_issues/test_metros.py::test_repeat_attaches_in_an_overload` shows the 429.
+**Fix:** None makes the repeat attach. A 429 to a keyed call now says that an earlier call's request may be running, and to retry with the same key. Its status, code and timing are unchanged.
+
+No immediate answer can say more. Take two histories: in one, another router has accepted the key, and in the other nobody has. A router whose journal is slower
+than the busy reply's 150 ms, or that has no lookup left, has the same state in both, so it sends the same reply. That can be neither the request nor "nothing runs".
+A completed lookup does not prove absence either, because the first call may not have committed yet. Copying each key to every router before its acceptance would
+only move the wait: one silent router would stop all keyed requests. The remaining choice is the status. A 503 would go to new keyed requests too, which
+must get a busy reply. Retries cannot be singled out, because SDKs mark the retry of a 429 in the same way.
+
+**Test:** `tests/api/test_chat.py::test_busy_reply_does_not_deny_an_earlier_call_with_its_key`. `tests/known_issues/test_metros.py::test_repeat_attaches_in_an_overload` shows the 429.
 
 **Failed attempts:** Without `KeyLookup.resolve_overload`, every refusal waits for its lookup, and the expected failure passes. That was not kept.
 It gives up the busy reply within 150 ms, which `test_overloaded_owner_waits_for_a_slow_key_lookup_only_for_a_retry` requires for the same input,

@@ -127,6 +127,16 @@ async def test_busy_reply_has_a_retry_delay_and_no_id(http, service):
     assert "x-request-id" not in response.headers
 
 
+@pytest.mark.parametrize("headers", [{}, {"Idempotency-Key": "k"}])
+@pytest.mark.parametrize("field", ["refusal", "header_refusal"])
+async def test_busy_reply_does_not_deny_an_earlier_call_with_its_key(http, service, field, headers):
+    setattr(service, field, failures.FLEET_BUSY)
+    response = await http.post(CHAT, json=REQUEST, headers=headers)
+    error = (await response.json())["error"]
+    assert (response.status, error["code"]) == (429, "fleet_busy")
+    assert ("may be running" in error["message"]) is bool(headers)
+
+
 async def test_sdk_does_not_resubmit_after_a_stored_503(sdk, service):
     service.failure = failures.NO_CAPACITY
     with pytest.raises(openai.InternalServerError) as raised:

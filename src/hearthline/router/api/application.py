@@ -11,7 +11,7 @@ from hearthline.router.api.chat import ChatEndpoints
 from hearthline.router.api.connection import Request
 from hearthline.router.api.cors import build_preflight_headers
 from hearthline.router.api.endpoints import Handler, Routes, authenticate
-from hearthline.router.api.errors import INTERNAL_ERROR
+from hearthline.router.api.errors import INTERNAL_ERROR, qualify_busy_reply
 from hearthline.router.api.gate import Gate
 from hearthline.router.api.messages import parse_target
 from hearthline.router.api.response import Response, create_error_response
@@ -43,7 +43,8 @@ class Application:
             try:
                 response = await self._find_handler(request)(request)
             except RequestError as error:
-                response = create_error_response(error.failure)
+                headers = request.call.head.headers
+                response = create_error_response(qualify_busy_reply(error.failure, headers))
             except ConnectionError:
                 raise
             except Exception:

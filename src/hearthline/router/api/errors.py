@@ -1,5 +1,7 @@
 """Failures in OpenAI's error format, with the headers that control the SDKs' retries."""
 
+from collections.abc import Mapping
+from http import HTTPStatus
 from typing import Any
 
 import msgspec
@@ -31,6 +33,10 @@ _TRANSIENT_CODES = frozenset(
     )
 )
 _ERROR_TYPES = {401: "authentication_error", 429: "rate_limit_error"}
+_REPEAT_NOTICE = (
+    "If an earlier call had this Idempotency-Key, its request may be running. "
+    "Retry with the same key."
+)
 
 
 def attribute_failure(failure: Failure, request_id: str, attempt: int | None) -> Failure:
@@ -38,6 +44,13 @@ def attribute_failure(failure: Failure, request_id: str, attempt: int | None) ->
     return msgspec.structs.replace(
         failure, request_id=request_id, attempt=failure.attempt or attempt
     )
+
+
+def qualify_busy_reply(failure: Failure, headers: Mapping[bytes, bytes]) -> Failure:
+    """A 429 may be due before the key's lookup ends, so it cannot deny an earlier call."""
+    if failure.status != HTTPStatus.TOO_MANY_REQUESTS or b"idempotency-key" not in headers:
+        return failure
+    return msgspec.structs.replace(failure, message=f"{failure.message} {_REPEAT_NOTICE}")
 
 
 def render_error(failure: Failure) -> dict[str, Any]:

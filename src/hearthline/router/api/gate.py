@@ -10,7 +10,7 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.api.accounts import Account, Accounts
 from hearthline.router.api.cors import build_cors_headers
-from hearthline.router.api.errors import build_error_headers, render_error
+from hearthline.router.api.errors import build_error_headers, qualify_busy_reply, render_error
 from hearthline.router.api.inputs import (
     BODY_TOO_LARGE,
     MAX_BODY_BYTES,
@@ -194,6 +194,7 @@ class Gate:
         if isinstance(reply, Failure):
             if not call.is_counted:
                 self.service.count_refusal(reply)
+            reply = qualify_busy_reply(reply, call.head.headers)
             head, body = _render_refusal(reply.status, reply.code, reply.message)
             if reply.status in (429, 503):
                 delay_ms = reply.retry_after_ms or round(self._add_jitter(_RETRY_DELAY_MS))
