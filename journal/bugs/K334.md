@@ -1,6 +1,6 @@
 # K334: An upgrade after a restore failed running requests
 
-**Status:** fixed
+**Status:** partly fixed. Open for an etcd restore that has stored no marker, as one by a supervisor of 0.7.0.
 
 **Found by:** an independent model-run test
 
@@ -8,12 +8,12 @@
 
 **Cause:** The fix of [K91](K91.md) took the registration of a restore as its time, but 0.7.0 registers nothing.
 
-**Fix:** SQLite's restore command stores the backup's last revision, and only requests up to it fail. etcd's cannot write into its snapshot. There, a starting router that finds a usage batch under the new cluster ID knows that 0.7.0 has served the journal, and ends nothing.
+**Fix:** A restore or a forced recovery stores the backup's last revision and ends its sessions (`supervisor/restore_marker.py`), and only requests up to that revision fail. On etcd, the isolated member that verifies the checksums writes this marker. Without a marker, a starting router that finds a usage batch under the new cluster ID knows that 0.7.0 has served the journal, and ends nothing.
 
-With etcd, running requests still fail if 0.7.0 has written no format 2 batch since the restore, or if the registering router ran before the restore and was cut off until then. The journal does not show then which requests are from the backup, and failing one is safer than a second answer.
+**Test:** `tests/journal/test_unregistered_restores.py` and `tests/journal/replicas/test_restore.py::test_registration_ends_only_the_requests_of_the_backup`.
 
-**Test:** `tests/journal/test_unregistered_restores.py`.
+**Cost:** On etcd too, a restore now ends the sessions of routers of 0.7.0.
 
-**Cost:** If routers of both releases start together after etcd's restore and one of 0.7.0 writes a batch first, the backup's requests run again, as they do under 0.7.0.
+**Failed attempts:** The first fix assumed that etcd's restore cannot write, and relied on the usage batch alone.
 
-**Failed attempts:** None.
+**What remains:** A supervisor of 0.7.0 stores no marker, and neither does one whose isolated etcd refuses the write. Running requests then still fail if 0.7.0 has written no format 2 batch since the restore, or if the registering router was cut off from before it. The journal does not show which requests are from the backup, and failing one is safer than a second answer. If a router of 0.7.0 writes a batch first, the backup's requests run again, as they do under 0.7.0. `tests/known_issues/test_operator_finds.py` shows the first case.

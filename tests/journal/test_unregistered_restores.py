@@ -57,7 +57,7 @@ async def test_registration_ends_only_the_requests_of_an_sqlite_backup(tmp_path)
 async def test_starting_router_keeps_the_requests_of_a_journal_that_has_been_in_use(
     tmp_path, has_batch, known_cluster_id, is_kept
 ):
-    """The `GENERATION` key is as after etcd's restore, which does not rewrite it."""
+    """The `GENERATION` key is as after an etcd restore by 0.7.0, which does not rewrite it."""
     async with open_store_with_sessions(tmp_path):
         restore_own_backup(tmp_path)
     async with open_store_with_sessions(tmp_path) as store:

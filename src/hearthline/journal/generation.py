@@ -151,7 +151,7 @@ async def register_generation(
 def _find_restored_revision(result: Result, known_cluster_id: int) -> int | None:
     """Return None unless the journal's sessions are known to be in use since the restore."""
     generation = decode_generation(result)
-    if generation and not generation.cluster_id:  # From SQLite's restore, which ends each session.
+    if generation and not generation.cluster_id:  # From a restore, which has ended each session.
         return generation.restored_revision
     # Only release 0.7.0 writes a batch before the registration. It has also adopted every request
     # of the backup, unless the restore has just happened, as it has if the caller saw the change.

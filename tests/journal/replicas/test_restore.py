@@ -7,13 +7,17 @@ from click.testing import CliRunner
 
 from hearthline.cli.journal import command
 from hearthline.config import ConfigError
+from hearthline.journal import keys
 from hearthline.journal.config import JournalConfig
+from hearthline.journal.generation import ForeignJournalError, register_generation
 from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.journal.stores import open_store
 from hearthline.journal.supervisor import operations
 from hearthline.journal.witness.messages import Phase
 from tests.journal.replicas.test_damaged_disks import NO_PERIODIC_CHECKS_COMMAND, store_value
+from tests.journal.test_unregistered_restores import SESSIONS, is_adopted
 from tests.support.journal import WITNESS_DELAY_S, assert_recovered, corrupt_value
+from tests.support.records import RECORD, build_id, build_work, create_journal, list_keys
 from tests.support.waiting import wait_for_result
 
 
@@ -65,6 +69,31 @@ async def test_backup_restores_a_journal_that_has_lost_every_disk(start_group, t
     load.acknowledged = expected
     assert (await group.run_command("b", "restore", str(path))).returncode == 0
     await assert_recovered(group, load)
+
+
+async def test_registration_ends_only_the_requests_of_the_backup(start_group, tmp_path):
+    """Only routers of 0.7.0 serve after the restore. The one that registers it ran before."""
+    group, load = await start_group(1)
+    store, path = load.store, tmp_path / "journal.backup"
+
+    async def create_request(index):
+        await store.transact(Transaction(puts=[(keys.SESSION + b"a", b"")]))
+        return await create_journal(store).create_request(build_work(build_id(index)), RECORD, b"")
+
+    await register_generation(store, SESSIONS, 0, "boulder")
+    restored = await create_request(0)
+    cluster_id = (await store.transact(Transaction())).cluster_id
+    assert (await group.run_command("a", "backup", str(path))).returncode == 0
+    await operations.restore_group(group.config, path, may_replace=True)
+    await load.wait_for_writes()
+    restored_sessions = await list_keys(store, keys.SESSION)
+    later = await create_request(1)
+    with pytest.raises(ForeignJournalError, match="metro boulder"):
+        await register_generation(store, SESSIONS, cluster_id, "austin")
+    await register_generation(store, SESSIONS, cluster_id, "boulder")
+    sessions = await list_keys(store, keys.SESSION)
+    assert [await is_adopted(store, each) for each in (restored, later)] == [False, True]
+    assert (len(restored_sessions), len(sessions)) == (0, 1)
 
 
 async def test_router_stops_at_a_rollback_that_no_history_shows(start_group):

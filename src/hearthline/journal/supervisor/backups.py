@@ -11,8 +11,6 @@ from typing import BinaryIO
 
 from hearthline.config import ConfigError
 from hearthline.journal import keys
-from hearthline.journal.checksums import add_checksum, remove_checksum
-from hearthline.journal.generation import Generation, encode_generation
 from hearthline.journal.records import CorruptValueError, decode_value
 from hearthline.journal.sqlite_file import replace_journal
 from hearthline.journal.store import StoreUnavailableError, select_prefix
@@ -20,6 +18,7 @@ from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.data_check import DataCheck
 from hearthline.journal.supervisor.group import Group
 from hearthline.journal.supervisor.programs import find_tool, format_client_flags, run_program
+from hearthline.journal.supervisor.restore_marker import encode_restore_marker
 from hearthline.protocol.files import sync_directory
 
 _BACKUP_APPLICATION_ID = int.from_bytes(b"HLBK")
@@ -85,16 +84,10 @@ def restore_sqlite(backup_path: Path, sqlite_path: Path, may_replace: bool) -> N
 
 
 def _record_restore(copy: sqlite3.Connection) -> None:
-    """Store the backup's last revision under the cluster ID 0, which no cluster has."""
     (revision,) = copy.execute("SELECT revision FROM counter").fetchone()
-    metro = ""  # A backup of release 0.7.0 lacks the key.
-    for (stored,) in copy.execute("SELECT value FROM entries WHERE key = ?", [keys.GENERATION]):
-        with contextlib.suppress(CorruptValueError):
-            metro = decode_value(
-                remove_checksum(keys.GENERATION, stored) or b"\0", Generation
-            ).metro
-    key, value = encode_generation(cluster_id=0, metro=metro, restored_revision=revision)
-    copy.execute("REPLACE INTO entries VALUES (?, ?, ?)", (key, revision, add_checksum(key, value)))
+    row = copy.execute("SELECT value FROM entries WHERE key = ?", [keys.GENERATION]).fetchone()
+    value = encode_restore_marker(row[0] if row else b"", revision)
+    copy.execute("REPLACE INTO entries VALUES (?, ?, ?)", (keys.GENERATION, revision, value))
 
 
 def _verify_backup(path: Path) -> None:

@@ -19,6 +19,7 @@ from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.etcd_process import Overrides
 from hearthline.journal.supervisor.group import Group
 from hearthline.journal.supervisor.prior_values import PriorValues
+from hearthline.journal.supervisor.restore_marker import write_restore_marker
 
 CHECKSUM_MISMATCH_REASON = "its data differ from their checksums"
 
@@ -79,7 +80,10 @@ async def invalidate_entries(endpoint: Endpoint, entries: Sequence[_KeyValue]) -
 async def invalidate_restored_entries(
     config: SupervisorConfig, disk: ReplicaDisk, group: Group, data_directory: Path
 ) -> int:
-    """Invalidate the damaged entries in the output of `restore_database`. Return their count."""
+    """Invalidate the damaged entries in the output of `restore_database`. Return their count.
+
+    The same etcd then stores the restore's marker.
+    """
     invalidated_keys: set[bytes] = set()
     async with _serve_restored_data(config, disk, group, data_directory) as endpoint:
         while entries := await find_damaged_entries(endpoint):
@@ -87,6 +91,10 @@ async def invalidate_restored_entries(
                 raise StoreUnavailableError(f"cannot replace the value of {entries[0].key!r}")
             await invalidate_entries(endpoint, entries)
             invalidated_keys.update(each.key for each in entries)
+        try:
+            await write_restore_marker(endpoint)
+        except StoreUnavailableError as error:  # As with a NOSPACE alarm. Routers see the new ID.
+            _logger.warning("the restore's marker was not stored", extra={"error": str(error)})
     return len(invalidated_keys)
 
 

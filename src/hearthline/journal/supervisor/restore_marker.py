@@ -1,0 +1,49 @@
+"""Stores a backup's last revision in the restored journal, before any router can reach it."""
+
+import contextlib
+from collections.abc import Sequence
+
+import msgspec
+
+from hearthline.journal import keys
+from hearthline.journal.checksums import add_checksum, remove_checksum
+from hearthline.journal.etcd.codec import Header
+from hearthline.journal.etcd.endpoint import Endpoint
+from hearthline.journal.etcd.maintenance import call_method
+from hearthline.journal.generation import Generation, encode_generation
+from hearthline.journal.records import CorruptValueError, decode_value
+from hearthline.journal.store import select_prefix
+
+_TIMEOUT_S = 60.0
+
+
+class _KeyValue(msgspec.Struct):
+    value: bytes = b""
+
+
+class _RangeResponse(msgspec.Struct):
+    header: Header
+    kvs: Sequence[_KeyValue] = ()
+
+
+def encode_restore_marker(stored: bytes, revision: int) -> bytes:
+    """Return the bytes that replace `stored` under `GENERATION`, which a backup of 0.7.0 lacks.
+
+    They have the cluster ID 0, which no cluster has.
+    """
+    metro = ""
+    with contextlib.suppress(CorruptValueError):
+        metro = decode_value(remove_checksum(keys.GENERATION, stored) or b"\0", Generation).metro
+    return add_checksum(*encode_generation(cluster_id=0, metro=metro, restored_revision=revision))
+
+
+async def write_restore_marker(endpoint: Endpoint) -> None:
+    """Also end every session. `endpoint` is an isolated etcd that serves the restored data."""
+    key, sessions = keys.GENERATION, select_prefix(keys.SESSION, 1)
+    read = await call_method(endpoint, b"kv/range", {"key": key}, _RangeResponse, _TIMEOUT_S)
+    value = encode_restore_marker(read.kvs[0].value if read.kvs else b"", read.header.revision)
+    writes = [
+        {"request_put": {"key": key, "value": value}},
+        {"request_delete_range": {"key": sessions.start, "range_end": sessions.end}},
+    ]
+    await call_method(endpoint, b"kv/txn", {"success": writes}, object, _TIMEOUT_S)
