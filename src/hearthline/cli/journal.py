@@ -57,7 +57,8 @@ def print_status(load: _ConfigLoader, excluded_names: tuple[str, ...]) -> None:
             click.echo(f"{replica.name}  unreachable at {replica.supervisor_address}")
     if error := group.inconsistency or (not excluded_names and group.comparison_error):
         raise click.ClickException(error)
-    if not (group.do_others_vote(excluded_names) if excluded_names else group.is_healthy):
+    do_others_vote = group.do_others_vote(excluded_names, config.name)
+    if not (do_others_vote if excluded_names else group.is_healthy):
         raise SystemExit(1)
 
 

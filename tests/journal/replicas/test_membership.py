@@ -84,6 +84,28 @@ async def test_replacement_with_a_new_name_takes_the_lost_replicas_vote(start_gr
     await assert_recovered(group, load)
 
 
+async def test_status_excludes_a_replacement_only_until_it_has_joined(start_group):
+    """`deploy install` passes `--exclude` for as long as it has the previous `journal.toml`."""
+    group, load = await start_group()
+
+    async def check_status(*excluded_names):
+        flags = [f"--exclude={name}" for name in excluded_names]
+        return not (await group.run_command("a", "status", *flags)).returncode
+
+    group.kill("c")
+    replicas = [*read_replicas(group)[:2], group.describe_replica("d")]
+    await restart_with_replicas(group, replicas, "a", "b")
+    await wait_for_result(lambda: check_status("d"))
+    group.names.append("d")
+    group.config_paths["d"] = group.config_paths["a"]
+    group.config = load_config(group.config_paths["a"], SupervisorConfig)
+    group.start("d")
+    await assert_recovered(group, load)
+    await wait_for_result(lambda: check_status("a", "d"))
+    group.kill("d")
+    assert [await check_status("d"), await check_status("a", "d")] == [False, False]
+
+
 async def test_status_fails_until_voters_that_the_file_lacks_are_removed(start_group):
     group, load = await start_group(5)
     replicas = read_replicas(group)[:3]

@@ -63,6 +63,14 @@ def describe_mismatch(members: Sequence[_Member], config: SupervisorConfig) -> s
     )
 
 
+def list_pending_replacements(members: Sequence[_Member], config: SupervisorConfig) -> set[str]:
+    """Return the replicas that are no voters yet, if etcd still has a voter that they replace."""
+    if all(member.retirement_number for member in _list_unlisted_voters(members, config)):
+        return set()
+    voter_names = {member.get_replica_name(config) for member in members if not member.is_learner}
+    return {replica.name for replica in config.replicas} - voter_names
+
+
 async def remove_unlisted_voter(voter: Endpoint, config: SupervisorConfig) -> None:
     """Remove one voter that `config` does not list, if all that it lists are voters too."""
     members = await list_members(voter)

@@ -31,6 +31,8 @@ class GroupStatus:
     """How the voters' data differ from each other, or from what a router has seen."""
     comparison_error: str | None
     """Why the data could not be compared, or how etcd's voters differ from the configuration."""
+    replacement_names: Collection[str]
+    """The replicas that have yet to take the vote of one that the configuration has dropped."""
 
     @property
     def is_healthy(self) -> bool:
@@ -38,9 +40,13 @@ class GroupStatus:
         error = self.inconsistency or self.comparison_error
         return bool(self.leader_name and do_all_vote and not error)
 
-    def do_others_vote(self, excluded_names: Collection[str]) -> bool:
-        """The leader may be among `excluded_names`, so this does not need to find it."""
-        others = (item for name, item in self.statuses.items() if name not in excluded_names)
+    def do_others_vote(self, excluded_names: Collection[str], own_name: str) -> bool:
+        """Of `excluded_names`, only `own_name` and the pending replacements need not vote.
+
+        The leader may be among them, so this does not need to find it.
+        """
+        skipped_names = {own_name, *self.replacement_names}.intersection(excluded_names)
+        others = (item for name, item in self.statuses.items() if name not in skipped_names)
         return all(item and item.phase is Phase.VOTER for item in others)
 
 
@@ -136,19 +142,24 @@ async def describe_group(config: SupervisorConfig) -> GroupStatus:
                 inconsistency = await find_inconsistency(config, group, voter_names)
             except ComparisonError as error:
                 comparison_error = str(error)
-        comparison_error = comparison_error or await _find_unlisted_voters(config, group, present)
+        mismatch, replacement_names = await _find_unlisted_voters(config, group, present)
     statuses = dict(zip((replica.name for replica in config.replicas), responses, strict=True))
-    return GroupStatus(leader[0] if leader else None, statuses, inconsistency, comparison_error)
+    leader_name, comparison_error = leader[0] if leader else None, comparison_error or mismatch
+    return GroupStatus(leader_name, statuses, inconsistency, comparison_error, replacement_names)
 
 
 async def _find_unlisted_voters(
     config: SupervisorConfig, group: Group, statuses: list[SupervisorStatus]
-) -> str | None:
-    """Any voter is asked, because the leader itself can be unlisted."""
+) -> tuple[str | None, Collection[str]]:
+    """Return their description, and the names of their pending replacements.
+
+    Any voter is asked, because the leader itself can be unlisted.
+    """
     if not (name := next((each.name for each in statuses if each.phase is Phase.VOTER), None)):
-        return None
+        return None, ()
     try:
         members = await membership.list_members(group.get_endpoint(name))
     except StoreUnavailableError as error:
-        return f"cannot list etcd's members: {error}"
-    return membership.describe_mismatch(members, config)
+        return f"cannot list etcd's members: {error}", ()
+    replacement_names = membership.list_pending_replacements(members, config)
+    return membership.describe_mismatch(members, config), replacement_names
