@@ -16,7 +16,7 @@ Each row is one run on two pinned cores of a busy 32-core VM, with a Python 3.11
 | **The same, with that one test run alone** | **11:45** | **0** |
 | The same, with Debian's Python 3.11.2, which has PGO | 10:08 | 1, a late 503 whose cause is unknown |
 
-The bold row is chosen, because a suite that fails at random is worth less than a minute. It still needs about 1,350 CPU-seconds on that
+The bold row was chosen for 0.7.0, because a suite that fails at random is worth less than a minute. It still needs about 1,350 CPU-seconds on that
 machine, so no arrangement of the same tests reaches 10 minutes there.
 
 | Change | Gain by itself |
@@ -36,3 +36,9 @@ These did not help:
 
 The faster starts and the starved cores exposed two bugs. A replica that restarted before an election had ended shut out a healthy
 replica of 0.6.0, and `journal status` found no leader if a follower answered 0.1 s before it.
+
+## After the correctness fixes
+
+The suite grew from 2,200 to 3,500 tests, many of them on etcd replicas. On two pinned cores of a busy VM, three workers took 26 minutes, and six tests or
+fixtures failed while the cores were saturated. Two workers took 38 minutes, and two failed: the herd's overload, whose run `bench` itself called invalid, and the
+revoked router. Each passed three times of three alone on two cores, so both are now `exclusive`, and the minimum is two workers. No limit of a test changed.

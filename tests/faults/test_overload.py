@@ -1,5 +1,7 @@
 """More work than the homes or the journal can hold."""
 
+import pytest
+
 from tests.support.bench import (
     LOOPBACK,
     assert_accepted_requests_completed,
@@ -9,6 +11,7 @@ from tests.support.bench import (
 )
 
 
+@pytest.mark.exclusive
 def test_herd_and_overload_are_refused_and_never_queued(tmp_path):
     """The burst meets stale reports of an idle home, whose power has just returned."""
     path = write_scenario(

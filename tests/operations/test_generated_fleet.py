@@ -247,6 +247,7 @@ def test_routers_credential_cannot_command_a_supervisor(fleet):
         assert [post_json(each, path) for path in ("/exchange", "/restore")] == [403, 403]
 
 
+@pytest.mark.exclusive
 def test_revoked_router_is_shut_out_without_an_outage(fleet, tmp_path):
     """The revoked router keeps running, and both homes have certificates from its issuer."""
     stolen = shutil.copytree(fleet.get_bundle_directory("denver/r1"), tmp_path / "stolen")
