@@ -3,7 +3,9 @@
 import pytest
 
 from hearthline.node.chunks import EngineError
+from tests.node.test_llama_templates import inspect_template
 from tests.node.test_ollama_images import PNG, adapt_image, create_vision_adapter
+from tests.node.test_structured_output import build_tool
 from tests.support.engine_calls import adapt_request, build_request, read_recording
 
 
@@ -36,3 +38,15 @@ async def test_image_with_a_valid_signature_and_corrupt_data_is_refused():
 async def test_text_with_an_image_marker_is_served():
     adapter = await create_vision_adapter()
     assert adapter.adapt_request(build_request("What does [img-0] mean?"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K357: the template renders it")
+def test_pattern_of_a_tool_does_not_lengthen_the_prompt():
+    tools = [build_tool({"properties": {"a": {"pattern": "." * 20}}}, strict=True)]
+    assert len(str(adapt_request("llama-server", tools=tools)[0]["tools"])) < 2 * len(str(tools))
+
+
+@pytest.mark.xfail(strict=True, raises=EngineError, reason="K360: only the prompt's tags count")
+async def test_model_that_reasons_without_a_tag_in_its_prompt_takes_an_effort():
+    adapter = await inspect_template("{% if is_replayed %}<seed:think>{% endif %}")
+    assert adapter.adapt_request(build_request(reasoning_effort="high"))

@@ -18,13 +18,26 @@ from tests.support.engine_calls import (
 from tests.support.node import build_engine_config
 
 
-async def inspect_template(template, render_prompt):
-    """Return the adapter. `render_prompt` returns None if the template raises an error."""
+async def inspect_template(
+    template,
+    render_prompt=lambda _: "",
+    grammar_fields=("response_format", "tools"),
+    **capabilities,
+):
+    """Return the adapter. `render_prompt` returns None if the template raises an error.
+
+    The engine builds a grammar for `grammar_fields`, and then refuses a dangling `$ref`.
+    """
     reply = {"total_slots": 1, "default_generation_settings": {"n_ctx": 9}}
     reply |= {"chat_template": template, "data": [{"id": "test-model"}]}
+    reply["chat_template_caps"] = capabilities
 
     async def respond(body, writer):
-        prompt = render_prompt(json.loads(body)) if body else ""
+        request = json.loads(body or "{}")
+        if "response_format" in request or "tool_choice" in request:
+            prompt = None if b"$ref" in body and request.keys() & grammar_fields else ""
+        else:
+            prompt = render_prompt(request) if body else ""
         status = 500 if prompt is None else 200
         writer.write(encode_response(status, json.dumps(reply | {"prompt": prompt}).encode()))
 
@@ -59,6 +72,9 @@ async def test_strict_tool_has_an_exact_grammar_only_with_json_arguments(encodin
     [
         (("<think>", "<think>"), ["none"]),
         (("Hi", "Hi"), ["high"]),
+        (("<think></think>\n",) * 2, ["high"]),
+        (("Draft in [THINK] and [/THINK] first. Hi",) * 2, ["none"]),
+        (("<mm:think>",) * 2, ["none"]),
         (("Hi", "Hi/no_think"), []),
         (("<think>", None), []),
     ],
@@ -88,3 +104,29 @@ async def test_answer_that_ends_within_its_reasoning_is_truncated(content, expec
         assert (chunk["choices"][0]["finish_reason"], usage["completion_tokens"]) == (expected, 5)
     else:
         assert recorder.failure[0] is StopReason.INVALID_OUTPUT
+
+
+@pytest.mark.parametrize("has_grammar", [False, True])
+async def test_format_without_a_grammar_is_withheld_and_has_no_pattern(has_grammar):
+    def adapt_format(response_format):
+        return adapter.adapt_request(build_request(response_format=response_format))[1]
+
+    adapter = await inspect_template("Hi", grammar_fields=["response_format"] * has_grammar)
+    for response_format in ({"type": "json_object"}, build_format({"maxLength": 9}, strict=True)):
+        assert adapt_format(response_format).is_provisional() != has_grammar
+    assert not adapt_format(build_format({"pattern": "^a$"})).is_provisional()
+    if has_grammar:
+        assert not adapt_format(build_format({"pattern": "^a$"}, strict=True)).is_provisional()
+    else:
+        with pytest.raises(EngineError, match="ignores `pattern`"):
+            adapt_format(build_format({"pattern": "^a$"}, strict=True))
+
+
+@pytest.mark.parametrize("tool_choice", ["auto", "required"])
+async def test_template_that_renders_no_calls_supports_tools_only_with_a_grammar(tool_choice):
+    fields = {"tools": [build_tool({})], "tool_choice": tool_choice}
+    adapter = await inspect_template("{{ tools }}", supports_tool_calls=False)
+    assert adapter.adapt_request(build_request(**fields))[0]["tool_choice"] == tool_choice
+    adapter = await inspect_template("{{ tools }}", grammar_fields=(), supports_tool_calls=False)
+    with pytest.raises(EngineError, match="does not support `tools`"):
+        adapter.adapt_request(build_request(**fields))

@@ -75,7 +75,7 @@ def test_unverifiable_answer_is_refused(schema, text, is_tool):
     ("alternatives", "value"),
     [
         ([AMOUNT, DIGITS, False], "12"),
-        ([{"format": "date"}, {"maxLength": 1}, {"enum": ["none"]}, DIGITS], "12"),
+        ([{"format": "time"}, {"maxLength": 1}, {"enum": ["none"]}, DIGITS], "12"),
         ([build_object(a=AMOUNT), build_object(a=AMOUNT, b=DIGITS)], {"a": 1, "b": "2"}),
         ([build_object(a={"const": 1}, b=DIGITS), {"$ref": "#/$defs/B"}], {"a": 1, "b": "2"}),
         ([{"pattern": "^user_[0-9]+$"}, {"pattern": "^team_[0-9]+$"}], "team_1"),
@@ -88,6 +88,11 @@ def test_alternatives_that_the_grammar_separates_are_served(keyword, alternative
     schema["$defs"] = {"B": build_object(a={"const": 2}, b=DIGITS)}
     text = json.dumps({"value": value, "amount": 1})
     assert find_refusal(schema, text, is_tool, strict=True) is None
+
+
+def test_exact_format_separates_alternatives():
+    schema = {"anyOf": [{"format": "date"}, DIGITS, AMOUNT]}
+    assert find_refusal(schema, '"12"', strict=True) is None
 
 
 @pytest.mark.parametrize("pattern", ["^ab?$", "^ab*$", "^ab{0,1}$", "^b|a", "b?", "^a+$"])

@@ -12,6 +12,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hearthline.node.chunks import EngineError
+from hearthline.node.kinds.json_formats import GRAMMAR_PATTERNS
 from hearthline.node.kinds.json_schema import SchemaChecker
 from tests.node.test_schema_alternatives import find_refusal
 from tests.node.test_structured_output import (
@@ -167,3 +168,23 @@ def test_pattern_elsewhere_does_not_excuse_two_matches_of_one_of():
     schema = {"properties": properties}
     assert "violates `oneOf`" in find_refusal(schema, '{"code": "a", "size": 1}', strict=True)
     assert find_refusal(schema, '{"code": "a", "size": 1.5}', strict=True) is None
+
+
+@pytest.mark.parametrize("name", GRAMMAR_PATTERNS)
+def test_format_of_a_tool_is_checked_and_adds_nothing_to_the_prompt(name):
+    schema = {"type": "object", "properties": {"a": {"type": "string", "format": name}}}
+    body, decoder = adapt_request("llama-server", tools=[build_tool(schema, strict=True)])
+    assert body["tools"][0]["function"]["parameters"] == schema
+    assert decoder.is_provisional()
+    assert "`format`" in find_refusal(schema, '{"a": "?"}', is_tool=True, strict=True)
+
+
+@pytest.mark.parametrize(
+    ("name", "valid_text", "invalid_text"),
+    [("time", "14:30", "24:30"), ("date-time", "2024-02-29T14:30:00", "2023-02-29T14:30:00")],
+)
+def test_time_beside_a_pattern_may_be_local(name, valid_text, invalid_text):
+    checker = SchemaChecker({"format": name, "pattern": "^[0-9T:-]+$"})
+    assert checker.find_violation(valid_text) is None
+    assert checker.find_violation(invalid_text) == "format"
+    assert SchemaChecker({"format": name}).find_violation(valid_text) == "format"

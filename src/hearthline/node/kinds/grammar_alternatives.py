@@ -48,7 +48,7 @@ class _GrammarChecker(SchemaChecker):
             return Keywords(enum=keywords.enum)
         if keywords.pattern is not None or keywords.format:
             keywords = replace(keywords, min_length=0, max_length=None)
-        if keywords.format and keywords.pattern != _translate_formats().get(keywords.format):
+        if (keywords.format, keywords.pattern) not in _list_exact_formats():
             keywords = replace(keywords, format=None)
         if "number" in keywords.list_types():
             keywords = replace(
@@ -60,10 +60,10 @@ class _GrammarChecker(SchemaChecker):
 
 
 @functools.cache
-def _translate_formats() -> dict[str, str]:
-    """Return the `pattern` that the rewrite gives each `format` that it enforces exactly."""
-    return {
-        name: PatternTranslator(pattern).translate()
+def _list_exact_formats() -> list[tuple[str, str | None]]:
+    """Return each `format` that a grammar enforces exactly, with the `pattern` that it needs."""
+    return [("time", None), ("uuid", None)] + [
+        (name, PatternTranslator(pattern).translate())
         for name, pattern in GRAMMAR_PATTERNS.items()
         if name not in INEXACT_FORMATS
-    }
+    ]

@@ -401,7 +401,9 @@ class SchemaRewriter:
             rewritten["format"] = keywords.format[:100]
             is_overridden = pattern is not None and keywords.format in FORMAT_CHECKS
             self.is_exact &= not is_overridden and keywords.format not in INEXACT_FORMATS
-            if pattern is None and self._is_enforced:
+            if self._is_tool:  # The template would render a format's long pattern into the prompt.
+                self.is_exact &= keywords.format not in GRAMMAR_PATTERNS
+            elif pattern is None and self._is_enforced:
                 pattern = GRAMMAR_PATTERNS.get(keywords.format)
         if pattern is not None:
             with self._skip_on_error({"pattern": pattern}, hints):

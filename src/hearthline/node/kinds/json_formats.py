@@ -32,7 +32,9 @@ INEXACT_FORMATS = frozenset({"hostname"})
 
 _MAX_HOSTNAME_LENGTH = 253
 _FLAGS = re.ASCII | re.IGNORECASE
-_TIME = re.compile(rf"{_HOUR_AND_MINUTE}:([0-5]\d|60)(\.\d+)?(Z|[+-]{_HOUR_AND_MINUTE})", _FLAGS)
+_SECOND, _OFFSET = r"(:([0-5]\d|60)(\.\d+)?)", f"(Z|[+-]{_HOUR_AND_MINUTE})"
+_TIME = re.compile(f"{_HOUR_AND_MINUTE}{_SECOND}{_OFFSET}", _FLAGS)
+_PARTIAL_TIME = re.compile(f"{_HOUR_AND_MINUTE}{_SECOND}?{_OFFSET}?", _FLAGS)
 _LABEL = re.compile(r"(?!-)[a-z0-9-]{1,63}(?<!-)", _FLAGS)
 _MAILBOX = re.compile(
     r'(ATOM(\.ATOM)*+|"([ !#-\[\]-~]|\\[ -~])*+")@(LABEL(\.LABEL)*+|\[[!-Z^-~]++\])'.replace(
@@ -46,8 +48,8 @@ def _is_date(text: str) -> bool:
     return datetime.date.fromisoformat(text).isoformat() == text
 
 
-def _is_date_time(text: str) -> bool:
-    return _is_date(text[:10]) and text[10:11] in ("T", "t") and bool(_TIME.fullmatch(text, 11))
+def _is_date_time(text: str, time: re.Pattern[str] = _TIME) -> bool:
+    return _is_date(text[:10]) and text[10:11] in ("T", "t") and bool(time.fullmatch(text, 11))
 
 
 def _is_hostname(text: str) -> bool:
@@ -66,11 +68,16 @@ FORMAT_CHECKS: dict[str, Callable[[str], object]] = {
     "ipv6": lambda text: "%" not in text and ipaddress.IPv6Address(text),
 }
 """Each takes linear time. For an invalid text, it returns a false value or raises `ValueError`."""
+_CHECKS_BESIDE_PATTERN: dict[str, Callable[[str], object]] = FORMAT_CHECKS | {
+    "time": _PARTIAL_TIME.fullmatch,
+    "date-time": lambda text: _is_date_time(text, _PARTIAL_TIME),
+}
+"""A `pattern` decides whether a time has seconds and an offset. zod writes local times so."""
 
 
-def matches_format(name: str, text: str) -> bool:
+def matches_format(name: str, text: str, *, has_pattern: bool) -> bool:
     """`name` is a key of `FORMAT_CHECKS`."""
     try:
-        return bool(FORMAT_CHECKS[name](text))
+        return bool((_CHECKS_BESIDE_PATTERN if has_pattern else FORMAT_CHECKS)[name](text))
     except ValueError:
         return False

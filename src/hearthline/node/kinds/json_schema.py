@@ -193,7 +193,9 @@ class SchemaChecker:
             violation = _check_count("Length", len(value), keywords.min_length, keywords.max_length)
             if keywords.format and keywords.format in FORMAT_CHECKS:
                 self._count_steps(1 + len(value) // 64)
-                violation = violation if matches_format(keywords.format, value) else "format"
+                has_pattern = keywords.pattern is not None
+                if not matches_format(keywords.format, value, has_pattern=has_pattern):
+                    violation = "format"
         elif isinstance(value, list):
             violation = _check_count("Items", len(value), keywords.min_items, keywords.max_items)
             if keywords.unique_items and len(set(map(self._build_key, value))) < len(value):

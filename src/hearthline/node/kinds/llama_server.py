@@ -1,7 +1,8 @@
 """llama.cpp's `llama-server`."""
 
 import json
-from collections.abc import Iterator
+import re
+from collections.abc import Callable, Iterator
 from typing import Annotated
 
 import msgspec
@@ -25,6 +26,8 @@ from hearthline.node.kinds.llama_stops import StopFilter
 from hearthline.node.kinds.structured_output import OutputSchemas
 from hearthline.protocol.messages import MAX_COUNT
 
+_REASONING_START = re.compile(r"<(\w+:)?think(ing)?>|\[THINK\]")
+_REASONING_END = re.compile(r"(</(\w+:)?think(ing)?>|\[/THINK\])\s*\Z")
 _QUOTED_ARGUMENT = 'first"second'
 _TOOL_PROBE_FIELDS: JsonObject = {
     "tools": [{"type": "function", "function": {"name": "f", "parameters": {"type": "object"}}}],
@@ -52,6 +55,7 @@ class _SlotSettings(msgspec.Struct):
 
 class _TemplateCapabilities(msgspec.Struct, frozen=True):
     supports_tools: bool = True
+    supports_tool_calls: bool = True
 
 
 class _Properties(msgspec.Struct):
@@ -110,6 +114,8 @@ class LlamaServerAdapter(EngineAdapter):
         self._supports_tools = True
         self._has_json_arguments = True
         """Whether the template writes a tool's arguments as JSON. No grammar limits raw ones."""
+        self._has_format_grammar = True
+        """The handlers of some templates ignore `response_format`."""
         self._fixed_reasoning: bool | None = None
         """Whether the model always or never reasons. None if its template may have a switch."""
         self._slots = SlotTable(self.configured_limits.slots)
@@ -146,9 +152,14 @@ class LlamaServerAdapter(EngineAdapter):
                 raise ValueError(f"it serves {names}; start it with `--alias {config.model}`")
             if not properties.endpoint_metrics:
                 raise ValueError("it has no /metrics; start it with `--metrics`")
-        self._supports_tools = properties.chat_template_caps.supports_tools
+        capabilities = properties.chat_template_caps
+        self._supports_tools = capabilities.supports_tools and (
+            capabilities.supports_tool_calls or await self._detect_grammar(_build_tool_probe)
+        )
         slots, context_tokens = properties.total_slots, properties.default_generation_settings.n_ctx
         self._fixed_reasoning = await self._fetch_fixed_reasoning(properties.chat_template)
+        if properties.chat_template:
+            self._has_format_grammar = await self._detect_grammar(_build_format_probe)
         if properties.chat_template and self._supports_tools:
             self._has_json_arguments = await self._detect_json_arguments()
         if slots != self._slots.slot_count:
@@ -162,6 +173,19 @@ class LlamaServerAdapter(EngineAdapter):
         body = {"messages": [{"role": "user", "content": "Hi"}]} | fields
         return (await self._fetch_json("/apply-template", _RenderedPrompt, body)).prompt
 
+    async def _detect_grammar(self, build_fields: Callable[[JsonObject], JsonObject]) -> bool:
+        """llama-server refuses a dangling `$ref` only if it builds a grammar from the schema."""
+        is_rendered = []
+        for member in ({"type": "string"}, {"$ref": "#/$defs/missing"}):
+            schema = {"type": "object", "properties": {"a": member}, "required": ["a"]}
+            try:
+                await self._render_prompt(build_fields(schema))
+            except ValueError:
+                is_rendered.append(False)
+            else:
+                is_rendered.append(True)
+        return is_rendered == [True, False]
+
     async def _detect_json_arguments(self) -> bool:
         try:
             prompt = await self._render_prompt(_TOOL_PROBE_FIELDS)
@@ -172,7 +196,7 @@ class LlamaServerAdapter(EngineAdapter):
     async def _fetch_fixed_reasoning(self, template: str | None) -> bool | None:
         if not template or "reasoning_effort" in template:
             return None
-        if "thinking" not in template and "<think>" not in template:
+        if "thinking" not in template and not _REASONING_START.search(template):
             return False
         # Either word may serve only replayed turns, so render prompts that have none.
         try:
@@ -184,13 +208,13 @@ class LlamaServerAdapter(EngineAdapter):
             return None
         if prompt != other_prompt:
             return None
-        return "<think>" in prompt and not prompt.rstrip().endswith("</think>")
+        return bool(_REASONING_START.search(prompt)) and not _REASONING_END.search(prompt)
 
     def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
         self._adapt_tools(request)
         if request.get("min_tokens"):
             raise create_refusal("llama-server does not support `min_tokens`")
-        schemas = _adapt_schemas(request)
+        schemas = _adapt_schemas(request, self._has_format_grammar)
         if not self._has_json_arguments:
             schemas.require_checkable_tools()
         self._adapt_reasoning(request)
@@ -246,6 +270,15 @@ class LlamaServerAdapter(EngineAdapter):
             request |= {"tools": tools, "tool_choice": "required"}
 
 
+def _build_format_probe(schema: JsonObject) -> JsonObject:
+    return {"response_format": {"type": "json_schema", "json_schema": {"schema": schema}}}
+
+
+def _build_tool_probe(schema: JsonObject) -> JsonObject:
+    tool = {"type": "function", "function": {"name": "f", "parameters": schema}}
+    return {"tools": [tool], "tool_choice": "required"}
+
+
 def _build_switches(is_enabled: bool) -> JsonObject:
     return {"enable_thinking": is_enabled, "thinking": is_enabled}
 
@@ -272,9 +305,9 @@ def _get_prefill(request: JsonObject) -> str:
     return ""
 
 
-def _adapt_schemas(request: JsonObject) -> OutputSchemas:
+def _adapt_schemas(request: JsonObject, has_format_grammar: bool) -> OutputSchemas:
     """llama-server ignores `json_object`, an empty schema, and any that it cannot compile."""
-    schemas = OutputSchemas(request)
+    schemas = OutputSchemas(request, has_format_grammar=has_format_grammar)
     if schemas.format_schema:
         settings = {"schema": schemas.rewrite_format()[0]}
         request["response_format"] = {"type": "json_schema", "json_schema": settings}

@@ -33,7 +33,8 @@ _ASCII_ESCAPE = re.compile(r"\\u00[2-7]")
 class OutputSchemas:
     """The schemas of one request. Its methods raise `EngineError` for one that is unsupported."""
 
-    def __init__(self, request: JsonObject) -> None:
+    def __init__(self, request: JsonObject, *, has_format_grammar: bool = True) -> None:
+        self._has_format_grammar = has_format_grammar
         self._tools: list[JsonObject] = request.get("tools", [])
         self._strict_schemas: dict[str, JsonObject] = {
             function["name"]: function.get("parameters", {})
@@ -80,6 +81,10 @@ class OutputSchemas:
         schema = rewriter.rewrite_schema(
             self.format_schema or {}, is_enforced=self._is_format_enforced, is_tool=False
         )
+        if self._is_format_enforced and not self._has_format_grammar:
+            if rewriter.has_pattern:
+                raise SchemaError("with the model's chat template, the engine ignores `pattern`")
+            self._is_grammar_exact = False
         self._is_grammar_exact &= rewriter.is_exact
         self._format_alternatives = rewriter.alternatives
         return schema, rewriter.grammar_bytes + _BUILT_IN_RULE_BYTES
