@@ -36,6 +36,7 @@ from tests.simulator.test_registry_staleness import (
     restore_database,
     sample_values,
 )
+from tests.support.journal_simulation import replace_machine
 from tests.support.records import (
     build_work,
     create_journal,
@@ -87,8 +88,8 @@ async def test_connection_that_is_never_reopened_reads_a_restored_sqlite_journal
     assert rows
 
 
-@expect_failure("K166: a router that does not answer within 2 s counts as not running")
-def test_key_stays_revoked_after_a_restore_while_the_router_that_knows_is_partitioned():
+@expect_failure("K166: nothing that the router can reach has the revocation")
+def test_key_stays_revoked_on_a_new_machine_while_the_router_that_knows_is_partitioned():
     cluster = create_cluster(metros=(Metro(METRO, nodes=4, routers=2),))
     (restarted_id, running_id), database = cluster.routers, cluster.journals[METRO].database
 
@@ -100,7 +101,7 @@ def test_key_stays_revoked_after_a_restore_while_the_router_that_knows_is_partit
         await asyncio.sleep(1)
         cluster.hosts[running_id].is_partitioned = True
         restore_database(database, backup)
-        await cluster.restart("router", restarted_id, "intact")
+        replace_machine(cluster.routers[restarted_id])
         return await sample_values(lambda: check_key(cluster, restarted_id), 10)
 
     assert 200 not in cluster.scheduler.run(restore_and_sample())

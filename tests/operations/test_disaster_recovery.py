@@ -4,10 +4,25 @@ import json
 
 import openai
 
+from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
 from hearthline.protocol.credentials import hash_secret
 from tests.support.operations import administer_cluster, call_url, invoke_command
 from tests.support.sdk import build_chat_request
 from tests.support.waiting import wait_until
+
+
+def test_router_that_restarts_with_a_restore_revives_no_key(create_cluster, tmp_path):
+    cluster = create_cluster(journal="sqlite", node_count=1, router_count=1)
+    (router,), backup_path = cluster.description.routers, tmp_path / "journal.backup"
+    (journal_path,) = cluster.state_directory.glob("*.sqlite")
+    key = administer_cluster(cluster, "key", "create", "tenant-1").stdout.strip()
+    back_up_sqlite(journal_path, backup_path)
+    administer_cluster(cluster, "key", "revoke", hash_secret(key))
+    cluster.kill_member("router", router.id)
+    restore_sqlite(backup_path, journal_path, may_replace=True)
+    cluster.restart_member("router", router.id)
+    cluster.wait_until_ready()
+    assert call_url(f"{router.url}/v1/models", key)[0] == 401
 
 
 def test_restore_skips_and_repeats_no_usage_and_revives_no_key(create_cluster, tmp_path):

@@ -5,14 +5,15 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal.registry import AddKey, CreateTenant, RevokeKey
+from hearthline.journal.registry import AddKey, CreateTenant, RevokeHome, RevokeKey
 from hearthline.journal.store import Transaction
 from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.peer_messages import Method
 from hearthline.router.service import RouterService
+from hearthline.testbed.scenario import Metro
 from tests.simulator.test_forwarding import ENTRY_ROUTER, create_fleet, create_requests, submit_once
-from tests.support.journal_simulation import call_router, run_script
+from tests.support.journal_simulation import call_router, replace_machine, run_script
 from tests.support.simulator import METRO, create_cluster
 
 API_KEY = "hl-key"
@@ -56,6 +57,7 @@ def stop_replication(cluster):
 
 @pytest.mark.parametrize("can_write_back", [True, False])
 def test_restarted_router_never_accepts_a_key_that_was_revoked_after_the_backup(can_write_back):
+    """Its revocation log is lost, so only the other routers have the revocation."""
     cluster = create_cluster()
     restarted_id, *running_ids = cluster.routers
     database = cluster.journals[METRO].database
@@ -68,7 +70,7 @@ def test_restarted_router_never_accepts_a_key_that_was_revoked_after_the_backup(
         for router_id in () if can_write_back else running_ids:
             cluster.routers[router_id].router.registry._list_unwritten = list
         restore_database(database, backup)
-        await cluster.restart("router", restarted_id, "intact")
+        replace_machine(cluster.routers[restarted_id])
         assert await sample_values(lambda: check_key(cluster, restarted_id), 6) == {503, 401}
         assert cluster.routers[restarted_id].router.service.is_ready
 
@@ -187,5 +189,66 @@ def test_metro_that_holds_a_request_checks_the_key_of_a_call_by_id(method):
             return refusal.value.failure.code
 
         assert await call_router(cluster, ENTRY_ROUTER, get_error_code) == "invalid_api_key"
+
+    run_script(cluster, run_steps)
+
+
+def test_key_stays_revoked_after_a_restore_while_the_router_that_knows_is_partitioned():
+    cluster = create_cluster(metros=(Metro(METRO, nodes=4, routers=2),))
+    (restarted_id, running_id), database = cluster.routers, cluster.journals[METRO].database
+
+    async def restore_and_sample():
+        await cluster.wait_until_ready()
+        await commit_change(cluster, restarted_id, AddKey("tenant", KEY_HASH))
+        backup = list(database.entries.values())
+        await commit_change(cluster, restarted_id, RevokeKey(KEY_HASH))
+        await asyncio.sleep(1)
+        cluster.hosts[running_id].is_partitioned = True
+        restore_database(database, backup)
+        await cluster.restart("router", restarted_id, "intact")
+        return await sample_values(lambda: check_key(cluster, restarted_id), 10)
+
+    assert 200 not in cluster.scheduler.run(restore_and_sample())
+
+
+@pytest.mark.parametrize("is_backup_empty", [False, True])
+def test_revocations_outlast_a_restore_and_a_restart_of_every_router(is_backup_empty):
+    cluster = create_cluster()
+    (first_id, second_id, last_id), home_id = cluster.routers, "garage"
+    database = cluster.journals[METRO].database
+
+    async def run_steps():
+        await commit_change(cluster, first_id, AddKey("tenant", KEY_HASH))
+        backup = [] if is_backup_empty else list(database.entries.values())
+        for change in (RevokeKey(KEY_HASH), RevokeHome(home_id)):
+            await commit_change(cluster, first_id, change)
+        await asyncio.sleep(1)
+        for router_id in cluster.routers:
+            await cluster.kill("router", router_id)
+        restore_database(database, backup)
+        await cluster.restart("router", second_id, "intact")
+        replace_machine(cluster.routers[last_id])
+        assert await sample_values(lambda: check_key(cluster, last_id), 6) == {503, 401}
+        registry = cluster.routers[last_id].router.registry.current
+        assert registry.api_keys[KEY_HASH].is_revoked
+        assert registry.revoked_homes == {home_id}
+
+    run_script(cluster, run_steps)
+
+
+def test_entry_that_has_only_revoked_keys_waits_for_another_metro():
+    cluster, revoked_hash = create_fleet(), hash_secret("revoked")
+
+    async def run_steps():
+        await commit_change(cluster, "east-router-0", AddKey("tenant", KEY_HASH))
+        for change in (AddKey("tenant", revoked_hash), RevokeKey(revoked_hash)):
+            await commit_change(cluster, ENTRY_ROUTER, change)
+        await asyncio.sleep(6)
+        await cluster.kill("router", ENTRY_ROUTER)
+        restore_database(cluster.journals["entry"].database, [])
+        for router_id in cluster.routers:
+            cluster.hosts[router_id].is_partitioned = router_id != ENTRY_ROUTER
+        await cluster.restart("router", ENTRY_ROUTER, "intact")
+        assert await sample_values(lambda: check_key(cluster, ENTRY_ROUTER), 15) == {503}
 
     run_script(cluster, run_steps)

@@ -3,6 +3,7 @@
 import asyncio
 
 from hearthline.journal.erasure_log import ErasureLogs
+from hearthline.journal.revocation_log import RevocationLog
 from hearthline.journal.store import Transaction
 from hearthline.protocol.errors import RequestError
 from tests.support.simulator import METRO, create_cluster, submit_request
@@ -51,7 +52,7 @@ async def fetch_result(cluster, router_id, request_id, api_key=None):
 def replace_machine(simulated):
     """Restart a router with an empty `witness_directory`."""
     simulated.kill()
-    simulated.erasure_logs = ErasureLogs()
+    simulated.erasure_logs, simulated.revocation_log = ErasureLogs(), RevocationLog()
     simulated.start()
 
 

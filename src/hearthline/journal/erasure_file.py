@@ -1,13 +1,13 @@
 """An `ErasureLog` that outlasts the router's process, in a local SQLite file."""
 
 import asyncio
-import contextlib
 import logging
 import sqlite3
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from hearthline.journal.erasure_log import MAX_REMEMBERED_ERASURES, Erasure, ErasureLog
+from hearthline.journal.local_database import open_database
 from hearthline.protocol.files import sync_directory
 
 _FILE_ERRORS = (OSError, ValueError, TypeError, sqlite3.Error)
@@ -27,7 +27,7 @@ class FileErasureLog(ErasureLog):
         self._write: asyncio.Task[bool] | None = None
         self._is_damaged = False
         try:
-            with _open_database(path) as database:
+            with open_database(path, _SCHEMA) as database:
                 rows = database.execute("SELECT * FROM erasures ORDER BY rowid")
                 for request_id, tenant, cluster_id in rows:
                     self.add_entries([Erasure(request_id, tenant, int(cluster_id))])
@@ -79,7 +79,7 @@ def _replace_file(path: Path, erasures: Sequence[Erasure]) -> None:
 
 def _write_erasures(path: Path, erasures: Sequence[Erasure]) -> None:
     """A `cluster_id` is stored as text, because it can exceed SQLite's signed 64 bits."""
-    with _open_database(path) as database:
+    with open_database(path, _SCHEMA) as database:
         database.executemany(
             "INSERT INTO erasures VALUES (?, ?, ?) "
             "ON CONFLICT (request_id) DO UPDATE SET cluster = excluded.cluster",
@@ -89,14 +89,3 @@ def _write_erasures(path: Path, erasures: Sequence[Erasure]) -> None:
             "DELETE FROM erasures WHERE rowid <= (SELECT max(rowid) FROM erasures) - ?",
             [MAX_REMEMBERED_ERASURES],
         )
-
-
-@contextlib.contextmanager
-def _open_database(path: Path) -> Iterator[sqlite3.Connection]:
-    """Commit at the end of the block."""
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    path.touch(mode=0o600)
-    with contextlib.closing(sqlite3.connect(path)) as database, database:
-        database.execute("PRAGMA synchronous = EXTRA")
-        database.execute(_SCHEMA)
-        yield database

@@ -168,6 +168,8 @@ class RegistryCache:
         """The store revision of each entry's key."""
         self.unwritten: dict[str, RegistryEntry] = {}
         """The entries that the store lacks, or has with a lower rank."""
+        self.revocations: list[RegistryEntry] = []
+        """The first entry that revoked each key and home, in the order of their arrival."""
         self.changed_kinds: set[str] = set()
         self._key_index: list[list[str]] = [[] for _ in range(_KEY_INDEX_SIZE)]
         """The hashes of API keys, by the checksum of their ID and by that of their tenant."""
@@ -216,6 +218,8 @@ class RegistryCache:
         index = get_shard_index(entry.name)
         if previous := self.shards[index].get(entry_id):
             self.digests[index] ^= previous.compute_digest()
+        if entry.is_revocation and not (previous and previous.is_revocation):
+            self.revocations.append(entry)
         self.digests[index] ^= entry.compute_digest()
         self.shards[index][entry_id] = entry
         self.unwritten.pop(entry_id, None)

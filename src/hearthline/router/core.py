@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hearthline.journal.erasure_log import ErasureLogs
 from hearthline.journal.registry import GRANT_KINDS
 from hearthline.journal.requests import RequestJournal
+from hearthline.journal.revocation_log import RevocationLog
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
 from hearthline.journal.store import Store
 from hearthline.protocol.link import Link, LinkHandler, Network, Role
@@ -37,6 +38,7 @@ from hearthline.router.cluster.registry_follower import RegistryFollower
 from hearthline.router.cluster.registry_replication import RegistryReplication
 from hearthline.router.cluster.registry_verification import RegistryVerification
 from hearthline.router.cluster.resolver import Resolver
+from hearthline.router.cluster.revocation_writer import RevocationWriter
 from hearthline.router.cluster.transfers import Transfers
 from hearthline.router.config import RouterConfig
 from hearthline.router.fleet.fleet import Fleet
@@ -70,6 +72,7 @@ class Router:
         network: Network,
         create_placer: type[Placer] = Placer,
         erasure_logs: ErasureLogs | None = None,
+        revocation_log: RevocationLog | None = None,
     ) -> None:
         self.config = config
         self.runtime = runtime
@@ -92,6 +95,7 @@ class Router:
         self.homes = Homes(fleet)
         self.registry = RegistryFollower(store, membership, runtime)
         self.registry.add_listener(self._apply_registry)
+        self.revocation_writer = RevocationWriter(self.registry, revocation_log or RevocationLog())
         self._journal = RequestJournal(
             store, membership.journal_state, config.journal.retention_s, erasure_logs
         )
@@ -210,6 +214,7 @@ class Router:
         """Start the background loops, among them `process_loops`, which a simulation lacks."""
         loops = (
             self.registry.run(),
+            self.revocation_writer.run(),
             self._replication.run(),
             self.verification.run(),
             self.membership.run(),

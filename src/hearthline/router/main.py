@@ -15,6 +15,7 @@ from aiohttp.log import server_logger
 from hearthline.config import ConfigError
 from hearthline.journal.erasure_file import FileErasureLog
 from hearthline.journal.erasure_log import ErasureLogs
+from hearthline.journal.revocation_file import FileRevocationLog
 from hearthline.journal.stores import create_replica_collector, open_store
 from hearthline.process import watch_stop_signals
 from hearthline.protocol.authority import check_identity
@@ -60,7 +61,12 @@ async def serve_router(
                 FileErasureLog(state_directory / f"erasures-{config.router_id}.db"),
                 FileErasureLog(state_directory / f"copied-erasures-{config.router_id}.db"),
             )
-            router = Router(config, runtime, store, network, create_placer, erasure_logs)
+            revocation_log = FileRevocationLog(
+                state_directory / f"revocations-{config.router_id}.db"
+            )
+            router = Router(
+                config, runtime, store, network, create_placer, erasure_logs, revocation_log
+            )
             router.metrics.registry.register(create_replica_collector(store))
             api_server, api_listener = await _serve_api(stack, router, _create_api_context(config))
             network.trust.is_recorded = lambda home: (

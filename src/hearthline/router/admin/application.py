@@ -164,6 +164,7 @@ class _Endpoints:
         check_change_scope(request, change)
         now = self._router.runtime.get_wall_time()
         await self._router.registry.update(lambda registry: change.apply(registry, now))
+        await self._router.revocation_writer.write_revocations()
         fields = {"change": describe_change(change)} | _describe_caller(request)
         _logger.info("registry changed", extra=fields)
         return _create_response(None)

@@ -98,7 +98,7 @@ class RegistryVerification:
         await asyncio.gather(*(self._pull_entries(self._metro, [a]) for a in sorted(addresses)))
 
     async def _pull_from_other_metros(self, max_metro_count: int | None = None) -> None:
-        """Try each metro. A router that has neither a key nor a home needs an answer."""
+        """Try each metro. A router that has neither a valid key nor a home needs an answer."""
         for start_index in itertools.count(0, _ADDRESSES_PER_METRO):
             indexes = range(start_index, start_index + _ADDRESSES_PER_METRO)
             # Those that follow this metro's name come first, which spreads the load.
@@ -111,7 +111,8 @@ class RegistryVerification:
                 for metro, addresses in metros[:max_metro_count]
             ]
             has_copy = not pulls or any(await asyncio.gather(*pulls))
-            if has_copy or self._registry.current.api_keys or self._fleet.nodes:
+            keys = self._registry.current.api_keys.values()
+            if has_copy or self._fleet.nodes or not all(key.is_revoked for key in keys):
                 return
             await asyncio.sleep(_RETRY_DELAY_S)
 

@@ -3,6 +3,7 @@
 import asyncio
 
 from hearthline.journal.erasure_log import ErasureLogs
+from hearthline.journal.revocation_log import RevocationLog
 from hearthline.protocol.link import Identity, Role
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
@@ -36,6 +37,7 @@ class SimulatedRouter(Program):
         self._create_placer = create_placer
         self.erasure_logs = ErasureLogs()
         """Stands for the files, which outlast a process."""
+        self.revocation_log = RevocationLog()
         self.clock_offset_s = clock_skew_s
         """Of the machine's wall clock. It may change at any time."""
         self.start()
@@ -49,7 +51,13 @@ class SimulatedRouter(Program):
         self.network = SimulatedNetwork(self._fabric, self.host, process, identity)
         store = SimulatedStore(self._journal, self.host, process)
         self.router = Router(
-            config, process.runtime, store, self.network, self._create_placer, self.erasure_logs
+            config,
+            process.runtime,
+            store,
+            self.network,
+            self._create_placer,
+            self.erasure_logs,
+            self.revocation_log,
         )
         self.network.listen(config.link_address, self.router.accept_link)
         process.call_soon(self.router.start)
