@@ -8,6 +8,8 @@ import pytest
 
 from hearthline.node.engine import HttpEngine
 from hearthline.node.engine_record import EngineRecord
+from hearthline.protocol.messages import Pull
+from tests.node.test_learning import serve_short_requests
 from tests.node.test_unseen_work import create_calls, with_idle_home
 from tests.node.test_watchdog import with_busy_home
 from tests.support.node import IDLE_WATTS, SLOT_WATTS, build_engine_config, with_home
@@ -56,3 +58,11 @@ async def test_home_without_a_watchdog_stops_an_engine_that_ignores_cancels(home
     home.panel.budget_watts = 0
     await sleep(3)
     assert home.engine.calls[0].is_closed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K353: one tenant's samples only")
+@with_home()
+async def test_throttled_gpu_refuses_the_first_request_of_another_tenant(home):
+    """The agent gets the same inputs if tenant 1's requests are slow by themselves."""
+    await serve_short_requests(home, 1.5, 30, tenant_key=1)
+    assert not isinstance(home.router.reserve(30, tenant_key=2), Pull)

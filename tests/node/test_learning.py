@@ -7,7 +7,7 @@ import pytest
 
 from hearthline.node.cache_model import MAX_PREFIX_COUNT, CacheModel
 from hearthline.node.prediction import PrefillModel
-from hearthline.protocol.messages import Cached, Prefix, Pull, Report
+from hearthline.protocol.messages import Cached, Cancel, Prefix, Pull, Report
 from tests.support.node import build_engine_config, with_home
 
 
@@ -255,3 +255,18 @@ async def test_slowdown_does_not_expire_during_a_prefill_that_gives_no_sample(ho
     await sleep(2)
     (state,) = home.router.get_states()
     assert state.prefill_tokens_per_s == initial_state.prefill_tokens_per_s
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+@with_home()
+async def test_slowdown_applies_before_the_tenants_slow_request_has_finished(home, is_cancelled):
+    await serve_short_requests(home, 1.5, 30, tenant_key=1)
+    handle = home.router.start_attempt("late", prompt_tokens=30, tenant_key=2)
+    await sleep(1.4)
+    if is_cancelled:
+        home.router.deliver(Cancel(handle, "late", 1, 1))
+    else:
+        home.engine.calls[-1].emit_text()
+    await sleep(1)
+    assert not isinstance(home.router.reserve(30, tenant_key=2), Pull)
+    assert isinstance(home.router.reserve(30, tenant_key=3), Pull)

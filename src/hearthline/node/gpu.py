@@ -8,6 +8,7 @@ from hearthline.node.interfaces import ChargedCalls
 from hearthline.node.jobs import Job
 from hearthline.node.prediction import PrefillModel
 from hearthline.node.scheduler import PrefillScheduler
+from hearthline.node.slow_tenants import PREFILL_JITTER_S
 from hearthline.protocol import parameters
 from hearthline.protocol.messages import MAX_COUNT, BaselineRate, GpuAnomalies, GpuState, SlotLimit
 
@@ -15,8 +16,6 @@ _MAX_FAILED_REQUESTS = 3
 _SUSPENSION_S = 2.0
 _UNHEALTHY_STALL_TIMEOUT_S = 2.0
 _PREFILL_STALL_FACTOR = 4.0
-_PREFILL_JITTER_S = 0.1
-"""A smaller delay does not make a prefill slow."""
 _MIN_DECODE_SAMPLE_TOKENS = 16
 _MAX_SIZE_ERROR_RATIO = 2.0
 """A prompt whose true size is further from its estimate says nothing about other prompts."""
@@ -134,7 +133,7 @@ class Gpu:
         if not job.is_distorted and larger_tokens <= _MAX_SIZE_ERROR_RATIO * smaller_tokens:
             model = self.scheduler.prefill_model
             features = model.build_features(job.prompt_tokens, cached_tokens, job.has_streams)
-            if job.last_output and model.is_slow(features, job.measured_s - _PREFILL_JITTER_S):
+            if job.last_output and model.is_slow(features, job.measured_s - PREFILL_JITTER_S):
                 decode_time = self.get_decode_time(job.last_output.at)
                 self.scheduler.slow_tenants.add_tenant(job.tenant_key, decode_time)
             model.add_sample(features, job.measured_s)

@@ -15,7 +15,7 @@ from collections.abc import Callable
 from hearthline.node.config import EngineConfig
 from hearthline.node.jobs import Job, Timestamp
 from hearthline.node.prediction import DecodeModel, PrefillModel
-from hearthline.node.slow_tenants import SlowTenants
+from hearthline.node.slow_tenants import PREFILL_JITTER_S, SlowTenants
 from hearthline.protocol import parameters
 
 _MIN_REMAINING_FRACTION = 0.1
@@ -171,6 +171,7 @@ class PrefillScheduler:
 
     def remove_job(self, job: Job, now: float) -> None:
         if job is self.running:
+            self._check_exemption(job, now)
             self._end_prefill(now)
         if job in self.queue:
             self.queue.remove(job)
@@ -184,6 +185,17 @@ class PrefillScheduler:
         stream_s = clock.stream_s + decode_s * len(self.streams)
         self._clock = Timestamp(now, clock.decode_s + decode_s, stream_s)
         return self._clock
+
+    def _check_exemption(self, job: Job, now: float) -> None:
+        """Apply a known slowdown to the tenant of a prefill that is slow even without a cache hit.
+
+        The sample for the model comes only with the request's usage, and never after a cancel.
+        """
+        if self.slow_tenants.is_exempt(job.tenant_key) and not job.is_distorted:
+            features = self.prefill_model.build_features(job.prompt_tokens, 0, job.has_streams)
+            if self.prefill_model.is_slow(features, now - self._started_at - PREFILL_JITTER_S):
+                decode_time = self._started_at - self.finished_prefill_s
+                self.slow_tenants.add_tenant(job.tenant_key, decode_time)
 
     def _end_prefill(self, now: float) -> None:
         self.read_clock(now)

@@ -4,6 +4,8 @@ from hearthline.protocol.messages import MAX_SLOW_TENANT_COUNT
 
 FLEX_TENANT_KEY = -1
 """Flex work is reserved before its tenant is chosen, so all of it counts as one tenant."""
+PREFILL_JITTER_S = 0.1
+"""A smaller delay does not make a prefill slow."""
 
 _TIMEOUT_S = 25.0
 """Longer than the timeout of the slowdown itself."""

@@ -1,0 +1,19 @@
+# K353: A throttled GPU accepted other tenants' requests at its former speed
+
+**Status:** partly fixed. Each further tenant's first request, and one after each 25 s without a sample, is still accepted and late.
+That is an expected failure in `tests/known_issues/test_homes.py`.
+
+**Found by:** an independent model-run test. The fix of [K179](K179.md) caused it.
+
+**Symptom:** At a quarter of its speed, a GPU accepted 6 of 20 requests of a second tenant and started them over 1 s late.
+
+**Cause:** A tenant gets the baseline speed until it has had a slow prefill. That was recorded only when its request had finished, and never after a cancel.
+
+**Fix:** The end of the prefill records it, by a first token or a cancel, if it was slow even for a prompt with no cached tokens.
+
+**Test:** `tests/node/test_learning.py::test_slowdown_applies_before_the_tenants_slow_request_has_finished`
+
+**Cost:** None measured.
+
+**Failed attempts:** None was run for the rest. Before the second tenant's first prefill, a throttled GPU and a tenant whose requests are slow by themselves
+give the agent the same samples, and K179 needs the opposite answer. Only a probe request of the agent's own could tell them apart.
