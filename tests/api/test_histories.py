@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from hearthline.journal.records import HISTORY_MARGIN_FRACTION, Mode, Outcome, RequestInfo
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
+from hearthline.router.api.accounts import MAX_CONCURRENT_READS
 from hearthline.router.api.responses.conversations import (
     MAX_READ_COUNT,
     MAX_SOURCE_COUNT,
@@ -202,3 +203,38 @@ async def test_failed_read_of_a_response_that_is_not_needed_is_ignored():
         references = list(map(build_reference, [copied_id, *response_ids[2:]]))
         await Conversation(None, references, read_state).resolve_items()
     assert raised.value.failure is failures.JOURNAL_UNAVAILABLE
+
+
+@pytest.mark.parametrize("text_bytes", [10, 200_000])
+async def test_requests_of_a_tenant_share_a_limit_on_concurrent_reads(
+    http, service, monkeypatch, text_bytes
+):
+    monkeypatch.setattr("hearthline.router.api.connection._QUERY_SLOT_TIMEOUT_S", 60)
+    responses, request_count = Responses(), 8
+    response_ids = [(await responses.add_turn(None, [build_question("a")]))[0] for _ in range(62)]
+    events = build_text_events("a" * text_bytes)
+    for each in response_ids[:60]:
+        responses.outcomes[each] = replace(responses.outcomes[each], events=events)
+    running_count = max_running_count = 0
+
+    async def read_output(tenant, response_id, key_hash):
+        nonlocal running_count, max_running_count
+        running_count += 1
+        max_running_count = max(max_running_count, running_count)
+        await asyncio.sleep(0.01)
+        running_count -= 1
+        return await responses.read_state(response_id)
+
+    async def send_request():
+        body = {"model": MODEL, "input": list(map(build_reference, response_ids))}
+        async with http.post("/v1/responses", json=body) as response:
+            return response.status
+
+    service.read_output = read_output
+    statuses = await asyncio.gather(*(send_request() for _ in range(request_count)))
+    assert max_running_count <= MAX_CONCURRENT_READS
+    if text_bytes == 10:
+        assert set(statuses) == {200}
+    else:  # The conversation is too large after six outputs.
+        assert set(statuses) <= {400, 429}
+        assert responses.read_count < 60 * request_count

@@ -11,6 +11,8 @@ CPU_FRACTION = 0.25
 """Of one core, for each kind of work: refusals, queries, and large or refused request bodies."""
 MAX_CONCURRENT_QUERIES = 16
 """Of one tenant, while the size of their outcomes is unknown."""
+MAX_CONCURRENT_READS = 32
+"""The same for the responses to which one tenant's new requests refer."""
 
 MAX_STARTING_CREATIONS = 64
 """Of one tenant, between the check of their headers and the parsing of their bodies."""
@@ -116,6 +118,7 @@ class Account:
         "extra_reader_count",
         "held_bytes",
         "queries",
+        "read_slots",
         "refusals",
     )
 
@@ -130,6 +133,7 @@ class Account:
         creations.free_slots = MAX_STARTING_CREATIONS
         self.connections: dict[Connection, None] = {}
         """Those whose latest call was this tenant's, least recently used first."""
+        self.read_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
         self.held_bytes = 0
         self.extra_reader_count = 0
         self.call_counts: dict[bytes, int] = {}

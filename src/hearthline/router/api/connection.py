@@ -5,9 +5,10 @@ tenant's account pays for. Calls on one connection run one at a time.
 """
 
 import asyncio
+import contextlib
 import math
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import TypeVar, cast
 
 import httptools
@@ -199,6 +200,17 @@ class ClientConnection(asyncio.Protocol):
             self.release_query_slot(is_large=True)
             if failure := call.hold_bytes(byte_count):
                 raise RequestError(failure)
+
+    @contextlib.asynccontextmanager
+    async def hold_read_slot(self) -> AsyncIterator[None]:
+        """Take one of the tenant's `MAX_CONCURRENT_READS`, for at most `_QUERY_SLOT_TIMEOUT_S`."""
+        slots = self._account.read_slots
+        await slots.acquire()
+        with contextlib.ExitStack() as stack:
+            stack.callback(slots.release)
+            timer = asyncio.get_running_loop().call_later(_QUERY_SLOT_TIMEOUT_S, stack.close)
+            stack.callback(timer.cancel)
+            yield
 
     def parse_body(self, parse: Callable[[bytes], _T]) -> _T:
         """Pass the body to `parse`, free it, and charge the CPU time of a large one."""

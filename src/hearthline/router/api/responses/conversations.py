@@ -7,6 +7,7 @@ journal/stored-conversations.md.
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextlib import AbstractAsyncContextManager, nullcontext
 from http import HTTPStatus
 from typing import Any, NamedTuple, TypeAlias
 
@@ -30,6 +31,7 @@ MAX_READ_COUNT = 64
 """Limit on the unrelated responses of one request. Each is read together with its sources."""
 _SEQUENTIAL_LOAD_COUNT = 2
 """A chat's latest response, or the one before an unfinished one, leads to all its other items."""
+_MAX_PREFETCH_BYTES = 2 * MAX_BODY_BYTES
 
 ReadState: TypeAlias = Callable[[str], Awaitable[PartialOutput | Outcome]]
 
@@ -77,7 +79,13 @@ class Conversation:
     Items stay encoded while responses are read: as objects, they can take 40 times their size.
     """
 
-    def __init__(self, parent_id: str | None, items: list[JsonObject], read: ReadState) -> None:
+    def __init__(
+        self,
+        parent_id: str | None,
+        items: list[JsonObject],
+        read: ReadState,
+        hold_read_slot: Callable[[], AbstractAsyncContextManager[None]] = nullcontext,
+    ) -> None:
         self.source_ids: dict[str, None] = {}
         """The responses that `resolve_items` took items from, the latest first."""
         self._parent_id = parent_id
@@ -90,9 +98,11 @@ class Conversation:
         self._own_items = list(map(_encode_item, own_items))
         self._read_state = read
         self._turns: dict[str, _Turn] = {}
-        self._reads: dict[str, _Turn | BaseException] = {}
+        self._reads: dict[str, _Turn | Failure] = {}
         """An error is raised only when its response is needed."""
-        self._read_slots = asyncio.Semaphore(MAX_READ_COUNT)
+        self._hold_read_slot = hold_read_slot
+        self._prefetch_bytes = _MAX_PREFETCH_BYTES
+        """What remains. At 0 or less, only the response that is needed next is read."""
         self._load_count = 0
         self._unresolved_items: list[msgspec.Raw] = []
         self._items_by_id: dict[str, tuple[str, msgspec.Raw]] = {}
@@ -178,12 +188,14 @@ class Conversation:
         response_ids = [response_id]
         if self._load_count == _SEQUENTIAL_LOAD_COUNT + 1:
             response_ids = self._list_unread_ids(response_id)
-        await self._read_turns(response_ids)
-        turn = self._add_turn(response_id)
-        await self._read_turns(each for key in response_ids for each in self._get_source_ids(key))
+        await self._prefetch_turns(response_ids)
+        turn = await self._add_turn(response_id)
+        await self._prefetch_turns(
+            each for key in response_ids for each in self._get_source_ids(key)
+        )
         for source_id in self._get_source_ids(response_id):
             if source_id not in self._turns:
-                self._add_turn(source_id)
+                await self._add_turn(source_id)
         return turn
 
     def _list_unread_ids(self, first_id: str) -> list[str]:
@@ -197,17 +209,35 @@ class Conversation:
         return list(response_ids)[: MAX_READ_COUNT - _SEQUENTIAL_LOAD_COUNT]
 
     def _get_source_ids(self, response_id: str) -> Sequence[str]:
-        turn = self._reads[response_id]
+        turn = self._reads.get(response_id)
         return turn.history.source_ids if isinstance(turn, _Turn) and turn.history else ()
 
-    async def _read_turns(self, response_ids: Iterable[str]) -> None:
+    async def _prefetch_turns(self, response_ids: Iterable[str]) -> None:
         unread_ids = [each for each in dict.fromkeys(response_ids) if each not in self._reads]
-        results = await asyncio.gather(*map(self._read_turn, unread_ids), return_exceptions=True)
-        self._reads.update(zip(unread_ids, results, strict=True))
+        reads = (self._store_read(each, is_prefetch=True) for each in unread_ids)
+        for error in filter(None, await asyncio.gather(*reads, return_exceptions=True)):
+            raise error
 
-    def _add_turn(self, response_id: str) -> _Turn:
-        if isinstance(turn := self._reads[response_id], BaseException):
-            raise turn
+    async def _store_read(self, response_id: str, *, is_prefetch: bool) -> None:
+        """Of an error, keep only the failure: its traceback would keep the outcome alive."""
+        async with self._hold_read_slot():
+            if is_prefetch and self._prefetch_bytes <= 0:
+                return
+            try:
+                turn = self._reads[response_id] = await self._read_turn(response_id)
+            except RequestError as error:
+                self._reads[response_id], self._prefetch_bytes = error.failure, 0
+                return
+            items = turn.history.input if turn.history else ()
+            self._prefetch_bytes -= sum(
+                map(len, (*items, *(turn.output or ()), *turn.abandoned_items))
+            )
+
+    async def _add_turn(self, response_id: str) -> _Turn:
+        if response_id not in self._reads:
+            await self._store_read(response_id, is_prefetch=False)
+        if isinstance(turn := self._reads[response_id], Failure):
+            raise RequestError(turn)
         self._turns[response_id] = turn
         copies = turn.history.input if turn.history else ()
         for item in (*(turn.output or ()), *turn.abandoned_items, *copies):
@@ -217,8 +247,7 @@ class Conversation:
 
     async def _read_turn(self, response_id: str) -> _Turn:
         try:
-            async with self._read_slots:
-                state = await self._read_state(response_id)
+            state = await self._read_state(response_id)
         except RequestError as error:
             if error.failure.status not in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
                 raise

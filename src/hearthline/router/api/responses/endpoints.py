@@ -50,7 +50,9 @@ class ResponsesEndpoints(Endpoints):
             """The body stays encoded while other responses are read, as `Conversation` explains."""
             options = parse_options(fields := decode_body(body))
             parent_id, items = options.previous_response_id, options.list_items()
-            conversation = Conversation(parent_id, items, read_state)
+            conversation = Conversation(
+                parent_id, items, read_state, request.connection.hold_read_slot
+            )
             return conversation, body if conversation.has_references else fields
 
         connection = request.connection
