@@ -1,7 +1,6 @@
 # K174: Concurrent rotations revoked both new keys
 
-**Status:** partly fixed. Both keys are still revoked if the commands' clocks are over 60 s from the routers', or with 0.7.0.
-That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
@@ -9,12 +8,13 @@ That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 
 **Cause:** Each metro applied them in its own order, and revocations win.
 
-**Fix:** The command sends its own time, so all metros have one order. A metro refuses a rotation that began before the one that it has applied, and
-that command exits 1. The time travels in the URL's query, which 0.7.0 ignores. See [K167](K167.md).
+**Fix:** The command reads the clock of the first router that answers, and sends that time to every metro, so all have one order. A metro refuses a rotation that
+began before the one that it has applied, and that command exits 1. The time travels in the URL's query, which 0.7.0 ignores. See [K167](K167.md).
 
-**Test:** `tests/operations/test_registry_merges.py::test_concurrent_rotations_leave_the_later_key`.
+**Test:** `tests/operations/test_registry_merges.py::test_concurrent_rotations_*`, and
+`tests/operations/test_tenants.py::test_rotation_has_one_time_in_every_metro_whatever_the_commands_clock_says`.
 
-**Cost:** After a rotation from a machine whose clock is ahead, another operator's is refused for that long, at most 2 minutes. A time that is over 60
-s from the router's is ignored, and then the old race remains, as it does for commands and routers of 0.7.0.
+**Cost:** One more call for each command. The order needs the routers' clocks within 60 s of each other, which the required NTP gives: a router ignores a time that is
+further ahead. Commands and routers of 0.7.0 know no order.
 
-**Failed attempts:** None.
+**Failed attempts:** The first fix sent the command's own time, which routers ignored if it was over 60 s from theirs.

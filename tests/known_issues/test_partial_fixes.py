@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal import registry as changes
-from hearthline.journal.registry import ApiKey, RegistryError
+from hearthline.journal.registry import ApiKey
 from hearthline.journal.registry_entries import INITIAL_VERSION, RegistryEntry
 from hearthline.journal.store import Transaction
 from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
@@ -23,7 +23,6 @@ from tests.known_issues.test_core_finds import expect_failure, submit_background
 from tests.operations.test_registry_merges import (
     FIRST_HASH,
     OLD_HASH,
-    SECOND_HASH,
     apply_change,
     create_caches,
     list_valid_keys,
@@ -114,19 +113,6 @@ def test_rotation_revokes_a_configured_key_that_its_metro_missed():
     apply_change(boston, changes.AddKey("a", FIRST_HASH, revokes_others=True), 20.0)
     replicate_caches(caches)
     assert list_valid_keys(austin) == {FIRST_HASH}
-
-
-@expect_failure("K174: routers ignore an `issued_at` that is over 60 s from their clock")
-def test_concurrent_rotations_from_a_slow_clock_leave_one_key():
-    austin, boston = caches = create_caches()
-    first = changes.AddKey("a", FIRST_HASH, revokes_others=True, issued_at=10.0)
-    second = changes.AddKey("a", SECOND_HASH, revokes_others=True, issued_at=10.01)
-    orders = [(austin, first), (boston, second), (austin, second), (boston, first)]
-    for index, (cache, change) in enumerate(orders):
-        with contextlib.suppress(RegistryError):
-            apply_change(cache, change, 100 + 0.02 * index)
-    replicate_caches(caches)
-    assert len(list_valid_keys(austin)) == 1
 
 
 @expect_failure("K183: the outputs of running requests are not reserved in the journal")

@@ -1,5 +1,6 @@
 """Changes that metros apply in different orders, and a restore of format 1."""
 
+import contextlib
 import itertools
 import math
 import random
@@ -215,3 +216,15 @@ def test_stored_infinite_limits_are_read_as_finite_ones():
     value = msgspec.msgpack.encode({"weight": math.inf, "requests_per_s": math.inf})
     tenant = RegistryEntry("tenants", "a", 0, value).decode_value()
     assert (tenant.weight, tenant.requests_per_s) == (1e6, 0.0)
+
+
+def test_concurrent_rotations_from_a_slow_clock_leave_one_key():
+    austin, boston = caches = create_caches()
+    first = changes.AddKey("a", FIRST_HASH, revokes_others=True, issued_at=10.0)
+    second = changes.AddKey("a", SECOND_HASH, revokes_others=True, issued_at=10.01)
+    orders = [(austin, first), (boston, second), (austin, second), (boston, first)]
+    for index, (cache, change) in enumerate(orders):
+        with contextlib.suppress(RegistryError):
+            apply_change(cache, change, 100 + 0.02 * index)
+    replicate_caches(caches)
+    assert len(list_valid_keys(austin)) == 1

@@ -1,9 +1,12 @@
 """Tenants and keys, changed while two metros run."""
 
 import functools
+import json
 import os
 import re
 import signal
+import time
+from unittest import mock
 
 import openai
 import pytest
@@ -125,3 +128,18 @@ def test_partial_failure_is_reported_and_a_revoked_seed_key_stays_revoked(cluste
     wait_for_key_status(cluster, new_key, 200)
     create_key(cluster, "later")
     assert {call_url(f"{router.url}/v1/models", seed_key)[0] for router in routers} == {401}
+
+
+@pytest.mark.parametrize("skew_s", [-90, 90])
+def test_rotation_has_one_time_in_every_metro_whatever_the_commands_clock_says(cluster, skew_s):
+    create_key(cluster, tenant := f"skewed{skew_s}")
+    started_at = time.time()
+    with mock.patch("hearthline.cli.key.time") as clock:
+        clock.time.return_value = started_at + skew_s
+        administer_cluster(cluster, "key", "rotate", tenant)
+    token, rotation_times = cluster.description.admin_token, set()
+    for router in cluster.description.routers:
+        registry = json.loads(call_url(f"{router.admin_url}/registry", token)[1])
+        rotation_times.add(registry["key_rotations"][tenant]["rotated_at"])
+    assert len(rotation_times) == 1
+    assert started_at <= rotation_times.pop() <= time.time()

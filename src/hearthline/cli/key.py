@@ -1,14 +1,17 @@
 """`hearthline key`."""
 
+import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import click
 
 from hearthline.cli import _admin
-from hearthline.cli._admin import MetroClient
+from hearthline.cli._admin import AdminError, MetroClient
 from hearthline.config import load_config
 from hearthline.journal.registry import KEY_ID_LENGTH, AddKey, RevokeKey
 from hearthline.protocol.credentials import generate_api_key, hash_secret
+from hearthline.router.admin.schema import Readiness
 
 _key_hash_option = click.option(
     "--key-hash", help="Register the existing key with this SHA-256, instead of a new one."
@@ -51,10 +54,22 @@ def _add_key(
 ) -> None:
     api_key = generate_api_key()
     fields = {"tenant": tenant, "key_hash": hash_secret(api_key) if key_hash is None else key_hash}
-    options = {"revokes_others": revokes_others, "issued_at": time.time()}
+    options = {"revokes_others": revokes_others, "issued_at": _fetch_wall_time(metros)}
     change = load_config(None, AddKey, fields | options)
     if key_hash is None:
         # Printed first, because after a partial failure the key is valid in some metros.
         click.echo(api_key)
     click.echo(f"Key ID: {change.key_hash[:KEY_ID_LENGTH]}", err=True)
     _admin.apply_change(metros, change, f"Repeat the command with --key-hash {change.key_hash}")
+
+
+def _fetch_wall_time(metros: list[MetroClient]) -> float:
+    """Return the clock of the first router that reports it, since this machine's may be wrong."""
+    executor = ThreadPoolExecutor(len(metros) or 1)
+    calls = [executor.submit(each.call_any_router, "/status", Readiness) for each in metros]
+    executor.shutdown(wait=False)
+    for call in as_completed(calls):
+        with contextlib.suppress(AdminError):
+            if wall_time := call.result().wall_time:
+                return wall_time
+    return time.time()

@@ -39,7 +39,10 @@ KEY_ID_LENGTH = 12
 _FINGERPRINTS_PER_HOME = 4
 """A link keeps the certificate with which it opened, through several renewals."""
 _MAX_COMMAND_SKEW_S = 60.0
-"""A command's `issued_at` that differs more than this from the router's clock is ignored."""
+"""A command's `issued_at` that differs more than this from the router's clock is ignored.
+
+That of a rotation may be older, since all metros must give rotations one order.
+"""
 _MIN_TIME_STEP_S = 0.001
 _MAX_WEIGHT = 1e6
 _Weight = Annotated[float, msgspec.Meta(ge=1e-3, le=_MAX_WEIGHT)]
@@ -305,7 +308,8 @@ class AddKey(_Change, frozen=True):
 
     def _select_time(self, latest: KeyRotation | None, now: float) -> float:
         rotated_at = latest.rotated_at if latest else 0.0
-        if self.issued_at is not None and abs(self.issued_at - now) <= _MAX_COMMAND_SKEW_S:
+        earliest = -math.inf if self.revokes_others else now - _MAX_COMMAND_SKEW_S
+        if self.issued_at is not None and earliest <= self.issued_at <= now + _MAX_COMMAND_SKEW_S:
             now = self.issued_at
             if self.revokes_others and 0 < rotated_at - now <= 2 * _MAX_COMMAND_SKEW_S:
                 raise RegistryError(

@@ -98,6 +98,7 @@ class Monitor(Collector):
             ),
             gray_node_count=sum(node.health.is_gray for node in nodes),
             request_count=len(router.requests),
+            wall_time=router.runtime.get_wall_time(),
         )
 
     def describe_router(self) -> Overview:

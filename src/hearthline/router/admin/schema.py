@@ -26,6 +26,8 @@ class Readiness(msgspec.Struct):
     """Those of this metro that also have power."""
     gray_node_count: int
     request_count: int
+    wall_time: float | None = None
+    """The router's clock. Release 0.7.0 does not report it."""
 
 
 class Home(msgspec.Struct):
