@@ -39,6 +39,30 @@ async def fill_and_free():
 
 asyncio.run(fill_and_free())
 """
+SHARED_DISK_SCRIPT = """
+import asyncio, contextlib, os, pathlib, sys
+from hearthline.journal.sqlite_store import SqliteStore
+from hearthline.journal.store import StoreUnavailableError, Transaction
+
+async def delete_on_full_disk():
+    directory = pathlib.Path(sys.argv[1])
+    store = await SqliteStore.open(directory / "journal.db", 1 << 30)
+    keys = [b"%d" % index for index in range(50)]
+    for key in keys:
+        await store.transact(Transaction(puts=[(key, os.urandom(20_000))]))
+    with contextlib.suppress(OSError):
+        (directory / "other-program").write_bytes(bytes(8 << 20))
+    try:
+        for key in keys:
+            await store.transact(Transaction(deletes=[key]))
+            with contextlib.suppress(OSError), (directory / "other-program").open("ab") as file:
+                file.write(bytes(8 << 20))
+    except StoreUnavailableError as error:
+        print(error, end="")
+    await store.close()
+
+asyncio.run(delete_on_full_disk())
+"""
 
 
 @contextlib.asynccontextmanager
@@ -156,3 +180,7 @@ def run_on_small_disk(tmp_path, python_source):
 
 def test_journal_that_fills_its_disk_can_still_delete(tmp_path):
     assert run_on_small_disk(tmp_path, FULL_DISK_SCRIPT) == ""
+
+
+def test_sqlite_journal_deletes_on_a_disk_that_another_program_has_filled(tmp_path):
+    assert run_on_small_disk(tmp_path, SHARED_DISK_SCRIPT) == ""

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S
+from hearthline.journal.disk_reserve import DiskReserve
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.files import sync_directory
 
@@ -49,6 +50,10 @@ class SqliteFile:
                 self._reserved_bytes = min(_MAX_RESERVED_BYTES, shutil.disk_usage(path).total // 3)
                 self.page_bytes = self.read_pragma("page_size")
                 checkpoint_pages = min(1000, self._reserved_bytes // 4 // self.page_bytes)
+                # A checkpoint can grow the database by the size of the log.
+                self.reserve = DiskReserve(
+                    path.with_name(f"{path.name}-reserve"), 2 * checkpoint_pages * self.page_bytes
+                )
                 self.connection.execute(f"PRAGMA wal_autocheckpoint = {checkpoint_pages}")
                 self.connection.execute(f"PRAGMA journal_size_limit = {self._reserved_bytes // 4}")
             except (OSError, sqlite3.Error):
@@ -77,7 +82,8 @@ class SqliteFile:
         into the database. So the disk must always have room for both.
         """
         database_bytes, log_bytes, _ = (path.stat().st_size for path in self._inodes)
-        free_bytes = shutil.disk_usage(self.path).free - max(0, self._reserved_bytes - log_bytes)
+        missing_bytes = self._reserved_bytes - log_bytes - self.reserve.allocate_file()
+        free_bytes = shutil.disk_usage(self.path).free - max(0, missing_bytes)
         max_pages = (database_bytes + free_bytes) // self.page_bytes
         return max(max_pages, self.read_pragma("page_count"))
 

@@ -71,6 +71,7 @@ class SqliteStore:
     async def close(self) -> None:
         await self._scheduler.close()
         await asyncio.to_thread(self._executor.shutdown)
+        await asyncio.to_thread(self._file.reserve.delete_file)
         await asyncio.to_thread(self._file.connection.close)
 
     async def _send_batch(self, batch: list[Transaction]) -> list[Result | Exception]:
@@ -121,6 +122,7 @@ class SqliteStore:
             if is_damage(error):
                 self._rebuild_database()
             elif _is_disk_full(error):
+                self._file.reserve.release_if_disk_full()
                 with contextlib.suppress(sqlite3.Error):
                     self._file.connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchone()
             else:
