@@ -60,6 +60,38 @@ def test_one_refusal_is_not_final_while_the_other_agent_restarts(monkeypatch):
     assert cluster.scheduler.run(run_script()).result == "completed"
 
 
+@pytest.mark.parametrize("downtime_s", [8, 1000])
+def test_one_refusal_is_not_final_at_a_router_that_starts_in_the_others_outage(
+    monkeypatch, downtime_s
+):
+    cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=1),))
+    (router_id,), (refusing_id, healthy_id) = cluster.routers, cluster.homes
+
+    def refuse_run(engine, label, connection):
+        if is_refused := engine in cluster.homes[refusing_id].engines:
+            connection.refuse(StopReason.INVALID_REQUEST, "refused by the test")
+        return is_refused
+
+    intercept_runs(monkeypatch, refuse_run)
+
+    async def fetch_result(wait_s):
+        record = await submit_request(cluster, router_id, 10, is_background=True)
+        call = await make_call(cluster, record, "fetch", router_id, wait_s)
+        return call.error_code or call.result
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        await asyncio.sleep(3)
+        cluster.agents[healthy_id].kill()
+        cluster.scheduler.main_process.call_later(downtime_s, cluster.agents[healthy_id].start)
+        await cluster.restart("router", router_id, "intact")
+        await asyncio.sleep(5)
+        return await fetch_result(60), await fetch_result(2)
+
+    expected = "completed" if downtime_s < SECOND_OPINION_TIMEOUT_S else "invalid_request"
+    assert cluster.scheduler.run(run_script()) == (expected, expected)
+
+
 def test_unrelated_crash_before_an_adoption_does_not_fail_the_request():
     cluster = create_cluster(metros=(Metro(METRO, nodes=3, routers=2),))
     owner_id, adopter_id = cluster.routers

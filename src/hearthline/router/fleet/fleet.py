@@ -50,6 +50,9 @@ class Fleet:
         """The router's own delay, which no link must be blamed for."""
         self.recent_cuts = DecayingSum(parameters.CUT_TIME_CONSTANT_S)
         """Power cuts of this metro's homes."""
+        self.list_enrolled_ids: Callable[[], Iterable[str]] = tuple
+        """Returns the unrevoked homes that have ever linked to a router of this metro."""
+        self._started_at = runtime.get_time()
         self._metro = metro
         self._runtime = runtime
         self._has_prefix_affinity = prefix_affinity
@@ -166,6 +169,13 @@ class Fleet:
         """Yield those that are not withheld."""
         nodes = self._unlinked_nodes.values()
         return (node for node in nodes if node.node_id not in self.withholding_reasons)
+
+    def has_unknown_node(self) -> bool:
+        """Return whether an enrolled node may have been restarting since this router's start."""
+        known_ids = self.nodes, self._unlinked_nodes, self.withholding_reasons
+        return self._runtime.get_time() < self._started_at + _REDIAL_TIMEOUT_S and any(
+            all(node_id not in each for each in known_ids) for node_id in self.list_enrolled_ids()
+        )
 
     def handle_tick(self, now: float) -> None:
         unlinked_nodes = self._unlinked_nodes

@@ -47,6 +47,7 @@ class Homes:
         An earlier refusal could be wrong, and would make the home back off for minutes.
         """
         fleet.node_listeners.append(self._check_open_link)
+        fleet.list_enrolled_ids = lambda: self._registry.homes.keys() - self.revoked_ids
 
     def apply_registry(self, registry: Registry) -> None:
         self._registry, self.revoked_ids = registry, registry.revoked_homes

@@ -134,7 +134,7 @@ class Blame:
         """Return whether the search for `demand` may offer a node that is not in `node_ids`.
 
         Without `must_be_usable`, a node also counts while it lacks power or a healthy engine, and
-        shortly after its link has closed.
+        shortly after its link has closed or this router has started.
         """
         pool = self._fleet.get_pool(demand.model) or Pool()
         demand = dataclasses.replace(
@@ -146,7 +146,9 @@ class Blame:
             for gpu in pool.iterate_gpus()
         ):
             return True
-        return not must_be_usable and any(
+        if must_be_usable:
+            return False
+        return self._fleet.has_unknown_node() or any(
             info.model == demand.model and info.context_tokens >= context_tokens
             for node in self._fleet.iterate_unlinked_nodes()
             if demand.allows_node(node.node_id, node.is_local)
