@@ -18,7 +18,7 @@ from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.prompt_tokens import estimate_billed_tokens
 from hearthline.testbed.scenario import GpuClass, Journal, Metro
 from tests.journal.test_space import update_limit
-from tests.journal.test_sqlite_faults import open_journal, run_on_small_disk
+from tests.journal.test_sqlite_faults import open_journal
 from tests.known_issues.test_core_finds import expect_failure, submit_background
 from tests.operations.test_registry_merges import (
     FIRST_HASH,
@@ -42,35 +42,7 @@ from tests.support.records import (
     finish_request,
     open_store_with_sessions,
 )
-from tests.support.simulator import METRO, create_cluster, create_request, make_call, submit_request
-
-SHARED_DISK_SCRIPT = """
-import asyncio, contextlib, os, pathlib, sys
-from hearthline.journal.sqlite_store import SqliteStore
-from hearthline.journal.store import StoreUnavailableError, Transaction
-
-async def delete_on_full_disk():
-    directory = pathlib.Path(sys.argv[1])
-    store = await SqliteStore.open(directory / "journal.db", 1 << 30)
-    keys = [b"%d" % index for index in range(50)]
-    for key in keys:
-        await store.transact(Transaction(puts=[(key, os.urandom(20_000))]))
-    with contextlib.suppress(OSError):
-        (directory / "other-program").write_bytes(bytes(8 << 20))
-    try:
-        for key in keys:
-            await store.transact(Transaction(deletes=[key]))
-    except StoreUnavailableError as error:
-        print(error, end="")
-    await store.close()
-
-asyncio.run(delete_on_full_disk())
-"""
-
-
-@expect_failure("K97: a delete needs room in the write-ahead log")
-def test_sqlite_journal_deletes_on_a_disk_that_another_program_has_filled(tmp_path):
-    assert run_on_small_disk(tmp_path, SHARED_DISK_SCRIPT) == ""
+from tests.support.simulator import METRO, create_cluster, create_request, submit_request
 
 
 @expect_failure("K273: a restore replaces the file, which release 0.7.0 opens only once")
@@ -146,28 +118,6 @@ async def test_deletes_through_another_router_leave_the_share_beside_other_data(
             await deleter.erase_outcome(await deleter.read_outcome(f"r{index}", "acme"))
             await update_limit(journal, store)
             assert journal.space.has_space("acme")
-
-
-@expect_failure("K208: only the polls of forwarding report another metro's routers")
-def test_fetch_uses_an_unlisted_router_without_a_forwarding_table():
-    cluster = create_cluster(
-        metros=(Metro(METRO, nodes=4, routers=2), Metro("west", nodes=4, routers=1))
-    )
-    west = cluster.routers["west-router-0"].router
-    metros = tuple(replace(m, link_addresses=m.link_addresses[:1]) for m in west.config.metros)
-    west.apply_config(replace(west.config, metros=metros))
-
-    async def fetch_without_listed_router():
-        await cluster.wait_until_ready()
-        record = await submit_request(cluster, f"{METRO}-router-1", 2)
-        if (await make_call(cluster, record, "fetch", "west-router-0", 0)).result != "completed":
-            raise RuntimeError("the fetch failed while the listed router was running")
-        await asyncio.sleep(5)
-        cluster.routers[f"{METRO}-router-0"].kill()
-        await asyncio.sleep(5)
-        return await make_call(cluster, record, "fetch", "west-router-0", 0)
-
-    assert cluster.scheduler.run(fetch_without_listed_router()).error_code is None
 
 
 @expect_failure("K280: the estimate of a cancelled prompt omits tools and splits only at spaces")

@@ -9,8 +9,9 @@ from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.testbed.fake_engine.config import MODEL
+from hearthline.testbed.scenario import Metro
 from tests.simulator.test_forwarding import ENTRY_ROUTER, create_fleet, create_requests, submit_once
-from tests.support.simulator import make_call
+from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 
 
 async def complete_in_east(cluster):
@@ -102,3 +103,26 @@ def test_entry_without_a_catalogue_lists_the_models_of_other_metros():
     catalogue.set_entries({})
     catalogue._fleet._known_models.clear()
     assert catalogue.list_names() == [MODEL]
+
+
+@pytest.mark.parametrize("has_earlier_call", [False, True])
+def test_fetch_uses_an_unlisted_router_without_a_forwarding_table(has_earlier_call):
+    cluster = create_cluster(
+        metros=(Metro(METRO, nodes=4, routers=2), Metro("west", nodes=4, routers=1))
+    )
+    west = cluster.routers["west-router-0"].router
+    metros = tuple(replace(m, link_addresses=m.link_addresses[:1]) for m in west.config.metros)
+    west.apply_config(replace(west.config, metros=metros))
+
+    async def fetch_without_listed_router():
+        await cluster.wait_until_ready()
+        record = await submit_request(cluster, f"{METRO}-router-1", 2)
+        if has_earlier_call:
+            call = await make_call(cluster, record, "fetch", "west-router-0", 0)
+            assert call.result == "completed"
+        await asyncio.sleep(5 if has_earlier_call else 80)
+        cluster.routers[f"{METRO}-router-0"].kill()
+        await asyncio.sleep(5)
+        return await make_call(cluster, record, "fetch", "west-router-0", 0)
+
+    assert cluster.scheduler.run(fetch_without_listed_router()).error_code is None

@@ -239,6 +239,7 @@ class Router:
             ),
             self.forwarding.run(),
             self._metros.run(),
+            self._metros.discover_routers(),
             self._run_ticks(),
             self.fleet.loop_lag.run(self.runtime),
             *process_loops,

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
@@ -27,6 +28,9 @@ from hearthline.runtime import Runtime
 _POLL_INTERVAL_S = 1.0
 _IDLE_TIMEOUT_S = 600.0
 """A router with homes stops polling this long after it last forwarded. An entry always polls."""
+_DISCOVERY_INTERVAL_S = 60.0
+"""Without polls, a router asks each metro for its addresses this often."""
+_DISCOVERY_RETRY_S = 5.0
 _MAX_CLOCK_DRIFT = 0.001
 """Limit on the relative rate of two monotonic clocks."""
 
@@ -176,6 +180,34 @@ class RemoteMetros:
                         router.is_polled = True
                         self._runtime.spawn_task(self._poll_router(router))
             await asyncio.sleep(_POLL_INTERVAL_S / 4)
+
+    async def discover_routers(self) -> None:
+        """Learn addresses while there are no polls, with at most one call at a time."""
+        get_time, due_times = self._runtime.get_time, dict[str, float]()
+        failure_counts = Counter[str]()
+        while True:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+            metros = (each for each in self._routers if not self._replica.is_unused(each))
+            metro = min(metros, key=lambda each: due_times.get(each, 0.0), default=None)
+            if not metro or get_time() < due_times.get(metro, 0.0) or self._is_forwarding():
+                continue
+            addresses = self.list_addresses(metro)
+            address = addresses[failure_counts[metro] % len(addresses)]
+            if await self._fetch_addresses(metro, address):
+                due_times[metro] = get_time() + _DISCOVERY_INTERVAL_S
+            else:
+                failure_counts[metro] += 1
+                due_times[metro] = get_time() + _DISCOVERY_RETRY_S
+
+    async def _fetch_addresses(self, metro: str, address: str) -> bool:
+        """Return whether a ready router answered. Its status is not kept, as it would go stale."""
+        payload = _encode_invocation(Invocation(GetStatus(), self._replica.digest))
+        with contextlib.suppress(PeerUnavailableError):
+            answer = await self._peers.invoke(address, Method.FORWARDING, payload)
+            if (status := _decode_response(answer).status) and status.is_ready:
+                self._update_routers(metro, status.link_addresses)
+                return True
+        return False
 
     def _is_forwarding(self) -> bool:
         routing = self._replica.routing
