@@ -78,7 +78,7 @@ def test_key_stays_revoked_on_a_new_machine_while_the_router_that_knows_is_parti
     assert 200 not in cluster.scheduler.run(restore_and_sample())
 
 
-@expect_failure("K167: a key from a router's file has no creation time")
+@expect_failure("K167: release 0.7.0 and format 1 store no time for a key from a router's file")
 def test_rotation_revokes_a_configured_key_that_its_metro_missed():
     austin, boston = caches = create_caches()
     austin.set_entry(RegistryEntry.create("api_keys", OLD_HASH, INITIAL_VERSION, ApiKey("a")))

@@ -10,6 +10,7 @@ from hearthline.journal.store import Transaction
 from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.peer_messages import Method
+from hearthline.router.config import TenantConfig
 from hearthline.router.service import RouterService
 from hearthline.testbed.scenario import Metro
 from tests.simulator.test_forwarding import ENTRY_ROUTER, create_fleet, create_requests, submit_once
@@ -20,10 +21,10 @@ API_KEY = "hl-key"
 KEY_HASH = hash_secret(API_KEY)
 
 
-async def commit_change(cluster, router_id, change):
+async def commit_change(cluster, router_id, change, now=0.0):
     def apply_changes(registry):
         for each in (CreateTenant("tenant"), change):
-            each.apply(registry, 0.0)
+            each.apply(registry, now)
 
     await call_router(cluster, router_id, lambda router: router.registry.update(apply_changes))
 
@@ -250,5 +251,34 @@ def test_entry_that_has_only_revoked_keys_waits_for_another_metro():
             cluster.hosts[router_id].is_partitioned = router_id != ENTRY_ROUTER
         await cluster.restart("router", ENTRY_ROUTER, "intact")
         assert await sample_values(lambda: check_key(cluster, ENTRY_ROUTER), 15) == {503}
+
+    run_script(cluster, run_steps)
+
+
+@pytest.mark.parametrize("is_seeded_first", [True, False])
+def test_rotation_in_another_metro_revokes_only_an_earlier_configured_key(is_seeded_first):
+    cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=2), Metro("west", nodes=2)))
+    seeded_id, rotating_id = f"{METRO}-router-1", "west-router-0"
+
+    async def add_seed():
+        registry = cluster.routers[seeded_id].router.registry
+        registry.add_seeds([TenantConfig("tenant", (KEY_HASH,))])
+
+    async def rotate_key():
+        change = AddKey("tenant", hash_secret("new"), True, cluster.runtime.get_wall_time())
+        await commit_change(cluster, rotating_id, change, cluster.runtime.get_wall_time())
+
+    async def run_steps():
+        stop_replication(cluster)
+        for step in (add_seed, rotate_key) if is_seeded_first else (rotate_key, add_seed):
+            await step()
+            await asyncio.sleep(5)
+        assert KEY_HASH not in cluster.routers[rotating_id].router.registry.current.api_keys
+        for router_id in cluster.routers:
+            await cluster.restart("router", router_id, "intact")
+        await asyncio.sleep(15)
+        for router_id in cluster.routers:
+            assert check_key(cluster, router_id) == (401 if is_seeded_first else 200)
+            assert check_key(cluster, router_id, "new") == 200
 
     run_script(cluster, run_steps)

@@ -70,7 +70,10 @@ class ApiKey(Stored, frozen=True):
     tenant: str
     is_revoked: bool = False
     created_at: float = 0.0
-    """Wall time of the command, later than every rotation that its metro knew. 0 if unknown."""
+    """Wall time of the command, later than every rotation that its metro knew. 0 if unknown.
+
+    For a seed or a key of format 1, a time by which it was stored.
+    """
 
 
 class KeyRotation(Stored, frozen=True):

@@ -6,6 +6,7 @@ Tenants and models are merged field by field.
 """
 
 import hashlib
+import itertools
 import typing
 import zlib
 from collections.abc import Callable, Collection, Iterable, Iterator, MutableMapping
@@ -171,6 +172,8 @@ class RegistryCache:
         self.revocations: list[RegistryEntry] = []
         """The first entry that revoked each key and home, in the order of their arrival."""
         self.changed_kinds: set[str] = set()
+        self._undated_hashes: dict[str, None] = {}
+        """Of the valid keys whose age is unknown: seeds, and keys of format 1."""
         self._key_index: list[list[str]] = [[] for _ in range(_KEY_INDEX_SIZE)]
         """The hashes of API keys, by the checksum of their ID and by that of their tenant."""
 
@@ -225,6 +228,10 @@ class RegistryCache:
         self.unwritten.pop(entry_id, None)
         if entry.kind == "api_keys":
             self._index_key(entry.name, value)
+            self._undated_hashes.pop(entry.name, None)
+            is_initial = entry.version <= INITIAL_VERSION and not entry.is_revocation
+            if value and is_initial and not value.created_at:
+                self._undated_hashes[entry.name] = None
         if entry.kind in VALUE_TYPES:
             set_value(self.registry, entry.kind, entry.name, value)
             self.changed_kinds.add(entry.kind)
@@ -233,6 +240,17 @@ class RegistryCache:
         elif entry.kind == "key_rotations":
             for key_hash in _select_hashes(self._key_index, entry.name).copy():
                 self._apply_rotation(key_hash)
+
+    def date_keys(self, wall_time: float, max_count: int) -> None:
+        """Give keys of unknown age a time by which they existed, for later rotations elsewhere.
+
+        They stay initial values, so each metro keeps its own time. The longer value outranks.
+        """
+        for key_hash in list(itertools.islice(self._undated_hashes, max_count)):
+            key = self.registry.api_keys[key_hash]
+            rotation = self.registry.key_rotations.get(key.tenant)
+            key = replace(key, created_at=max(wall_time, rotation.rotated_at if rotation else 0.0))
+            self.add_unwritten(RegistryEntry.create("api_keys", key_hash, INITIAL_VERSION, key))
 
     def _apply_rotation(self, key_hash: str) -> None:
         """Revoke a key that is older than its tenant's rotation, whose metro did not have it."""
@@ -244,7 +262,7 @@ class RegistryCache:
             return
         entry = self.get_entry("api_keys", key_hash)
         assert entry
-        # A key of release 0.7.0 has only its version. A seed has no known age, and stays valid.
+        # A key of release 0.7.0 has only its version. One that has neither time stays valid.
         if 0 < (key.created_at or entry.version / 1000) < rotation.rotated_at:
             revoked = replace(key, is_revoked=True)
             version = max(INITIAL_VERSION, entry.version) + 1

@@ -23,6 +23,8 @@ _WRITE_INTERVAL_S = 0.4
 _MAX_READ_AGE_S = 0.7
 """Each heartbeat reads the head sooner, so only a router without heartbeats polls."""
 _RETRY_DELAY_S = 0.1
+_MAX_DATED_KEY_COUNT = 500
+"""In each round of writes."""
 
 _logger = logging.getLogger(__name__)
 
@@ -74,6 +76,8 @@ class RegistryFollower(RegistryClient):
     async def _repeat_writes(self) -> None:
         while True:
             await asyncio.sleep(self._runtime.add_jitter(_WRITE_INTERVAL_S))
+            if self._state.has_format_2 and self._membership.is_first_member:
+                self.cache.date_keys(self._runtime.get_wall_time(), _MAX_DATED_KEY_COUNT)
             for step in (self.write_missing_entries, self._upgrade_if_due):
                 try:
                     with contextlib.suppress(StoreUnavailableError):
