@@ -12,6 +12,6 @@
 
 **Test:** `tests/node/test_unseen_work.py`
 
-**Cost:** As for K194, that prefill may run during a cut once the watchdog has exited. Any other call that is still charged at the exit leaves the timer armed.
+**Cost:** As for K194, that prefill may run during a cut once the watchdog has exited. For any other call that is still charged at the exit, see [K300](K300.md).
 
 **Failed attempts:** None.

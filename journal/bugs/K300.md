@@ -1,6 +1,6 @@
 # K300: A clean exit during a power cut leaves the owner's llama-server stopped
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** an independent model-run test
 
@@ -8,10 +8,12 @@
 
 **Cause:** The suspended engine's gauge cannot answer, so `charged_count` stayed above 0, and `has_agent_exited` false. `ExternalEngine.close` therefore sent no SIGCONT.
 
-**Fix:** An agent's exit beside a suspended engine is clean too.
+**Fix:** An agent's exit beside a suspended engine is clean too. If the engine was still computing a cancelled call at the agent's exit, the watchdog goes on enforcing for up to 30 s after its own SIGTERM, and cancels the stop timer once the gauge reads 0.
 
-**Test:** `test_suspended_engine_with_a_charged_call_runs_after_a_clean_exit` in `tests/node/test_engine_lifecycle.py`
+Still open: an engine that ignores the cancel for longer, or that a cut suspends meanwhile, stays suspended. Continuing it would run that work without a lease.
 
-**Cost:** As for K194, the engine runs its old work during the cut until it reads the cancels. If it was still computing a cancelled call when the agent exited, the watchdog's exit leaves it suspended, as in K278.
+**Test:** `test_suspended_engine_with_a_charged_call_runs_after_a_clean_exit` and `test_engine_that_drops_a_call_after_the_agents_exit_outlives_the_watchdog` in `tests/node/test_engine_lifecycle.py`. The open part is in `tests/known_issues/test_homes.py`.
+
+**Cost:** As for K194, the engine runs its old work during the cut until it reads the cancels. The watchdog's exit can take 30 s.
 
 **Failed attempts:** None.

@@ -9,6 +9,7 @@ import pytest
 from hearthline.node.engine import HttpEngine
 from hearthline.node.engine_record import EngineRecord
 from hearthline.protocol.messages import Pull
+from tests.node.test_engine_lifecycle import stop_watchdog_beside_orphaned_call
 from tests.node.test_learning import serve_short_requests
 from tests.node.test_unseen_work import create_calls, with_idle_home
 from tests.node.test_watchdog import with_busy_home
@@ -66,3 +67,8 @@ async def test_throttled_gpu_refuses_the_first_request_of_another_tenant(home):
     """The agent gets the same inputs if tenant 1's requests are slow by themselves."""
     await serve_short_requests(home, 1.5, 30, tenant_key=1)
     assert not isinstance(home.router.reserve(30, tenant_key=2), Pull)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K300: its work exceeds the lease")
+async def test_engine_that_a_cut_suspends_after_the_agents_exit_is_continued(tmp_path, monkeypatch):
+    assert not await stop_watchdog_beside_orphaned_call(tmp_path, monkeypatch, [1], 0)

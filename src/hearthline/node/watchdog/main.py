@@ -26,6 +26,7 @@ from hearthline.node.watchdog.processes import EngineProcess, ExternalEngine
 from hearthline.runtime import Runtime, read_lease_clock
 
 _FILE_CHECK_INTERVAL_S = 0.5
+_ORPHAN_EXIT_TIMEOUT_S = 30.0
 _AGENT_EXIT_TIMEOUT_S = DRAIN_TIMEOUT_S + 10.0
 _logger = logging.getLogger(__name__)
 
@@ -101,9 +102,26 @@ async def _watch_home(
         )
         async with asyncio.TaskGroup() as tasks:
             enforcing = tasks.create_task(enforcer.run(relay_confirmation))
-            next_config = await _wait_for_change(config, load_config, engines, is_file_current)
+            try:
+                next_config = await _wait_for_change(config, load_config, engines, is_file_current)
+            except asyncio.CancelledError:
+                await _wait_for_orphaned_calls(config, engines, enforcing)
+                raise
             enforcing.cancel()
     return next_config
+
+
+async def _wait_for_orphaned_calls(
+    config: NodeConfig, engines: list[EngineProcess], enforcing: asyncio.Task[None]
+) -> None:
+    """For calls that stay charged, the stop timer would suspend an owner's engine for good."""
+    external_engines = [engine for engine in engines if isinstance(engine, ExternalEngine)]
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_ORPHAN_EXIT_TIMEOUT_S):
+            while not (enforcing.done() or is_locked(config.state_directory / AGENT_PID_FILE)):
+                if not any([await engine.has_orphaned_calls() for engine in external_engines]):
+                    return
+                await asyncio.sleep(_FILE_CHECK_INTERVAL_S)
 
 
 async def _wait_for_change(

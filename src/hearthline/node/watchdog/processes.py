@@ -15,7 +15,7 @@ from hearthline.node.engine_record import Phase, encode_error
 from hearthline.node.http import parse_endpoint
 from hearthline.node.kinds import create_adapter
 from hearthline.node.state_files import map_engine_record
-from hearthline.node.time_budget import NOTICE_S
+from hearthline.node.time_budget import GAUGE_TIMEOUT_S, NOTICE_S
 from hearthline.node.watchdog.listeners import (
     holds_listeners,
     is_alive,
@@ -151,14 +151,29 @@ class ExternalEngine(EngineProcess):
         self._addresses = parse_host(self._host)
         self._resolve_task = None if self._addresses else runtime.spawn_task(self._resolve_host())
         self._stale_id = self._read_process_id()
+        self._dropped_at = 0.0
+        """When the gauge showed that the charged calls have ended, or 0."""
+
+    async def has_orphaned_calls(self) -> bool:
+        """Return whether a gauge may still show calls that an exited agent has left charged."""
+        record = self.record
+        if record.has_agent_exited or not (record.charged_count and self._adapter.gauge):
+            return False
+        if not (self.process and record.is_running()):
+            return False
+        asked_at = self._runtime.get_time()
+        is_idle = await self.fetch_active_count(GAUGE_TIMEOUT_S) == 0
+        self._dropped_at = asked_at if is_idle and not record.has_hidden_work(asked_at) else 0.0
+        return not is_idle
 
     def close(self, *, is_record_current: bool) -> None:
         """After the agent's clean exit, nothing would ever continue a suspended engine."""
         record = self.record
         if self._resolve_task:
             self._resolve_task.cancel()
-        super().close(is_record_current=is_record_current and not record.has_agent_exited)
-        if record.has_agent_exited and record.phase == Phase.SUSPENDED and self.process:
+        is_released = record.has_agent_exited or self._dropped_at > record.agent_checked_at
+        super().close(is_record_current=is_record_current and not is_released)
+        if is_released and record.phase == Phase.SUSPENDED and self.process:
             record.phase = Phase.RUNNING
             self.send_signal(signal.SIGCONT)
 
