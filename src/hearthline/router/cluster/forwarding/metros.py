@@ -102,9 +102,11 @@ class RemoteMetros:
         return {name for router in routers if router.status for name in router.status.models}
 
     def lacks_model(self, metro: str, model: str) -> bool:
-        """False while no ready router of `metro` has answered a poll."""
+        """An unused metro is not polled, and one without homes has no ready router."""
+        if self._replica.is_unused(metro):
+            return True
         routers = self._routers.get(metro, {}).values()
-        statuses = [router.status for router in routers if router.is_ready and router.status]
+        statuses = [router.status for router in routers if router.status]
         return bool(statuses) and all(model not in status.models for status in statuses)
 
     def is_configured(self, metro: str) -> bool:

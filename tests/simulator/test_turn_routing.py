@@ -1,0 +1,40 @@
+"""A turn leaves its parent's metro if that metro is not known to serve the model."""
+
+import asyncio
+
+from hearthline.testbed.fake_engine.config import MODEL
+from tests.simulator.test_forwarding import ENTRY_ROUTER, create_fleet, set_weights
+
+
+def select_metros_after(change_fleet):
+    """Return an unkeyed turn's metro before and after the change, and then a keyed one's."""
+    cluster = create_fleet()
+    service = cluster.routers[ENTRY_ROUTER].router.service
+
+    def select_metro(is_keyed=False):
+        return service.select_turn_metro("tenant", MODEL, "west", is_keyed=is_keyed)
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        await asyncio.sleep(3)
+        first_metro = select_metro()
+        change_fleet(cluster)
+        await asyncio.sleep(60)
+        return first_metro, select_metro(), select_metro(is_keyed=True)
+
+    return cluster.scheduler.run(run_script())
+
+
+def test_turn_leaves_a_metro_that_has_lost_its_homes():
+    def partition_homes(cluster):
+        for node_id in cluster.homes:
+            cluster.hosts[node_id].is_partitioned = True
+
+    assert select_metros_after(partition_homes) == ("west", None, "west")
+
+
+def test_turn_leaves_a_settled_metro_of_weight_0():
+    def drain_west(cluster):
+        set_weights(cluster, ENTRY_ROUTER, 2, east=1.0, west=0.0)
+
+    assert select_metros_after(drain_west) == ("west", None, "west")
