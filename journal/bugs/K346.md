@@ -1,6 +1,6 @@
 # K346: on Ollama, admission counted on a cache that had been overwritten
 
-**Status:** fixed for `kind = "ollama"`
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -12,6 +12,6 @@
 
 **Test:** `tests/node/test_ollama_admission.py`
 
-**Cost:** A long conversation on a shared Ollama gets 429 unless its deadline covers a whole prefill. An Ollama that is only detected, without `kind`, keeps the old estimate.
+**Cost:** A long conversation on a shared Ollama gets 429 unless its deadline covers a whole prefill. For a detected Ollama, see [K370](K370.md).
 
 **Failed attempts:** None.

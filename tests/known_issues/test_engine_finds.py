@@ -5,6 +5,7 @@ import pytest
 from hearthline.node.chunks import EngineError
 from tests.node.test_llama_templates import inspect_template
 from tests.node.test_ollama_images import PNG, adapt_image, create_vision_adapter
+from tests.node.test_schema_alternatives import find_refusal
 from tests.node.test_structured_output import build_tool
 from tests.support.engine_calls import adapt_request, build_request, read_recording
 
@@ -50,3 +51,9 @@ def test_pattern_of_a_tool_does_not_lengthen_the_prompt():
 async def test_model_that_reasons_without_a_tag_in_its_prompt_takes_an_effort():
     adapter = await inspect_template("{% if is_replayed %}<seed:think>{% endif %}")
     assert adapter.adapt_request(build_request(reasoning_effort="high"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K368: no `pattern` is run")
+def test_patterns_that_differ_only_in_order_are_told_apart():
+    schema = {"oneOf": [{"pattern": "^[0-9][a-z]$"}, {"pattern": "^[a-z][0-9]$"}]}
+    assert find_refusal(schema, '"1a"', strict=True) is None

@@ -20,8 +20,8 @@ from hearthline.node.config import EngineConfig, NodeConfig
 from hearthline.node.engine_record import Phase
 from hearthline.node.kinds.ollama import OllamaAdapter
 from hearthline.node.panel import HttpPanel
-from hearthline.node.state_files import map_engine_record
-from hearthline.node.watchdog.main import serve_watchdog
+from hearthline.node.state_files import AGENT_PID_FILE, lock_pid_file, map_engine_record
+from hearthline.node.watchdog.main import serve_spawned_watchdog, serve_watchdog
 from hearthline.node.watchdog.processes import ExternalEngine
 from hearthline.router.config import ModelConfig, RouterConfig
 from hearthline.runtime import Runtime, read_lease_clock
@@ -162,3 +162,28 @@ def test_stream_finishes_after_sigterm_to_the_agents_process_group(create_cluste
         # Without its engine, the request would wait for another home.
         assert "stop" in [choice.finish_reason for chunk in stream for choice in chunk.choices]
     wait_until(lambda: has_exited(engine_process) and has_exited(watchdog_process))
+
+
+@pytest.mark.parametrize("fields", [{"unverified_at": 1, "unverified_count": 1}, {"phase": 1}, {}])
+@pytest.mark.parametrize("has_agent_exited", [False, True])
+async def test_spawned_watchdog_awaits_the_agents_exit_if_an_owners_engine_could_stay_stopped(
+    tmp_path, monkeypatch, fields, has_agent_exited
+):
+    async def serve_forever(load_config):
+        has_started.set()
+        await asyncio.Event().wait()
+
+    has_started = asyncio.Event()
+    monkeypatch.setattr("hearthline.node.watchdog.main.serve_watchdog", serve_forever)
+    config = build_node_config(state_directory=tmp_path)
+    record = map_engine_record(tmp_path, config.engines[0])
+    for name, value in (fields | {"has_agent_exited": has_agent_exited}).items():
+        setattr(record, name, value)
+    with lock_pid_file(tmp_path / AGENT_PID_FILE):
+        watchdog = asyncio.create_task(serve_spawned_watchdog(lambda: config))
+        await has_started.wait()
+        watchdog.cancel()
+        for _ in range(20):
+            await asyncio.sleep(0)
+        assert watchdog.done() == (has_agent_exited or not fields)
+    await asyncio.wait([watchdog])

@@ -1,19 +1,23 @@
 """No answer passes a strict schema through a `pattern` that the grammar has not enforced."""
 
+import contextlib
 import itertools
 import json
 import random
+import re
 
 import jsonschema
 import pytest
 
 from hearthline.node.chunks import EngineError
-from hearthline.node.kinds.json_schema import SchemaChecker
+from hearthline.node.kinds.grammar_patterns import PatternTranslator
+from hearthline.node.kinds.json_schema import SchemaChecker, SchemaError
 from tests.node.test_structured_output import KINDS, build_format, build_tool, get_engine_schema
 from tests.support.api import build_chunk_fields
 from tests.support.engine_calls import adapt_request
 
 DIGITS = {"type": "string", "pattern": "^[0-9]+$"}
+NUMBERED = {"type": "string", "pattern": "[0-9]"}
 AMOUNT = {"type": "number", "maximum": 1}
 
 
@@ -54,13 +58,16 @@ def test_two_matching_patterns_violate_one_of():
 @pytest.mark.parametrize(
     ("schema", "text"),
     [
-        ({"anyOf": [{"type": "string", "format": "hostname"}, DIGITS]}, f'"{"a" * 64}.com"'),
+        ({"anyOf": [{"type": "string", "format": "hostname"}, NUMBERED]}, f'"{"a" * 64}.com"'),
         (
-            {"anyOf": [{"items": {"enum": ["x"]}, "uniqueItems": True}, {"items": DIGITS}]},
+            {"anyOf": [{"items": {"enum": ["x"]}, "uniqueItems": True}, {"items": NUMBERED}]},
             '["x", "x"]',
         ),
-        ({"oneOf": [DIGITS, {"type": "string"}]}, '"1"'),
-        ({"properties": {"a": DIGITS}, "additionalProperties": True}, r'{"a": "1", "\u0061": "x"}'),
+        ({"oneOf": [NUMBERED, {"type": "string"}]}, '"1"'),
+        (
+            {"properties": {"a": NUMBERED}, "additionalProperties": True},
+            r'{"a": "1", "\u0061": "x"}',
+        ),
     ],
     ids=["format", "uniqueItems", "oneOf", "escaped key"],
 )
@@ -79,8 +86,22 @@ def test_unverifiable_answer_is_refused(schema, text, is_tool):
         ([build_object(a=AMOUNT), build_object(a=AMOUNT, b=DIGITS)], {"a": 1, "b": "2"}),
         ([build_object(a={"const": 1}, b=DIGITS), {"$ref": "#/$defs/B"}], {"a": 1, "b": "2"}),
         ([{"pattern": "^user_[0-9]+$"}, {"pattern": "^team_[0-9]+$"}], "team_1"),
+        ([{"pattern": "^user_"}, {"pattern": "^team_(a|b)"}], "team_a"),
+        ([{"pattern": "^[0-9.]+$"}, {"pattern": "^(::|[0-9]+:)[0-9.:]*$"}], "10.0.0.1"),
+        ([DIGITS, {"pattern": "^[a-z]+$"}, {"const": "?"}], "12"),
+        ([{"format": "date", "pattern": r"^[\d-]{10}$"}, {"pattern": "^.{10}T.+$"}], "2024-01-01"),
     ],
-    ids=["type", "string keywords", "additional name", "constant", "prefix"],
+    ids=[
+        "type",
+        "string keywords",
+        "additional name",
+        "constant",
+        "prefix",
+        "open prefix",
+        "required character",
+        "characters",
+        "length",
+    ],
 )
 @pytest.mark.parametrize("keyword", ["anyOf", "oneOf"])
 def test_alternatives_that_the_grammar_separates_are_served(keyword, alternatives, value, is_tool):
@@ -97,7 +118,31 @@ def test_exact_format_separates_alternatives():
 
 @pytest.mark.parametrize("pattern", ["^ab?$", "^ab*$", "^ab{0,1}$", "^b|a", "b?", "^a+$"])
 def test_literal_prefix_refuses_no_match(pattern):
-    assert SchemaChecker({"pattern": pattern}).find_violation("a") is None
+    assert find_refusal({"pattern": pattern}, '"a"', strict=True) is None
+
+
+def test_bounds_of_a_random_pattern_allow_each_match():
+    def build_pattern(depth):
+        atoms = ["a", "b", "_", ".", "[^a]", r"\n", r"\d"]
+        atoms += [f"({build_pattern(depth - 1)}|{build_pattern(depth - 1)})"] * 2 if depth else []
+        quantifiers = ["", "", "", "?", "*", "+", "{2}", "{0}", "{1,2}"]
+        return "".join(
+            rng.choice(atoms) + rng.choice(quantifiers) for _ in range(rng.randint(1, 3))
+        )
+
+    rng, excluded_count = random.Random(1), 0
+    texts = [
+        "".join(row) for count in range(4) for row in itertools.product("ab_1\n", repeat=count)
+    ]
+    for _ in range(1000):
+        pattern = rng.choice(["^%s$", "^%s$", "^%s", "%s$", "^%s$|^b$"]) % build_pattern(1)
+        translator, expression = PatternTranslator(pattern), re.compile(pattern.replace("$", r"\Z"))
+        with contextlib.suppress(SchemaError):
+            translator.translate()
+            for text in itertools.filterfalse(translator.bounds.allows_text, texts):
+                excluded_count += 1
+                assert not expression.search(text), (pattern, text)
+    assert excluded_count > 10_000
 
 
 @KINDS
@@ -110,7 +155,13 @@ def test_pattern_within_a_constant_is_refused(kind, choices):
 
 def build_random_schema(rng, depth):
     members = [
-        *({"type": "string"}, {"pattern": "^[a]$"}, {"pattern": "[b]$"}, {"pattern": "^b"}),
+        *(
+            {"type": "string"},
+            {"pattern": "^[a]$"},
+            {"pattern": "[a]"},
+            {"pattern": "[b]$"},
+            {"pattern": "^b"},
+        ),
         *({"const": "a"}, {"enum": ["b", 2]}, AMOUNT, {"multipleOf": 2}, {"minLength": 2}),
     ]
 

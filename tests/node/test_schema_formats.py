@@ -91,8 +91,8 @@ def test_format_that_the_grammar_does_not_ensure_is_provisional(kind, schema, is
 
 def build_random_schema(rng, is_object, depth, may_be_closed):
     def build_member():
-        # The check would compare a literal prefix, and so hide a pattern that the grammar lacks.
-        return rng.choice([{"type": "string"}, {"type": "string", "pattern": "^[a]$"}])
+        # The check would decide an anchored pattern by its bounds, even if the grammar lacked it.
+        return rng.choice([{"type": "string"}, {"type": "string", "pattern": "a"}])
 
     if is_object:
         keywords = {

@@ -121,7 +121,7 @@ class Attempt:
         gpu, job = self.gpu, self.job
         if not job.call_count:
             gpu.estimate_job(job)  # An earlier prefill may have added a shared prefix.
-        if gpu.config.kind == "ollama":
+        if gpu.config.kind == "ollama" or gpu.calls.is_ollama():
             gpu.cache.clear_prefixes()  # Each call overwrites the prompt in its only slot.
         job.is_distorted = any(other.has_call and not other.first_output for other in gpu.jobs)
         gpu.scheduler.start_prefill(job, now)

@@ -99,6 +99,8 @@ class CallTable:
         self.stop_time_s = INITIAL_STOP_TIME_S
         """The time that the engine needs to drop a cancelled stream, with a safety factor."""
         self.can_cancel_prefill: Callable[[], bool] = lambda: True
+        self.is_ollama: Callable[[], bool] = lambda: False
+        """Returns whether the agent has detected Ollama."""
         self._engine = engine
         self._record = record
         self._gauge = gauge

@@ -76,6 +76,7 @@ class ChargedCalls(Protocol):
     charged_count: int
     stop_time_s: float
     can_cancel_prefill: Callable[[], bool]
+    is_ollama: Callable[[], bool]
 
     def start_call(self, body: bytes, listener: EngineListener) -> EngineCall: ...
 

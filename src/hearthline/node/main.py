@@ -13,6 +13,7 @@ from hearthline.node.directory_file import load_directories, save_directories
 from hearthline.node.engine import HttpEngine
 from hearthline.node.engine_record import EngineRecord, Phase
 from hearthline.node.interfaces import Panel
+from hearthline.node.kinds.ollama import OllamaAdapter
 from hearthline.node.lease_relay import RelayedPanel
 from hearthline.node.panel import HttpPanel
 from hearthline.node.pauses import watch_pauses
@@ -118,6 +119,9 @@ def _create_agent(
         budget_watts = agent.lease.get_newest_watts(runtime.get_time())
         return compute_spare_watts(offered_engines, counts, budget_watts) >= 0
 
+    def is_ollama(client: HttpEngine) -> bool:
+        return isinstance(client.health.adapter, OllamaAdapter)
+
     engines, offered_engines = [], []
     for index, client in enumerate(clients):
         client.health.has_power = functools.partial(has_power, index)
@@ -141,6 +145,7 @@ def _create_agent(
             config_digest=compute_config_digest(config),
         )
         tracked_engine.calls.can_cancel_prefill = functools.partial(can_cancel_prefill, client)
+        tracked_engine.calls.is_ollama = functools.partial(is_ollama, client)
         engines.append(tracked_engine)
     panel: Panel = RelayedPanel(config.state_directory)
     if config.watchdog == "off":

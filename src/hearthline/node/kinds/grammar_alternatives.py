@@ -11,6 +11,7 @@ from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.grammar_patterns import PatternTranslator
 from hearthline.node.kinds.json_formats import GRAMMAR_PATTERNS, INEXACT_FORMATS
 from hearthline.node.kinds.json_schema import Keywords, Schema, SchemaChecker
+from hearthline.node.kinds.pattern_bounds import PatternBounds
 
 
 class GrammarAlternatives:
@@ -21,17 +22,30 @@ class GrammarAlternatives:
         """The rewritten schema, to which the forms' references point."""
         self._forms: defaultdict[int, list[JsonObject]] = defaultdict(list)
         """Indexed by the `id` of an alternative of the original schema, which stays alive."""
+        self._original_bounds: dict[str, PatternBounds] = {}
+        self._translated_bounds: dict[str, PatternBounds] = {}
+
+    def add_pattern(self, pattern: str, translation: str, bounds: PatternBounds) -> None:
+        self._original_bounds[pattern] = self._translated_bounds[translation] = bounds
+
+    def create_checker(self, schema: JsonObject, *, trusts_patterns: bool) -> SchemaChecker:
+        """`schema` is the original one."""
+        return SchemaChecker(
+            schema, self._may_generate, self._original_bounds, trusts_patterns=trusts_patterns
+        )
 
     def add_form(self, alternative: Schema, rewritten: JsonObject) -> None:
         self._forms[id(alternative)].append(rewritten)
 
-    def may_generate(self, alternative: Schema, value: Any) -> bool:
+    def _may_generate(self, alternative: Schema, value: Any) -> bool:
         forms = self._forms.get(id(alternative))
         return not forms or any(self._checker.allows_value(form, value) for form in forms)
 
     @functools.cached_property
     def _checker(self) -> "_GrammarChecker":
-        return _GrammarChecker(self.root, trusts_patterns=True)
+        return _GrammarChecker(
+            self.root, pattern_bounds=self._translated_bounds, trusts_patterns=True
+        )
 
 
 class _GrammarChecker(SchemaChecker):

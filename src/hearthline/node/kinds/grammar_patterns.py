@@ -4,10 +4,12 @@ llama.cpp needs both anchors, lacks classes such as `\d`, and applies the patter
 text rather than to its value. The translation only parses a pattern, and never runs it.
 """
 
+import math
 import re
 from typing import NamedTuple, TypeAlias
 
 from hearthline.node.kinds.json_schema import SchemaError
+from hearthline.node.kinds.pattern_bounds import PatternBounds, get_literal_prefix
 
 MAX_REPETITION_COUNT = 1900
 """llama.cpp fails to compile a repetition that needs 2,000 rules."""
@@ -38,14 +40,24 @@ _HEX_ESCAPE = re.compile(r"x([0-9a-fA-F]{2})|u([0-9a-fA-F]{4})")
 
 class _Term(NamedTuple):
     text: str
-    may_be_empty: bool
+    min_length: int
+    max_length: float
+    required_characters: frozenset[str] = frozenset()
+
+    @property
+    def may_be_empty(self) -> bool:
+        return not self.min_length
 
 
 class PatternTranslator:
     def __init__(self, pattern: str) -> None:
         self.repetition_count = 0
         """The number of grammar rules that the repetitions expand to."""
+        self.bounds: PatternBounds
+        """Set by `translate`."""
         self._pattern = pattern
+        self._ranges: _Ranges = []
+        self._prefix = get_literal_prefix(pattern)
         self._offset = 0
 
     def translate(self) -> str:
@@ -55,6 +67,10 @@ class PatternTranslator:
         term = self._parse_alternatives(0)
         if self._offset < len(self._pattern):
             raise self._create_error("an unbalanced parenthesis")
+        ranges = _invert_ranges(_invert_ranges(self._ranges))
+        self.bounds = PatternBounds(
+            self._prefix, term.min_length, term.max_length, ranges, term.required_characters
+        )
         return f"^({term.text})$" if "|" in term.text else f"^{term.text}$"
 
     def _create_error(self, cause: str) -> SchemaError:
@@ -77,12 +93,15 @@ class PatternTranslator:
         terms = [self._parse_sequence(depth)]
         while self._take_text("|"):
             terms.append(self._parse_sequence(depth))
+            self._prefix = self._prefix if depth else ""
         texts = dict.fromkeys(term.text for term in terms)
-        return _Term("|".join(texts), any(term.may_be_empty for term in terms))
+        min_length = min(term.min_length for term in terms)
+        required = frozenset.intersection(*(term.required_characters for term in terms))
+        return _Term("|".join(texts), min_length, max(term.max_length for term in terms), required)
 
     def _parse_sequence(self, depth: int) -> _Term:
         """Without an anchor, the whole pattern matches any text on that side."""
-        any_text = _Term(_format_ranges([(0, _MAX_CODE_POINT)]) + "{0,}", True)
+        any_text = _Term(_format_ranges([(0, _MAX_CODE_POINT)]) + "{0,}", 0, math.inf)
         terms = [] if depth or self._take_text("^") else [any_text]
         while self._peek_character() not in ("", "|", ")", "$"):
             terms.append(self._parse_quantifier(self._parse_atom(depth)))
@@ -90,8 +109,12 @@ class PatternTranslator:
             terms.append(any_text)
         if self._peek_character() not in ("", "|", ")"):
             raise self._create_error("an anchor that is not at its start or end")
+        if any(term is any_text for term in terms):
+            self._ranges.append((0, _MAX_CODE_POINT))
         text = "".join(term.text for term in terms)
-        return _Term(text, all(term.may_be_empty for term in terms))
+        min_length = sum(term.min_length for term in terms)
+        required = frozenset[str]().union(*(term.required_characters for term in terms))
+        return _Term(text, min_length, sum(term.max_length for term in terms), required)
 
     def _parse_quantifier(self, term: _Term) -> _Term:
         """Braces make llama.cpp give `term` a rule of its own, so nested counts do not multiply."""
@@ -108,10 +131,12 @@ class PatternTranslator:
         if term.may_be_empty and maximum not in (0, 1):
             raise self._create_error("a repeated group that can match the empty string")
         if maximum == 0:
-            return _Term("", True)
+            return _Term("", 0, 0)
         self.repetition_count += count
         counts = minimum if minimum == maximum else f"{minimum},{maximum or ''}"
-        return _Term(f"{term.text}{{{counts}}}", term.may_be_empty or not minimum)
+        max_length = math.inf if maximum is None else maximum * term.max_length
+        required = term.required_characters if minimum else frozenset()
+        return _Term(f"{term.text}{{{counts}}}", minimum * term.min_length, max_length, required)
 
     def _parse_atom(self, depth: int) -> _Term:
         if self._take_match(_GROUP_START):
@@ -120,7 +145,7 @@ class PatternTranslator:
             term = self._parse_alternatives(depth + 1)
             if not self._take_text(")"):
                 raise self._create_error("an unbalanced parenthesis")
-            return _Term(f"({term.text})", term.may_be_empty)
+            return term._replace(text=f"({term.text})")
         if self._peek_character() in "(^" or _QUANTIFIER.match(self._pattern, self._offset):
             raise self._create_error(f"unsupported syntax at offset {self._offset}")
         if self._take_text("."):
@@ -131,7 +156,8 @@ class PatternTranslator:
             ranges = self._parse_character()
         if not (text := _format_ranges(ranges)):
             raise self._create_error("a class without a printable character")
-        return _Term(text, False)
+        self._ranges += ranges
+        return _Term(text, 1, 1, frozenset(chr(ranges[0][0]) if _is_single(ranges) else ""))
 
     def _parse_class(self) -> _Ranges:
         is_negated, ranges = self._take_text("^"), []

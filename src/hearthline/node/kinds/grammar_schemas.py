@@ -85,7 +85,7 @@ class SchemaRewriter:
         self._max_grammar_bytes = max_grammar_bytes
         self._is_compiled = is_compiled
         self._name_count = self._pattern_characters = 0
-        self._translations: dict[str, tuple[str, int]] = {}
+        self._translations: dict[str, tuple[str, PatternTranslator]] = {}
         self._root: JsonObject = {}
         self._is_enforced = self._is_tool = False
         self._names: dict[str, str] = {}
@@ -419,8 +419,10 @@ class SchemaRewriter:
             if self._pattern_characters > _MAX_PATTERN_CHARACTERS:
                 raise SchemaError(f"the patterns exceed {_MAX_PATTERN_CHARACTERS} characters")
             translator = PatternTranslator(pattern)
-            self._translations[pattern] = translator.translate(), translator.repetition_count
-        return self._translations[pattern]
+            self._translations[pattern] = translator.translate(), translator
+        text, translator = self._translations[pattern]
+        self.alternatives.add_pattern(pattern, text, translator.bounds)
+        return text, translator.repetition_count
 
     def _rewrite_counts(
         self, noun: str, minimum: int, maximum: int | None, hints: JsonObject

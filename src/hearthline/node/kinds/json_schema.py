@@ -6,8 +6,7 @@ which holds only in the alternatives of `anyOf` and `oneOf` that the grammar has
 
 import enum
 import operator
-import re
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Mapping
 from fractions import Fraction
 from typing import Annotated, Any, Literal, TypeAlias
 from urllib.parse import unquote
@@ -17,6 +16,7 @@ from msgspec import UNSET, Meta
 
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.json_formats import FORMAT_CHECKS, matches_format
+from hearthline.node.kinds.pattern_bounds import PatternBounds
 
 Schema: TypeAlias = JsonObject | bool
 TypeName: TypeAlias = Literal["string", "number", "integer", "boolean", "null", "object", "array"]
@@ -24,7 +24,6 @@ TypeName: TypeAlias = Literal["string", "number", "integer", "boolean", "null", 
 UNVERIFIABLE = "an unverifiable pattern"
 """The violation of a value that is valid only if a `pattern` holds that nothing has enforced."""
 
-_LITERAL_PREFIX = re.compile(r"\^([A-Za-z0-9_-]{1,64})(?![*?{])")
 _Count: TypeAlias = Annotated[int, Meta(ge=0)]
 _Schemas: TypeAlias = Annotated[list[Schema], Meta(min_length=1)]
 _MAX_STEP_COUNT = 100_000
@@ -135,6 +134,7 @@ class SchemaChecker:
         self,
         root: JsonObject,
         may_generate: Callable[[Schema, Any], bool] = lambda alternative, value: True,
+        pattern_bounds: Mapping[str, PatternBounds] | None = None,
         *,
         trusts_patterns: bool = False,
     ) -> None:
@@ -144,6 +144,7 @@ class SchemaChecker:
         """
         self._root = root
         self._may_generate = may_generate
+        self._pattern_bounds = pattern_bounds or {}
         self._trusts_patterns = trusts_patterns
         self._match = _Match.CERTAIN
         """The worst of the parts that the innermost `_rate_match` has checked."""
@@ -187,7 +188,9 @@ class SchemaChecker:
             subchecks.append((resolve_reference(self._root, keywords.ref), value))
         if isinstance(value, str):
             if keywords.pattern is not None:
-                if not value.startswith(_get_literal_prefix(keywords.pattern)):
+                self._count_steps(len(value) // 64)
+                bounds = self._pattern_bounds.get(keywords.pattern)
+                if bounds and not bounds.allows_text(value):
                     return "pattern"
                 self._match = max(self._match, _Match.IF_GENERATED)
             violation = _check_count("Length", len(value), keywords.min_length, keywords.max_length)
@@ -282,12 +285,6 @@ class SchemaChecker:
         if isinstance(value, list):
             return ("array", *map(self._build_key, value))
         return isinstance(value, bool), value
-
-
-def _get_literal_prefix(pattern: str) -> str:
-    """Return a text with which every match of `pattern` starts."""
-    match = _LITERAL_PREFIX.match(pattern)
-    return match[1] if match and "|" not in pattern else ""
 
 
 def _check_count(noun: str, count: int, minimum: int, maximum: int | None) -> str | None:

@@ -127,14 +127,13 @@ class OutputSchemas:
         trusts_patterns = self._is_grammar_exact
         format_checker = None
         if format_schema:
-            format_checker = SchemaChecker(
+            format_checker = self._format_alternatives.create_checker(
                 format_schema,
-                self._format_alternatives.may_generate,
                 trusts_patterns=trusts_patterns or not self._is_format_strict,
             )
         tool_checkers = {
-            name: SchemaChecker(
-                schema, self._tool_alternatives[name].may_generate, trusts_patterns=trusts_patterns
+            name: self._tool_alternatives[name].create_checker(
+                schema, trusts_patterns=trusts_patterns
             )
             for name, schema in self._strict_schemas.items()
         }

@@ -7,7 +7,8 @@ from collections.abc import Callable
 
 from hearthline.config import ConfigError
 from hearthline.node.agent import DRAIN_TIMEOUT_S
-from hearthline.node.config import NodeConfig
+from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.node.engine_record import EngineRecord, Phase
 from hearthline.node.http import parse_endpoint
 from hearthline.node.lease_relay import open_relay
 from hearthline.node.panel import HttpPanel
@@ -60,10 +61,11 @@ async def serve_watchdog(load_config: Callable[[], NodeConfig]) -> None:
 
 
 async def serve_spawned_watchdog(load_config: Callable[[], NodeConfig]) -> None:
-    """Like `serve_watchdog`, but while calls run, only a second cancel ends it at once.
+    """Like `serve_watchdog`, but while there is work, only a second cancel ends it at once.
 
     A signal to the agent's process group reaches the watchdog too, whose exit would end the calls
-    that the agent lets finish. The agent sends the second signal when it exits.
+    that the agent lets finish, or leave an owner's engine to the stop timer before the agent has
+    recorded its clean exit. The agent sends the second signal when it exits.
     """
     config = load_config()
     records = [map_engine_record(config.state_directory, engine) for engine in config.engines]
@@ -71,7 +73,7 @@ async def serve_spawned_watchdog(load_config: Callable[[], NodeConfig]) -> None:
     try:
         await asyncio.shield(serving)
     except asyncio.CancelledError:
-        if any(record.uncancelled_count for record in records):
+        if any(map(_needs_agent_exit, config.engines, records)):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_AGENT_EXIT_TIMEOUT_S):
                     while is_locked(config.state_directory / AGENT_PID_FILE) and not serving.done():
@@ -80,6 +82,12 @@ async def serve_spawned_watchdog(load_config: Callable[[], NodeConfig]) -> None:
     finally:
         serving.cancel()
         await serving
+
+
+def _needs_agent_exit(engine: EngineConfig, record: EngineRecord) -> bool:
+    may_stay_stopped = record.phase == Phase.SUSPENDED or record.may_have_work(read_lease_clock())
+    is_released = engine.is_managed or record.has_agent_exited
+    return bool(record.uncancelled_count or (may_stay_stopped and not is_released))
 
 
 async def _watch_home(
