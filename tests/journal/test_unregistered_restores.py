@@ -1,5 +1,8 @@
 """A journal between its restore and its registration by a router of this release."""
 
+import contextlib
+import sqlite3
+
 import pytest
 
 from hearthline.journal import keys
@@ -69,6 +72,19 @@ async def test_starting_router_keeps_the_requests_of_a_journal_that_has_been_in_
         await register_generation(store, SESSIONS, known_cluster_id, "denver")
         assert bool(await list_keys(store, keys.SESSION)) is is_kept
         assert await is_adopted(store, running) is is_kept
+
+
+async def test_marker_of_an_earlier_restore_is_ignored(tmp_path):
+    """Release 0.7.0 has restored a backup of a journal that had a marker and was not registered."""
+    async with open_store_with_sessions(tmp_path):
+        restore_own_backup(tmp_path)
+    async with open_store_with_sessions(tmp_path) as store:
+        restored = await create_journal(store).create_request(build_work(build_id(0)), RECORD, b"")
+    with contextlib.closing(sqlite3.connect(tmp_path / "journal.db")) as database, database:
+        database.execute("UPDATE identity SET cluster_id = 7")
+    async with open_store_with_sessions(tmp_path) as store:
+        await register_generation(store, SESSIONS, 0, "denver")
+        assert not await is_adopted(store, restored)
 
 
 @pytest.mark.parametrize("known_cluster_id", [0, 7])

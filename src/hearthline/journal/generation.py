@@ -39,6 +39,8 @@ class Generation(Stored, frozen=True):
     metro: str = ""
     restored_revision: int | None = None
     """The highest revision of the requests that must not generate again, if not the key's own."""
+    restored_cluster_id: int = 0
+    """In a restore's marker, the cluster that the restore has created."""
 
 
 def encode_generation(
@@ -151,8 +153,8 @@ async def register_generation(
 def _find_restored_revision(result: Result, known_cluster_id: int) -> int | None:
     """Return None unless the journal's sessions are known to be in use since the restore."""
     generation = decode_generation(result)
-    if generation and not generation.cluster_id:  # From a restore, which has ended each session.
-        return generation.restored_revision
+    if generation and generation.restored_cluster_id == result.cluster_id != 0:
+        return generation.restored_revision  # The restore has ended each session.
     # Only release 0.7.0 writes a batch before the registration. It has also adopted every request
     # of the backup, unless the restore has just happened, as it has if the caller saw the change.
     position = decode_position(result.find_entry(keys.NEXT_BATCH))

@@ -84,9 +84,10 @@ def restore_sqlite(backup_path: Path, sqlite_path: Path, may_replace: bool) -> N
 
 
 def _record_restore(copy: sqlite3.Connection) -> None:
-    (revision,) = copy.execute("SELECT revision FROM counter").fetchone()
+    query = "SELECT revision, cluster_id FROM counter, identity"
+    revision, cluster_id = copy.execute(query).fetchone()
     row = copy.execute("SELECT value FROM entries WHERE key = ?", [keys.GENERATION]).fetchone()
-    value = encode_restore_marker(row[0] if row else b"", revision)
+    value = encode_restore_marker(row[0] if row else b"", cluster_id, revision)
     copy.execute("REPLACE INTO entries VALUES (?, ?, ?)", (keys.GENERATION, revision, value))
 
 

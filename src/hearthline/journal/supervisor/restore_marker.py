@@ -10,8 +10,8 @@ from hearthline.journal.checksums import add_checksum, remove_checksum
 from hearthline.journal.etcd.codec import Header
 from hearthline.journal.etcd.endpoint import Endpoint
 from hearthline.journal.etcd.maintenance import call_method
-from hearthline.journal.generation import Generation, encode_generation
-from hearthline.journal.records import CorruptValueError, decode_value
+from hearthline.journal.generation import Generation
+from hearthline.journal.records import CorruptValueError, decode_value, encode_value
 from hearthline.journal.store import select_prefix
 
 _TIMEOUT_S = 60.0
@@ -26,22 +26,25 @@ class _RangeResponse(msgspec.Struct):
     kvs: Sequence[_KeyValue] = ()
 
 
-def encode_restore_marker(stored: bytes, revision: int) -> bytes:
+def encode_restore_marker(stored: bytes, cluster_id: int, revision: int) -> bytes:
     """Return the bytes that replace `stored` under `GENERATION`, which a backup of 0.7.0 lacks.
 
-    They have the cluster ID 0, which no cluster has.
+    They leave `cluster_id` unregistered. They do not apply to any other cluster, because release
+    0.7.0 can restore a backup that contains them.
     """
     metro = ""
     with contextlib.suppress(CorruptValueError):
         metro = decode_value(remove_checksum(keys.GENERATION, stored) or b"\0", Generation).metro
-    return add_checksum(*encode_generation(cluster_id=0, metro=metro, restored_revision=revision))
+    marker = Generation(0, metro=metro, restored_revision=revision, restored_cluster_id=cluster_id)
+    return add_checksum(keys.GENERATION, encode_value(marker))
 
 
 async def write_restore_marker(endpoint: Endpoint) -> None:
     """Also end every session. `endpoint` is an isolated etcd that serves the restored data."""
     key, sessions = keys.GENERATION, select_prefix(keys.SESSION, 1)
     read = await call_method(endpoint, b"kv/range", {"key": key}, _RangeResponse, _TIMEOUT_S)
-    value = encode_restore_marker(read.kvs[0].value if read.kvs else b"", read.header.revision)
+    stored = read.kvs[0].value if read.kvs else b""
+    value = encode_restore_marker(stored, read.header.cluster_id, read.header.revision)
     writes = [
         {"request_put": {"key": key, "value": value}},
         {"request_delete_range": {"key": sessions.start, "range_end": sessions.end}},
