@@ -77,3 +77,21 @@ def test_delete_outlasts_a_restart_of_every_router_and_a_restore(tmp_path, is_ro
         with pytest.raises(openai.APIStatusError, match="was deleted"):
             client.responses.retrieve(deleted_id)
         assert client.responses.retrieve(kept_id).output_text
+
+
+@pytest.mark.parametrize("journal", ["sqlite", "etcd"])
+def test_delete_writes_nothing_to_the_credentials_directory_of_a_router(tmp_path, journal):
+    """That directory may be read-only, and `witness_directory` is unset."""
+    with (
+        start_cluster(tmp_path, journal, node_count=1, router_count=1) as cluster,
+        cluster.create_client() as client,
+    ):
+        headers = {"Hearthline-Deadline-Ms": "60000"}
+        response = client.responses.create(
+            model=MODEL, input="text", max_output_tokens=16, extra_headers=headers
+        )
+        client.responses.delete(response.id)
+    (path,) = tmp_path.rglob("erasures-*.db")
+    assert list(FileErasureLog(path).entries) == [response.id]
+    assert path.parent.name == ("journal-credentials" if journal == "etcd" else "local-routers")
+    assert not list(tmp_path.glob("*/credentials/*.db"))

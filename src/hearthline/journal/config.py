@@ -22,7 +22,7 @@ class JournalConfig(Config, frozen=True):
     credentials_directory: Path | None = None
     """A journal credential, required for `https` endpoints."""
     witness_directory: Path | None = None
-    """Where the router stores the replicas' histories. The default is `credentials_directory`."""
+    """Where the router stores what must outlast a restore. `state_directory` has the default."""
     retention_s: PositiveFloat = DEFAULT_RETENTION_S
     quota_bytes: PositiveInt = DEFAULT_QUOTA_BYTES
 
@@ -31,3 +31,11 @@ class JournalConfig(Config, frozen=True):
             raise ValueError("set exactly one of `sqlite_path` and `etcd_endpoints`")
         for url in self.etcd_endpoints:
             check_url_security(url, self.credentials_directory)
+
+    @property
+    def state_directory(self) -> Path | None:
+        """None only for `http` endpoints without a `witness_directory`."""
+        if self.sqlite_path:
+            default = self.sqlite_path.with_name(f"{self.sqlite_path.stem}-routers")
+            return self.witness_directory or default
+        return self.witness_directory or self.credentials_directory

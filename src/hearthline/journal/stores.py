@@ -21,7 +21,7 @@ async def open_store(config: JournalConfig, router_id: str = "") -> Store:
     if config.sqlite_path:
         return await SqliteStore.open(config.sqlite_path, config.quota_bytes)
     ssl_context = create_client_context(config.credentials_directory)
-    directory = config.witness_directory or config.credentials_directory
+    directory = config.state_directory
     state_path = directory / f"witness-{router_id}.db" if directory and router_id else None
     journal_ids = (*config.etcd_endpoints, *list_authority_fingerprints(ssl_context))
     trust = load_trust_store(config.credentials_directory)

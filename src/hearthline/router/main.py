@@ -53,7 +53,7 @@ async def serve_router(
             check_identity(config.credentials_directory, identity)
             network = TlsNetwork(config.credentials_directory)
             stack.push_async_callback(network.abort_connections)
-            state_directory = config.journal.witness_directory or config.credentials_directory
+            state_directory = config.journal.state_directory or config.credentials_directory
             attach_trust_cache(network.trust, state_directory / f"trust-{config.router_id}.json")
             store = await open_store(config.journal, config.router_id)
             stack.push_async_callback(store.close)
