@@ -156,9 +156,11 @@ def _announce_new_journal(config: SupervisorConfig) -> None:
 
 def _format_status(status: SupervisorStatus, is_leader: bool) -> str:
     role = "leader" if is_leader else status.phase
-    log = "term {}, index {}".format(*status.position) if status.position else "no log position"
+    position = status.position or status.damaged_position
+    log = "term {}, index {}".format(*position) if position else "no log position"
     notes = [
         status.reason,
+        "its database is damaged" * bool(status.damaged_position),
         "its disk is slow" * status.has_slow_disk,
         "archived/ has data that may hold lost commits" * status.has_archived_data,
     ]

@@ -5,6 +5,7 @@ import contextlib
 
 import pytest
 
+from hearthline.config import ConfigError
 from hearthline.journal.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
 from hearthline.journal.records import CorruptValueError, decode_value
 from hearthline.journal.store import StoreUnavailableError, Transaction
@@ -14,6 +15,7 @@ from tests.journal.replicas.test_damaged_disks import (
     FREQUENT_CHECKS_COMMAND,
     NO_PERIODIC_CHECKS_COMMAND,
     store_value,
+    wait_for_durable_index,
 )
 from tests.support.journal import ReplicaGroup, assert_recovered, corrupt_value, start_router_load
 from tests.support.waiting import wait_for_result
@@ -186,7 +188,7 @@ async def test_entry_without_an_intact_copy_becomes_undecodable(start_group, rep
     commands = {"a": FREQUENT_CHECKS_COMMAND}
     group, load = await start_group(replica_count, commands=commands)
     value, _ = await store_value(group, load, "a", has_checksum=True)
-    await load.close()  # The forced recovery can keep only the writes that `a` has received.
+    await load.close()  # The forced recovery can keep only the writes on the chosen disk.
     assert await load.count_lost_writes(group) == {}
     group.kill(*group.names)
     for name in group.names:
@@ -196,7 +198,9 @@ async def test_entry_without_an_intact_copy_becomes_undecodable(start_group, rep
     if replica_count > 1:
         for name in group.names:
             await group.wait_for_phase(name, Phase.WAITING, "differ from their checksums")
-        warning = await operations.force_recovery(group.config)
+        positions = {n: (await group.fetch_status(n)).damaged_position for n in group.names}
+        best_name = max(positions, key=lambda name: positions[name][1])
+        warning = await operations.force_recovery(group.get_config(best_name))
         assert warning == "1 of its entries were damaged, and are lost"
     result = await wait_for_result(lambda: load.store.transact(READ))
     with pytest.raises(CorruptValueError):
@@ -207,4 +211,24 @@ async def test_entry_without_an_intact_copy_becomes_undecodable(start_group, rep
         return (await group.read_replica("a", b"key"))[b"key"] is not None
 
     await wait_for_result(has_valid_checksum)
+    await assert_recovered(group, load)
+
+
+async def test_forced_recovery_refuses_a_lagging_replica_if_all_are_damaged(start_group):
+    group, load = await start_group()
+    value, _ = await store_value(group, load, "c", has_checksum=True)
+    await wait_for_durable_index(group, "c")
+    group.kill("c")
+    await load.wait_for_writes(100)  # Both others have each of these.
+    await wait_for_durable_index(group, "a")
+    group.kill("a", "b")
+    for name in group.names:
+        corrupt_value(group.directory / name / "etcd/member/snap/db", value)
+    group.start(*group.names)
+    for name in group.names:
+        await group.wait_for_phase(name, Phase.WAITING, "differ from their checksums")
+    with pytest.raises(ConfigError, match=r"[ab] has a more advanced log") as error:
+        await operations.force_recovery(group.get_config("c"))
+    assert (await group.run_command("a", "status")).stdout.count(", index ") == 3
+    await operations.force_recovery(group.get_config(str(error.value)[-1]))
     await assert_recovered(group, load)

@@ -1,7 +1,7 @@
 """What an operator can do to a group of replicas. A refusal is a `ConfigError`."""
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -92,19 +92,30 @@ async def force_recovery(config: SupervisorConfig) -> str:
             raise ConfigError(f"{names[0]} has not checked its log yet; wait for it, or stop it")
         await asyncio.sleep(_LOG_CHECK_POLL_INTERVAL_S)
     if (own := description.statuses[config.name]) and not description.inconsistency:
-        # Replicas that stay in different epochs have forked, and then the operator chooses.
-        # Commit indexes are in order whatever their terms, which a damaged log overstates.
-        indexes = {
-            name: (status.generation, status.position[1])
-            for name, status in description.statuses.items()
-            if status and status.position and status.epoch_number == own.epoch_number
-        }
+        indexes = _list_candidate_indexes(own, description.statuses.values())
         own_index = indexes.get(config.name, (own.generation, 0))
         if own_index < max(indexes.values(), default=own_index):
             best_name = max(indexes, key=indexes.__getitem__)
             raise ConfigError(f"{best_name} has a more advanced log; pass --name {best_name}")
     async with Group(config) as group:
         return await group.send_command(config.own_replica, "force-recovery", b"{}")
+
+
+def _list_candidate_indexes(
+    own: SupervisorStatus, statuses: Iterable[SupervisorStatus | None]
+) -> dict[str, tuple[int, int]]:
+    """Return the generation and commit index by name. Damaged replicas count if no other does.
+
+    Replicas that stay in different epochs have forked, and then the operator chooses.
+    Commit indexes are in order whatever their terms, which a damaged log overstates.
+    """
+    peers = [each for each in statuses if each and each.epoch_number == own.epoch_number]
+    are_all_damaged = own.damaged_position and not any(each.position for each in peers)
+    return {
+        each.name: (each.generation, position[1])
+        for each in peers
+        if (position := each.damaged_position if are_all_damaged else each.position)
+    }
 
 
 async def restore_group(config: SupervisorConfig, backup_path: Path, may_replace: bool) -> None:

@@ -92,9 +92,6 @@ class Replica:
             phase = Phase.WAITING
             reason = reason or f"no write has committed through etcd for {COMMIT_TIMEOUT_S:.0f} s"
         is_empty, has_data = self.disk.is_empty(), self.disk.has_data()
-        position = None
-        if has_data and state.position and self.readable_index is not None:
-            position = state.position[0], int(min(state.position[1], self.readable_index))
         return SupervisorStatus(
             self.config.name,
             phase,
@@ -104,12 +101,13 @@ class Replica:
             generation=get_generation(state.histories) if is_empty else state.generation,
             cluster_id=header.cluster_id if header else 0,
             member_id=header.member_id if header else 0,
-            position=position,
+            position=self._limit_position(state.position) if has_data else None,
             epoch_number=state.epoch.number,
             has_slow_disk=is_disk_slow(self.disk_monitor.samples_s),
             has_archived_data=self.disk.has_archived_data(),
             regression=self.exchange.get_regression(),
             is_position_unchecked=has_data and self.log_check is LogCheck.FIRST_PENDING,
+            damaged_position=self._limit_position(state.damaged_position) if has_data else None,
         )
 
     async def observe_group(self, should_probe: bool) -> View:
@@ -136,6 +134,11 @@ class Replica:
             log_check=self.log_check,
             ready_s=asyncio.get_running_loop().time() - self.ready_at,
         )
+
+    def _limit_position(self, position: tuple[int, int] | None) -> tuple[int, int] | None:
+        if not position or self.readable_index is None:
+            return None
+        return position[0], int(min(position[1], self.readable_index))
 
     def _build_report(self, state: ReplicaState) -> PeerReport:
         is_candidate = not (state.stale_reason or state.is_learner or self.failed_start_count)

@@ -102,6 +102,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
     """Whether the database came from a leader's snapshot, and has not equalled all others since."""
     regression: str = ""
     """How a majority of this generation lacked a commit that a router had seen, if it did."""
+    damaged_position: tuple[int, int] | None = None
+    """What `position` was when the database was found damaged."""
 
     @property
     def histories(self) -> Histories:
@@ -195,7 +197,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
 
     def mark_damaged(self, reason: str) -> Self:
         """`has_forked` archives the data, in case the others' is damaged too."""
-        return replace(self.mark_stale(reason), position=None, has_forked=True)
+        state, position = self.mark_stale(reason), self.position or self.damaged_position
+        return replace(state, position=None, damaged_position=position, has_forked=True)
 
     def add_tick(self) -> Self:
         return replace(self, history=self.history and self.history.add_tick())

@@ -44,6 +44,8 @@ class SupervisorStatus(msgspec.Struct, frozen=True):
     """The `regression` that a replica has found, or that any router has just reported."""
     is_position_unchecked: bool = False
     """Whether the first check of the log, which can lower `position`, has yet to end."""
+    damaged_position: tuple[int, int] | None = None
+    """Replaces `position` if the database is damaged, because an intact one is preferred."""
 
 
 class WitnessRequest(msgspec.Struct, frozen=True):
