@@ -1,7 +1,6 @@
 # K189: Deletes were missing from a tenant's share
 
-**Status:** partly fixed. Beside other tenants' data, deletes through another router do not lower the count, so the tenant can get 503 although it holds nothing.
-That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
+**Status:** fixed
 
 **Found by:** an independent model-run test.
 
@@ -9,12 +8,13 @@ That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 
 **Cause:** A delete lowered no count, and the pack that it rewrote was exempt and uncounted.
 
-**Fix:** A delete, or the delivery of a `store: false` text, lowers the count at the router that handles it. No count exceeds the journal's
-space in use, which covers part of the deletes through other routers. Rewritten bytes count separately for about two minutes, and deletes
+**Fix:** A delete, or the delivery of a `store: false` text, lowers the count at the router that wrote the outcome. The outcome names that router,
+and the deleting one tells it with its next `Counters`. No count exceeds the journal's space in use. Rewritten bytes count separately for about two minutes, and deletes
 get 503 once they equal the free space.
 
-**Test:** `tests/journal/test_space.py`.
+**Test:** `tests/journal/test_space.py`, and `tests/simulator/test_journal_shares.py::test_deletes_through_another_router_lower_the_writers_count`.
 
-**Cost:** On a small or nearly full journal, a burst of deletes must be retried.
+**Cost:** On a small or nearly full journal, a burst of deletes must be retried. An outcome has about 25 more bytes before compression.
+If a link loses the report, or a router of 0.7.0 takes part, the count falls only with time.
 
 **Failed attempts:** None.

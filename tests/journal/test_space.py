@@ -5,7 +5,14 @@ import random
 import pytest
 
 from hearthline.journal.store import StoreFullError, StoreStatus, Transaction
-from tests.support.records import batch_usage, build_id, build_work, create_journal, finish_request
+from tests.support.records import (
+    batch_usage,
+    build_id,
+    build_work,
+    create_journal,
+    finish_request,
+    open_store_with_sessions,
+)
 
 QUOTA_BYTES = 4_000_000
 
@@ -56,3 +63,17 @@ async def test_history_of_a_large_tenant_does_not_refuse_a_small_one(journal):
         space.update_limit(StoreStatus(round(0.9 * QUOTA_BYTES), QUOTA_BYTES), router_count=2)
         assert (space.has_space("large"), space.has_space("small")) == (False, has_space)
     assert not space.has_space("new")
+
+
+async def test_deletes_through_another_router_leave_the_share_beside_other_data(tmp_path):
+    async with open_store_with_sessions(tmp_path) as store:
+        journal, deleter, rng = create_journal(store), create_journal(store), random.Random(0)
+        journal.state.router_id, deleter.state.router_id = "writer", "deleter"
+        await store.transact(Transaction(puts=[(b"other", rng.randbytes(2_700_000))]))
+        for index in range(100):
+            work = build_work(f"r{index}", api_context=rng.randbytes(150_000))
+            await finish_request(journal, work)
+            await deleter.erase_outcome(await deleter.read_outcome(f"r{index}", "acme"))
+            journal.space.record_freed_bytes(deleter.space.take_freed_bytes())
+            await update_limit(journal, store)
+            assert journal.space.has_space("acme")

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import random
 import sqlite3
 
 import msgspec
@@ -12,12 +11,10 @@ from msgspec.structs import replace
 from hearthline.journal import registry as changes
 from hearthline.journal.registry import ApiKey
 from hearthline.journal.registry_entries import INITIAL_VERSION, RegistryEntry
-from hearthline.journal.store import Transaction
 from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.prompt_tokens import estimate_billed_tokens
 from hearthline.testbed.scenario import GpuClass, Journal, Metro
-from tests.journal.test_space import update_limit
 from tests.journal.test_sqlite_faults import open_journal
 from tests.known_issues.test_core_finds import expect_failure, submit_background
 from tests.operations.test_registry_merges import (
@@ -36,12 +33,6 @@ from tests.simulator.test_registry_staleness import (
     sample_values,
 )
 from tests.support.journal_simulation import replace_machine
-from tests.support.records import (
-    build_work,
-    create_journal,
-    finish_request,
-    open_store_with_sessions,
-)
 from tests.support.simulator import METRO, create_cluster, create_request, submit_request
 
 
@@ -87,7 +78,7 @@ def test_rotation_revokes_a_configured_key_that_its_metro_missed():
     assert list_valid_keys(austin) == {FIRST_HASH}
 
 
-@expect_failure("K183: the outputs of running requests are not reserved in the journal")
+@expect_failure("K183: the outputs of interactive requests are not reserved in the journal")
 def test_running_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch):
     monkeypatch.setattr("hearthline.journal.records._MIN_COMPRESSED_BYTES", 1 << 30)
     cluster = create_cluster(
@@ -96,7 +87,7 @@ def test_running_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch):
         journal=Journal(quota_bytes=1_200_000),
     )
     (router_id,), request = cluster.routers, create_request(output_tokens=4000, prompt_tokens=10)
-    request = replace(request, row=replace(request.row, tenant="batch"), is_flex=True)
+    request = replace(request, row=replace(request.row, tenant="batch"))
 
     async def submit_after_batch():
         await cluster.wait_until_ready()
@@ -105,19 +96,6 @@ def test_running_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch):
         return await submit_request(cluster, router_id, 2)
 
     assert cluster.scheduler.run(submit_after_batch()).calls[0].error_code is None
-
-
-@expect_failure("K189: a delete lowers the tenant's count only at the router that handles it")
-async def test_deletes_through_another_router_leave_the_share_beside_other_data(tmp_path):
-    async with open_store_with_sessions(tmp_path) as store:
-        journal, deleter, rng = create_journal(store), create_journal(store), random.Random(0)
-        await store.transact(Transaction(puts=[(b"other", rng.randbytes(2_700_000))]))
-        for index in range(100):
-            work = build_work(f"r{index}", api_context=rng.randbytes(150_000))
-            await finish_request(journal, work)
-            await deleter.erase_outcome(await deleter.read_outcome(f"r{index}", "acme"))
-            await update_limit(journal, store)
-            assert journal.space.has_space("acme")
 
 
 @expect_failure("K280: the estimate of a cancelled prompt omits tools and splits only at spaces")

@@ -6,6 +6,8 @@ from types import SimpleNamespace
 import pytest
 
 from hearthline.journal.sessions import Member
+from hearthline.journal.space import JournalSpace
+from hearthline.journal.state import JournalState
 from hearthline.router.admission.counters import MAX_RECIPIENT_COUNT, MetroCounters
 from hearthline.router.admission.rate_limits import RateLimits
 from hearthline.router.cluster.load_exchange import send_counters
@@ -18,7 +20,12 @@ class Metro:
     def __init__(self, router_count):
         fleet = SimpleNamespace(get_pool=lambda model: POOL)
         self.routers = {
-            f"{index:03}": MetroCounters(fleet, defaultdict(SlotShares), RateLimits(lambda _: 0))
+            f"{index:03}": MetroCounters(
+                fleet,
+                defaultdict(SlotShares),
+                RateLimits(lambda _: 0),
+                JournalSpace(JournalState(), 1),
+            )
             for index in range(router_count)
         }
         self.received_counts = Counter()

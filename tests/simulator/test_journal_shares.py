@@ -5,10 +5,12 @@ import asyncio
 from msgspec.structs import replace
 
 from hearthline.journal.space import ADMISSION_QUOTA_FRACTION
+from hearthline.journal.store import Transaction
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import GpuClass, Journal, Metro
-from tests.support.journal_simulation import fetch_result, run_script
+from tests.simulator.test_blame_evidence import submit_background
+from tests.support.journal_simulation import call_router, fetch_result, run_script
 from tests.support.simulator import METRO, create_cluster, create_request, submit_request
 
 QUOTA_BYTES = 2_400_000
@@ -83,3 +85,45 @@ def test_burst_of_flex_prompts_stays_within_its_share():
 
     cluster.scheduler.run(measure_journal())
     assert 0.5 < max(sizes) / database.quota_bytes < ADMISSION_QUOTA_FRACTION
+
+
+def test_running_flex_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch):
+    monkeypatch.setattr("hearthline.journal.records._MIN_COMPRESSED_BYTES", 1 << 30)
+    cluster = create_cluster(
+        gpu_classes=(GpuClass("fast", 1, 12, 8000, 1000, 0.0, 50, 40),),
+        metros=(Metro(METRO, nodes=2, routers=1),),
+        journal=Journal(quota_bytes=1_200_000),
+    )
+    (router_id,), request = cluster.routers, create_request(output_tokens=4000, prompt_tokens=10)
+    request = replace(request, row=replace(request.row, tenant="batch"), is_flex=True)
+
+    async def submit_after_batch():
+        await cluster.wait_until_ready()
+        await asyncio.gather(*(submit_background(cluster, router_id, request) for _ in range(24)))
+        await asyncio.sleep(30)
+        return await submit_request(cluster, router_id, 2)
+
+    assert cluster.scheduler.run(submit_after_batch()).calls[0].error_code is None
+
+
+def test_deletes_through_another_router_lower_the_writers_count(monkeypatch):
+    monkeypatch.setattr("hearthline.journal.records._MIN_COMPRESSED_BYTES", 1 << 30)
+    cluster = create_cluster(
+        gpu_classes=(GpuClass("fast", 1, 2, 8000, 1000, 0.0, 50, 40),),
+        metros=(Metro(METRO, nodes=2, routers=2),),
+        journal=Journal(quota_bytes=QUOTA_BYTES),
+    )
+    (writer_id, deleter_id), database = cluster.routers, cluster.journals[METRO].database
+
+    async def submit_and_delete():
+        database.apply_transaction(Transaction(puts=[(b"other", bytes(QUOTA_BYTES * 2 // 3))]))
+        for _ in range(40):
+            record = await submit_request(cluster, writer_id, 4000, is_background=True)
+            assert record.calls[0].error_code is None
+            request_id = record.request_id
+            assert await fetch_result(cluster, writer_id, request_id) == "completed"
+            await call_router(
+                cluster, deleter_id, lambda r, each=request_id: r.service.delete("tenant", each)
+            )
+
+    run_script(cluster, submit_and_delete)

@@ -127,7 +127,7 @@ def is_later_version(stored: Outcome | None, outcome: Outcome) -> bool:
     """Return whether `stored` is `outcome`, perhaps after a delivery or an erasure."""
     if stored and stored.is_deleted:
         return _build_tombstone(stored) == _build_tombstone(outcome)
-    fields = {"adjustment": None, "open_bill": None}
+    fields = {"adjustment": None, "open_bill": None, "writer_id": ""}
     return stored is not None and replace(stored, **fields) == replace(outcome, **fields)
 
 
@@ -305,7 +305,7 @@ class OutcomeStore:
         if is_counted and (after.is_deleted or not (info.is_stored or after.adjustment)):
             freed_bytes = stored_bytes - len(encode_value(_build_tombstone(after))) * info.is_stored
             decay = outcomes.compute_decay(info.created_journal_s or 0.0)
-            outcomes.add_bytes(info.tenant, -decay * freed_bytes)
+            self.space.free_outcome(before.writer_id, info.tenant, round(decay * freed_bytes))
 
 
 def _find_pending_values(result: Result, request_id: str) -> PendingValues:

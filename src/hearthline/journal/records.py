@@ -183,6 +183,8 @@ class Outcome(Stored, frozen=True):
     """Only for a failure. Release 0.7.0 would bill an `adjustment` in full for any query."""
     abandoned_outputs: tuple[AttemptOutput, ...] = ()
     """Only with `history`: what was streamed before a move, for references to its items."""
+    writer_id: str = ""
+    """The router that counts it in its tenant's share. Release 0.7.0 stores none."""
 
     @property
     def awaits_receipt(self) -> bool:

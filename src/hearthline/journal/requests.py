@@ -158,6 +158,7 @@ class RequestJournal(OutcomeStore):
         if should_release_key and idempotency_hash:
             deletes.append(keys.IDEMPOTENCY + idempotency_hash)
             idempotency_hash = b""  # This outcome's expiry must not delete the key's next claim.
+        outcome = replace(outcome, writer_id=self.state.router_id)
         outcome, puts = encode_outcome(
             outcome, usage, deferred_usage, idempotency_hash, self.state, is_delivered=is_delivered
         )

@@ -2,11 +2,13 @@
 
 A tenant may hold at most `FREE_SPACE_MULTIPLE` times the space that is still free. So one tenant
 can use most of an empty journal, and the smaller ones always find room. Each router applies this
-to its own writes and to an equal part of the free space, which needs no exchange between routers.
+to its own writes and to an equal part of the free space. Routers exchange only what they delete of
+each other's writes.
 """
 
 import math
 from collections import deque
+from collections.abc import Mapping
 
 from hearthline.journal.state import JournalState
 from hearthline.journal.store import StoreStatus
@@ -74,25 +76,47 @@ class JournalSpace:
         self.receipts = _Ledger(_HISTORY_LIFETIME_S)
         """The same for receipts, which a tenant's deletes must not delay."""
         self._state = state
+        self._unsent_freed_bytes: dict[tuple[str, str], int] = {}
         self._free_bytes = self._max_free_bytes = self._rewrite_limit_bytes = math.inf
         """This router's parts, at the last status."""
         self._recent_used_bytes = deque[int](maxlen=_RESERVE_STATUS_COUNT)
 
-    @property
-    def _limit_bytes(self) -> float:
+    def _compute_limit_bytes(self, reserved_bytes: int = 0) -> float:
         """A burst must not outrun the status, so the writes since then count too."""
-        added_bytes = self.prompts.added_bytes + self.outcomes.added_bytes
+        added_bytes = self.prompts.added_bytes + self.outcomes.added_bytes + reserved_bytes
         return max(
             FREE_SPACE_MULTIPLE * (self._free_bytes - added_bytes),
             _RESERVE_MULTIPLE * (self._max_free_bytes - added_bytes),
         )
 
     def has_space(self, tenant: str) -> bool:
-        return self.prompts.get_bytes(tenant) + self.outcomes.get_bytes(tenant) < self._limit_bytes
+        held_bytes = self.prompts.get_bytes(tenant) + self.outcomes.get_bytes(tenant)
+        return held_bytes < self._compute_limit_bytes()
 
-    def has_outcome_space(self, tenant: str) -> bool:
-        """Return whether queued work may start. Its prompts do not count, since that frees them."""
-        return self.outcomes.get_bytes(tenant) < self._limit_bytes
+    def has_outcome_space(self, tenant: str, reserved_bytes: int) -> bool:
+        """Return whether queued work may start. Its prompts do not count, since that frees them.
+
+        `reserved_bytes`, for the outputs of the tenant's running work, count as written.
+        """
+        limit_bytes = self._compute_limit_bytes(reserved_bytes)
+        return self.outcomes.get_bytes(tenant) + reserved_bytes < limit_bytes
+
+    def free_outcome(self, writer_id: str, tenant: str, size_bytes: int) -> None:
+        if writer_id in ("", self._state.router_id):
+            self.outcomes.add_bytes(tenant, -size_bytes)
+        else:
+            key, unsent = (writer_id, tenant), self._unsent_freed_bytes
+            unsent[key] = unsent.get(key, 0) + size_bytes
+
+    def take_freed_bytes(self) -> dict[tuple[str, str], int]:
+        """Return, by writer and tenant, what this router has freed of other routers' outcomes."""
+        freed_bytes, self._unsent_freed_bytes = self._unsent_freed_bytes, {}
+        return freed_bytes
+
+    def record_freed_bytes(self, freed_bytes: Mapping[tuple[str, str], int]) -> None:
+        for (writer_id, tenant), size_bytes in freed_bytes.items():
+            if writer_id == self._state.router_id:
+                self.outcomes.add_bytes(tenant, -size_bytes)
 
     def has_rewrite_space(self, tenant: str) -> bool:
         return self.rewrites.get_bytes(tenant) < self._rewrite_limit_bytes
@@ -109,6 +133,6 @@ class JournalSpace:
         self.prompts.added_bytes = self.outcomes.added_bytes = 0.0
         rewrite_bytes = max(free_bytes, _MIN_REWRITE_QUOTA_FRACTION * status.quota_bytes)
         self._rewrite_limit_bytes = rewrite_bytes / max(1, router_count)
-        # A delete through another router is not counted here, but shows in the space in use.
+        # Another router's report of a delete can be lost, but it shows in the space in use.
         for ledger in (self.prompts, self.outcomes, self.rewrites, self.receipts):
             ledger.apply_decay(self._state.time_s, max_bytes=status.used_bytes)

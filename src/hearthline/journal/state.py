@@ -16,6 +16,7 @@ class JournalState:
     """Monotonic start time of the last read of the registry, or -inf if that read failed."""
     metro: str = ""
     """The router's own."""
+    router_id: str = ""
 
     @property
     def has_format_2(self) -> bool:

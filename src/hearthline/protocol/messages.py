@@ -242,6 +242,8 @@ class Counters(Fields, frozen=True):
     """Recent engine crashes that each tenant has caused."""
     absent_models: tuple[str, ...] = ()
     """Without a catalogue: the models whose homes have left, which a new router cannot know."""
+    freed_bytes: dict[tuple[str, str], int] = {}
+    """By writing router and tenant: the outcomes deleted since the previous `Counters`."""
 
 
 class Ping(Fields, frozen=True, tag=5):

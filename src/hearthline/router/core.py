@@ -91,6 +91,7 @@ class Router:
             config.metro,
         )
         membership.journal_state.metro = config.metro
+        membership.journal_state.router_id = config.router_id
         self.fleet = fleet = Fleet(config.metro, runtime, prefix_affinity=config.prefix_affinity)
         self.homes = Homes(fleet)
         self.registry = RegistryFollower(store, membership, runtime)
@@ -103,13 +104,16 @@ class Router:
         self.placer = create_placer(fleet, runtime, self.tenants.get_weight)
         self.peers = Peers(network, runtime)
         rate_limits = RateLimits(self.tenants.get_rate_limit)
-        self._counters = MetroCounters(fleet, self.placer.shares_by_model, rate_limits)
+        self._counters = MetroCounters(
+            fleet, self.placer.shares_by_model, rate_limits, self._journal.space
+        )
         commit_lag = CommitLag()
         self.readiness = Readiness(runtime, membership, commit_lag)
+        holdings = Holdings(runtime.get_time)
         admission = AdmissionControl(
             fleet,
             self._counters,
-            Holdings(runtime.get_time),
+            holdings,
             commit_lag,
             self.tenants.get_weight,
             self._has_fixed_metro,
@@ -139,7 +143,9 @@ class Router:
         )
         self.placer.is_tenant_blocked = lambda tenant, now: (
             dependencies.blame.is_tenant_blocked(tenant, now)
-            or not self._journal.space.has_outcome_space(tenant)
+            or not self._journal.space.has_outcome_space(
+                tenant, holdings.output_bytes.get(tenant, 0)
+            )
         )
         dependencies.blame.completion_observers.append(self.auditor.sample_completion)
         self.requests = requests = RequestTable(config.metro, dependencies)

@@ -7,6 +7,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
+from hearthline.journal.space import JournalSpace
 from hearthline.protocol.messages import Counters, SlotCounts
 from hearthline.router.admission.rate_limits import RateLimits
 from hearthline.router.decay import DecayingSums
@@ -24,13 +25,18 @@ _CRASH_HALF_LIFE_S = 300.0
 
 class MetroCounters:
     def __init__(
-        self, fleet: Fleet, shares_by_model: defaultdict[str, SlotShares], rate_limits: RateLimits
+        self,
+        fleet: Fleet,
+        shares_by_model: defaultdict[str, SlotShares],
+        rate_limits: RateLimits,
+        space: JournalSpace,
     ) -> None:
         self.shares_by_model = shares_by_model
         self.flex_shares_by_model = defaultdict[str, SlotShares](SlotShares)
         self.rate_limits = rate_limits
         self.router_count = 1
         self._fleet = fleet
+        self._space = space
         self._crashes = DecayingSums(_CRASH_HALF_LIFE_S / math.log(2))
         self._reports: dict[str, tuple[Counters, float]] = {}
         """The latest counters of each other router, and when they arrived."""
@@ -73,7 +79,9 @@ class MetroCounters:
             bool(slots),
         )
         models, self._unsent_models = self._unsent_models, ()
-        return Counters(slots, requests, crashes, models) if has_news or models else None
+        freed_bytes = self._space.take_freed_bytes()
+        counters = Counters(slots, requests, crashes, models, freed_bytes)
+        return counters if has_news or models or freed_bytes else None
 
     def record_remote_counters(self, router_id: str, counters: Counters, now: float) -> None:
         if previous := self._reports.get(router_id):
@@ -83,6 +91,7 @@ class MetroCounters:
         if counters.absent_models:
             self._fleet.add_claimed_models(counters.absent_models)
         self.rate_limits.record_remote_requests(counters.request_counts, now)
+        self._space.record_freed_bytes(counters.freed_bytes)
 
     def _list_slots(self, *, is_flex: bool) -> Iterator[SlotCounts]:
         for model, shares in (

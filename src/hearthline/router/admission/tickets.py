@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from hearthline.protocol import parameters
+from hearthline.protocol.events import MAX_OUTPUT_BYTES
 from hearthline.protocol.messages import Priority
 from hearthline.router.admission.budget import SharedBudget
 from hearthline.router.admission.flex import CommitTurns, FlexBacklog
@@ -18,6 +19,8 @@ MAX_MEMORY_BYTES = 1000 << 20
 """For the prompts of interactive requests. Flex requests have the same again."""
 MIN_REQUEST_MEMORY_BYTES = 50 << 10
 """A smaller request counts as this, which limits a router to 20,480 of each kind."""
+_OUTPUT_BYTES_PER_TOKEN = 16
+"""Four times the size of plain text, which is also compressed in the journal."""
 
 
 def compute_work(byte_count: int) -> int:
@@ -35,6 +38,12 @@ def _indicates_full_metro(demand: Demand, now: float) -> bool:
     )
 
 
+def _estimate_max_output_bytes(demand: Demand, offer: Reservation) -> int:
+    if b'"logprobs":true' in demand.prompt.body:
+        return MAX_OUTPUT_BYTES
+    return min(MAX_OUTPUT_BYTES, _OUTPUT_BYTES_PER_TOKEN * offer.gpu.info.context_tokens)
+
+
 class Holdings:
     def __init__(self, get_time: Callable[[], float]) -> None:
         self.get_time = get_time
@@ -43,6 +52,8 @@ class Holdings:
         self.starting_work = SharedBudget(parameters.MAX_STARTING_WORK)
         self.flex_backlogs: dict[tuple[str, str], FlexBacklog] = {}
         """By tenant and model."""
+        self.output_bytes: dict[str, int] = {}
+        """By tenant: the journal space that is reserved for the outputs of running flex work."""
         self.commit_turns = CommitTurns()
         self.commit_delay_s = 0.0
         """The moving average of the time from a new request's offer to its commit."""
@@ -61,6 +72,7 @@ class Ticket:
         "_is_adopted",
         "_is_waiting",
         "_offered_at",
+        "_output_bytes",
         "_pool",
         "_shares",
         "_starting_work",
@@ -85,7 +97,7 @@ class Ticket:
         self._byte_count = byte_count
         self._is_adopted = is_adopted
         self._has_slot = self._is_waiting = True
-        self._starting_work = 0
+        self._starting_work = self._output_bytes = 0
         self._flex_gpu_s = 0.0
         self._offered_at: float | None = None
         if demand.priority is Priority.NEW:
@@ -110,12 +122,25 @@ class Ticket:
         if not offer and _indicates_full_metro(self.demand, now):
             self._shares.record_failed_search(compute_slot_limit(self._pool.local.slot_count), now)
         is_flex = self.demand.priority is Priority.FLEX
+        if offer and is_flex:
+            self._reserve_output(_estimate_max_output_bytes(self.demand, offer))
         if offer and offer.gpu.node.is_local != self._has_slot and not is_flex:
             self._has_slot = not self._has_slot
             self._shares.add_local_slots(self.demand.tenant, 1 if self._has_slot else -1)
         elif offer and is_flex and self._is_waiting:
             self._is_waiting = False
             self._holdings.flex_backlogs[self.demand.tenant, self.demand.model].waiting_count -= 1
+
+    def record_search_start(self) -> None:
+        """A request that waits again must not block itself with its own reservation."""
+        self._reserve_output(0)
+
+    def _reserve_output(self, size_bytes: int) -> None:
+        if size_bytes != self._output_bytes:
+            amounts, tenant = self._holdings.output_bytes, self.demand.tenant
+            if total_bytes := amounts.pop(tenant, 0) + size_bytes - self._output_bytes:
+                amounts[tenant] = total_bytes
+            self._output_bytes = size_bytes
 
     def record_commit(self) -> None:
         """Note that the request's creation is committed."""
@@ -143,6 +168,8 @@ class Ticket:
             if self._flex_gpu_s:
                 holdings.flex_backlogs[tenant, self.demand.model].finished_gpu_s += self._flex_gpu_s
         self._add_holdings(-1)
+        if self._output_bytes:
+            self._reserve_output(0)
         self.record_commit()
 
     def _add_holdings(self, sign: int) -> None:

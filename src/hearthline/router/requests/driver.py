@@ -319,6 +319,8 @@ class OwnedRequest:
 
     def _start_search(self, effect: events.StartSearch, now: float) -> None:
         demand = self.build_demand()
+        if self.info.is_flex:
+            self._ticket.record_search_start()
         if self.state.is_keyed and not self.state.revision:
             self._ticket.expect_commit_before_grant()
             self._bucket_read = self._dependencies.journal.prefetch_bucket(
