@@ -9,6 +9,7 @@ from hearthline.node.kinds import create_adapter
 from hearthline.protocol.messages import StopReason
 from tests.node.test_structured_output import build_format, build_tool
 from tests.support.engine_calls import (
+    adapt_request,
     build_request,
     encode_chunked_response,
     encode_response,
@@ -26,7 +27,8 @@ async def inspect_template(
 ):
     """Return the adapter. `render_prompt` returns None if the template raises an error.
 
-    The engine builds a grammar for `grammar_fields`, and then refuses a dangling `$ref`.
+    The engine builds a grammar for `grammar_fields`, and then refuses a dangling `$ref`. If they
+    include `items`, it also refuses a nested `pattern`.
     """
     reply = {"total_slots": 1, "default_generation_settings": {"n_ctx": 9}}
     reply |= {"chat_template": template, "data": [{"id": "test-model"}]}
@@ -35,7 +37,8 @@ async def inspect_template(
     async def respond(body, writer):
         request = json.loads(body or "{}")
         if "response_format" in request or "tool_choice" in request:
-            prompt = None if b"$ref" in body and request.keys() & grammar_fields else ""
+            is_invalid = b"$ref" in body or (b"pattern" in body and "items" in grammar_fields)
+            prompt = None if is_invalid and request.keys() & grammar_fields else ""
         else:
             prompt = render_prompt(request) if body else ""
         status = 500 if prompt is None else 200
@@ -130,3 +133,38 @@ async def test_template_that_renders_no_calls_supports_tools_only_with_a_grammar
     adapter = await inspect_template("{{ tools }}", grammar_fields=(), supports_tool_calls=False)
     with pytest.raises(EngineError, match="does not support `tools`"):
         adapter.adapt_request(build_request(**fields))
+
+
+@pytest.mark.parametrize("tool_choice", ["auto", "required"])
+async def test_strict_tool_after_a_prefill_is_withheld_and_needs_a_grammar_for_a_pattern(
+    tool_choice,
+):
+    def adapt_tool(member):
+        messages = [{"role": "user", "content": "Go"}, {"role": "assistant", "content": "<call>"}]
+        tools = [build_tool({"properties": {"a": member}}, strict=True)]
+        return adapt_request(
+            "llama-server", messages=messages, tools=tools, tool_choice=tool_choice
+        )[1]
+
+    assert adapt_tool({"enum": ["p", "q"]}).is_provisional()
+    if tool_choice == "required":
+        assert adapt_tool({"pattern": "^a$"}).is_provisional()
+    else:
+        with pytest.raises(EngineError, match="ignores `pattern`"):
+            adapt_tool({"pattern": "^a$"})
+
+
+async def test_pattern_within_a_raw_array_argument_is_served_if_it_has_a_grammar():
+    def adapt_tool(adapter, member):
+        schema = {"properties": {"a": member, "b": {"type": "string"}}, "$defs": {"A": pattern}}
+        return adapter.adapt_request(build_request(tools=[build_tool(schema, strict=True)]))[1]
+
+    pattern = {"pattern": "^a$"}
+    adapter = await inspect_template("{{ tools }}", grammar_fields=("tools", "items"))
+    for member in ({"items": {"$ref": "#/$defs/A"}}, {"properties": {"c": pattern}}):
+        assert adapt_tool(adapter, member).is_provisional()
+    for member in (pattern, {"$ref": "#/$defs/A"}, {"anyOf": [pattern, {"type": "array"}]}):
+        with pytest.raises(EngineError, match="ignores `pattern`"):
+            adapt_tool(adapter, member)
+    with pytest.raises(EngineError, match="ignores `pattern`"):
+        adapt_tool(await inspect_template("{{ tools }}"), {"items": pattern})

@@ -28,6 +28,8 @@ from hearthline.protocol.messages import MAX_COUNT
 
 _REASONING_START = re.compile(r"<(\w+:)?think(ing)?>|\[THINK\]")
 _REASONING_END = re.compile(r"(</(\w+:)?think(ing)?>|\[/THINK\])\s*\Z")
+_DANGLING_REFERENCE: JsonObject = {"$ref": "#/$defs/missing"}
+_UNANCHORED_ITEMS: JsonObject = {"type": "array", "items": {"type": "string", "pattern": "a"}}
 _QUOTED_ARGUMENT = 'first"second'
 _TOOL_PROBE_FIELDS: JsonObject = {
     "tools": [{"type": "function", "function": {"name": "f", "parameters": {"type": "object"}}}],
@@ -114,6 +116,8 @@ class LlamaServerAdapter(EngineAdapter):
         self._supports_tools = True
         self._has_json_arguments = True
         """Whether the template writes a tool's arguments as JSON. No grammar limits raw ones."""
+        self._has_nested_grammar = False
+        """Whether a grammar limits the arrays and objects among raw arguments."""
         self._has_format_grammar = True
         """The handlers of some templates ignore `response_format`."""
         self._fixed_reasoning: bool | None = None
@@ -162,6 +166,9 @@ class LlamaServerAdapter(EngineAdapter):
             self._has_format_grammar = await self._detect_grammar(_build_format_probe)
         if properties.chat_template and self._supports_tools:
             self._has_json_arguments = await self._detect_json_arguments()
+            self._has_nested_grammar = not self._has_json_arguments and await self._detect_grammar(
+                _build_tool_probe, _UNANCHORED_ITEMS
+            )
         if slots != self._slots.slot_count:
             self._slots = SlotTable(slots)
         return EngineLimits(
@@ -173,10 +180,14 @@ class LlamaServerAdapter(EngineAdapter):
         body = {"messages": [{"role": "user", "content": "Hi"}]} | fields
         return (await self._fetch_json("/apply-template", _RenderedPrompt, body)).prompt
 
-    async def _detect_grammar(self, build_fields: Callable[[JsonObject], JsonObject]) -> bool:
-        """llama-server refuses a dangling `$ref` only if it builds a grammar from the schema."""
+    async def _detect_grammar(
+        self,
+        build_fields: Callable[[JsonObject], JsonObject],
+        invalid_member: JsonObject = _DANGLING_REFERENCE,
+    ) -> bool:
+        """llama-server refuses `invalid_member` only if it builds a grammar from it."""
         is_rendered = []
-        for member in ({"type": "string"}, {"$ref": "#/$defs/missing"}):
+        for member in ({"type": "string"}, invalid_member):
             schema = {"type": "object", "properties": {"a": member}, "required": ["a"]}
             try:
                 await self._render_prompt(build_fields(schema))
@@ -215,11 +226,13 @@ class LlamaServerAdapter(EngineAdapter):
         if request.get("min_tokens"):
             raise create_refusal("llama-server does not support `min_tokens`")
         schemas = _adapt_schemas(request, self._has_format_grammar)
-        if not self._has_json_arguments:
-            schemas.require_checkable_tools()
         self._adapt_reasoning(request)
         normalize_messages(request)
         _remove_empty_prefill(request)
+        if _get_prefill(request) and request.get("tool_choice") != "required":
+            schemas.require_checkable_tools()  # A call that starts in it triggers no grammar.
+        elif not self._has_json_arguments:
+            schemas.require_checkable_tools(has_nested_grammar=self._has_nested_grammar)
         normalize_seed(request)
         rename_field(request, "max_completion_tokens", "max_tokens")
         rename_field(request, "repetition_penalty", "repeat_penalty")

@@ -107,14 +107,18 @@ class OutputSchemas:
         self._is_grammar_exact &= len({tool["function"]["name"] for tool in tools}) == len(tools)
         return tools
 
-    def require_checkable_tools(self) -> None:
-        """For an engine or a template that has no grammar for tools' arguments."""
+    def require_checkable_tools(self, *, has_nested_grammar: bool = False) -> None:
+        """For an engine or a template that has no grammar for tools' arguments.
+
+        With `has_nested_grammar`, it has one for each argument that is an array or an object.
+        """
         rewriter = SchemaRewriter(_MAX_TOOL_GRAMMAR_BYTES, is_compiled=False)
         self._is_grammar_exact &= not self._strict_schemas
         for name, schema in self._strict_schemas.items():
             with _refuse_schema_errors(_name_tool(name)):
-                rewriter.rewrite_schema(schema, is_enforced=True, is_tool=True)
-                if rewriter.has_pattern:
+                rewritten = rewriter.rewrite_schema(schema, is_enforced=True, is_tool=True)
+                is_enforced = has_nested_grammar and _has_only_nested_patterns(rewritten)
+                if rewriter.has_pattern and not is_enforced:
                     raise SchemaError("the engine ignores `pattern` in a tool")
 
     def add_checker(self, decoder: StreamDecoder, prefill: str = "") -> StreamDecoder:
@@ -122,7 +126,7 @@ class OutputSchemas:
         format_schema = self.format_schema if self._is_format_enforced else None
         if format_schema is None and not self._strict_schemas:
             return decoder
-        is_provisional = not self._is_grammar_exact or bool(format_schema and prefill)
+        is_provisional = not self._is_grammar_exact or bool(prefill)
         # An exact grammar follows only alternatives that the answer satisfies.
         trusts_patterns = self._is_grammar_exact
         format_checker = None
@@ -239,6 +243,16 @@ class AnswerChecker(ChunkFilter):
                 f"the model's output violates `{keyword}` in the schema of {schema_name}, which "
                 "the engine cannot enforce; state it in the prompt, or set `strict` to false"
             )
+
+
+def _has_only_nested_patterns(parameters: JsonObject) -> bool:
+    """Return whether each `pattern` of a rewritten tool is within an array or object argument."""
+    others = [parameters.get("anyOf"), parameters.get("additionalProperties")]
+    for argument in parameters.get("properties", {}).values():
+        if argument.get("type") not in ("array", "object"):
+            others.append(argument)
+    encoded = msgspec.json.encode(others)
+    return b'"pattern":' not in encoded and b'"$ref":' not in encoded
 
 
 def _remove_reasoning(text: str) -> str:
