@@ -1,6 +1,7 @@
-# K248: Each router admits a whole burst of a rate limit
+# K248: Each router admitted a whole burst of a rate limit
 
-**Status:** open
+**Status:** partly fixed. While the granting router does not answer, and for routers of 0.7.0, each router still has the whole burst.
+That is an expected failure in `tests/known_issues/test_core_finds.py`.
 
 **Found by:** an independent model-run test
 
@@ -8,8 +9,12 @@
 
 **Cause:** In `RateLimits`, each router has the whole bucket, and learns of the others' requests a tick later.
 
-**Fix:** None.
+**Fix:** A request that passes that bucket also needs a grant from one router, chosen by rendezvous hashing of the tenant. See `router/cluster/rate_grants.py`.
 
-**Test:** `tests/known_issues/test_core_finds.py::test_burst_of_a_rate_limit_applies_to_all_routers_together`
+**Test:** `tests/simulator/test_rate_limits.py`
 
-**Failed attempts:** None was run. Dividing the burst among the routers would refuse a documented burst through one of them. An exact limit needs one router that grants each request of the tenant, which costs a round trip and a new method between routers.
+**Cost:** One round trip within the metro for each request of a tenant with a limit, and up to 0.1 s while the granting router is slow. A granted request counts
+even if admission then refuses it for another reason.
+
+**Failed attempts:** None. For the rest, a router cannot know what a silent one has granted. Refusing meanwhile would break the same promise the other way, with
+`rate_limit_exceeded` below the limit.

@@ -59,14 +59,18 @@ def list_usage(cluster):
     ]
 
 
-@expect_failure("K248: each router has the whole burst")
-def test_burst_of_a_rate_limit_applies_to_all_routers_together(monkeypatch):
+@expect_failure("K248: without the granting router, each router has the whole burst")
+def test_burst_of_a_rate_limit_holds_just_after_any_router_is_paused(monkeypatch):
     monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 5.0)
-    cluster = create_metro(4, 6)
 
-    async def send_burst():
+    async def send_burst(cluster, paused_index):
         await cluster.wait_until_ready()
-        router_ids, request = [*cluster.routers] * 6, create_request(0, 0, 1, 10)
-        return await asyncio.gather(*(submit_background(cluster, r, request) for r in router_ids))
+        router_ids, request = list(cluster.routers), create_request(0, 0, 1, 10)
+        await cluster.pause("router", router_ids.pop(paused_index))
+        calls = [submit_background(cluster, each, request) for each in router_ids * 6]
+        return await asyncio.gather(*calls)
 
-    assert list(map(get_error_code, cluster.scheduler.run(send_burst()))).count(None) <= 7
+    for index in range(3):
+        cluster = create_metro(4, 3)
+        records = cluster.scheduler.run(send_burst(cluster, index))
+        assert list(map(get_error_code, records)).count(None) <= 7

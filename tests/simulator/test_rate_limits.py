@@ -1,7 +1,11 @@
 """A rate limit applies to all of a metro's routers together."""
 
 import asyncio
+from collections import Counter
 
+import pytest
+
+from hearthline.protocol.peer_messages import Method
 from hearthline.router.admission.tenants import Tenants
 from hearthline.testbed.scenario import Metro
 from tests.simulator.test_blame_evidence import submit_background
@@ -34,3 +38,57 @@ def test_uneven_traffic_below_the_rate_limit_is_not_refused(monkeypatch):
 
     codes = set(map(get_error_code, cluster.scheduler.run(send_requests())))
     assert "rate_limit_exceeded" not in codes
+
+
+def test_burst_of_a_rate_limit_applies_to_all_routers_together(monkeypatch):
+    monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 5.0)
+    cluster = create_metro(4, 6)
+
+    async def send_burst():
+        await cluster.wait_until_ready()
+        router_ids, request = [*cluster.routers] * 6, create_request(0, 0, 1, 10)
+        return await asyncio.gather(*(submit_background(cluster, r, request) for r in router_ids))
+
+    assert list(map(get_error_code, cluster.scheduler.run(send_burst()))).count(None) <= 7
+
+
+@pytest.mark.parametrize("router_index", range(3))
+def test_one_router_admits_the_whole_burst(monkeypatch, router_index):
+    monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 5.0)
+    cluster = create_metro(4, 3)
+    router_id, request = list(cluster.routers)[router_index], create_request(0, 0, 1, 10)
+
+    async def send_burst():
+        await cluster.wait_until_ready()
+        calls = [submit_background(cluster, router_id, request) for _ in range(20)]
+        return await asyncio.gather(*calls)
+
+    codes = Counter(map(get_error_code, cluster.scheduler.run(send_burst())))
+    assert codes == {None: 6, "rate_limit_exceeded": 14}
+
+
+@pytest.mark.parametrize("router_index", range(3))
+@pytest.mark.parametrize("fault", ["pause", "kill", "old_release"])
+def test_requests_below_the_limit_need_no_other_router(monkeypatch, fault, router_index):
+    monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 10.0)
+    cluster, request = create_metro(4, 3), create_request(0, 0, 1, 10)
+    router_ids = list(cluster.routers)
+    faulty_id = router_ids.pop(router_index)
+    invocations = []
+    if fault == "old_release":
+        router = cluster.routers[faulty_id].router
+        router.membership.list_erasure_cluster_ids = lambda: None
+        router.peers.handlers[Method.RATE_GRANT] = invocations.append
+
+    async def send_requests():
+        await cluster.wait_until_ready()
+        if fault != "old_release":
+            await getattr(cluster, fault)("router", faulty_id)
+        tasks = []
+        for router_id in router_ids * 20:
+            tasks.append(asyncio.create_task(submit_background(cluster, router_id, request)))
+            await asyncio.sleep(1 / 9)
+        return await asyncio.gather(*tasks)
+
+    assert set(map(get_error_code, cluster.scheduler.run(send_requests()))) == {None}
+    assert not invocations

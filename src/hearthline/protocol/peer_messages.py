@@ -57,6 +57,8 @@ class Method(enum.IntEnum):
     """A query of the admin port."""
     ERASURE = 4
     """Within a metro: store or look up a delete. Sent only if the callee's session offers it."""
+    RATE_GRANT = 5
+    """Within a metro: count a request against a rate limit. Sent on the same condition."""
 
 
 class Invoke(Fields, frozen=True, tag=61):

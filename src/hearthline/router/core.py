@@ -33,6 +33,7 @@ from hearthline.router.cluster.home_certificates import record_certificates
 from hearthline.router.cluster.journal_maintenance import JournalMaintenance
 from hearthline.router.cluster.load_exchange import send_counters
 from hearthline.router.cluster.peers import Peers
+from hearthline.router.cluster.rate_grants import RateGrants
 from hearthline.router.cluster.recovery import Recovery
 from hearthline.router.cluster.registry_follower import RegistryFollower
 from hearthline.router.cluster.registry_replication import RegistryReplication
@@ -177,6 +178,14 @@ class Router:
             erasures,
             config.journal.retention_s,
         )
+        rate_grants = RateGrants(
+            member.link_address,
+            membership,
+            self.peers,
+            rate_limits,
+            self.tenants.get_rate_limit,
+            runtime.get_time,
+        )
         self.service = RouterService(
             config.metro,
             dependencies,
@@ -185,6 +194,7 @@ class Router:
             self._resolver,
             self.forwarding,
             self._metros,
+            rate_grants,
         )
         self._replication = RegistryReplication(
             self.registry, self.forwarding, membership, self.peers, self._metros, runtime
@@ -197,6 +207,7 @@ class Router:
         self.peers.handlers[Method.TRANSFER] = self._transfers.answer_transfer
         self.peers.handlers[Method.REGISTRY] = self._replication.answer_pull
         self.peers.handlers[Method.ERASURE] = erasures.answer_invocation
+        self.peers.handlers[Method.RATE_GRANT] = rate_grants.answer_invocation
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
 

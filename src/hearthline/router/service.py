@@ -16,6 +16,7 @@ from hearthline.router.cluster.forwarding.forwarder import Forwarder
 from hearthline.router.cluster.forwarding.metros import RemoteMetros
 from hearthline.router.cluster.forwarding.table import TableReplica
 from hearthline.router.cluster.queries import Answer, Operation, Query
+from hearthline.router.cluster.rate_grants import RateGrants
 from hearthline.router.cluster.resolver import Resolver
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
@@ -45,6 +46,7 @@ class RouterService:
         resolver: Resolver,
         replica: TableReplica,
         metros: RemoteMetros,
+        rate_grants: RateGrants,
     ) -> None:
         self.submitted_at = -math.inf
         """When the latest request arrived."""
@@ -60,6 +62,7 @@ class RouterService:
         self._tenants = tenants
         self._requests = requests
         self._resolver = resolver
+        self._rate_grants = rate_grants
         self.forwarder = Forwarder(metro, dependencies, tenants, replica, metros, resolver, self)
 
     @property
@@ -141,11 +144,20 @@ class RouterService:
     def get_rate_limit_headers(self, tenant: str) -> dict[str, str]:
         return self._admission.get_rate_limit_headers(tenant, self._runtime.get_time())
 
-    def submit(self, submission: Submission) -> Coroutine[Any, Any, RequestHandle]:
+    def submit(
+        self, submission: Submission, *, needs_grant: bool = True
+    ) -> Coroutine[Any, Any, RequestHandle]:
         self.submitted_at = submission.received_at
+        if needs_grant and self._tenants.get_rate_limit(submission.tenant):
+            return self._submit_after_grant(submission)
         if self.forwarder.is_active or submission.idempotency_key is not None:
             return self.forwarder.submit(submission)
         return self.submit_locally(submission, is_only_try=True)
+
+    async def _submit_after_grant(self, submission: Submission) -> RequestHandle:
+        if await self._rate_grants.count_request(submission.tenant):
+            submission = replace(submission, is_rate_counted=True)
+        return await self.submit(submission, needs_grant=False)
 
     async def submit_locally(
         self,

@@ -41,11 +41,18 @@ class RateLimits:
         self._get_limit = get_limit
         self._buckets = defaultdict[str, TokenBucket](TokenBucket)
         self._unsent_counts: dict[str, int] = {}
+        self._blocked_until: dict[str, float] = {}
 
     def get_wait_s(self, tenant: str, now: float) -> float:
         """Return the time until the tenant may send a request."""
-        limit = self._get_limit(tenant)
-        return limit and max(0.0, self._add_debt(tenant, 0, limit, now) / limit - 1)
+        if not (limit := self._get_limit(tenant)):
+            return 0.0
+        blocked_s = self._blocked_until.get(tenant, now) - now
+        return max(0.0, blocked_s, self._add_debt(tenant, 0, limit, now) / limit - 1)
+
+    def block_tenant(self, tenant: str, until: float) -> None:
+        """Treat the bucket as empty, because another router has granted its tokens."""
+        self._blocked_until[tenant] = until
 
     def record_request(self, tenant: str, now: float) -> None:
         if limit := self._get_limit(tenant):
@@ -66,6 +73,8 @@ class RateLimits:
         if not (limit := self._get_limit(tenant)):
             return {}
         debt = self._add_debt(tenant, 0, limit, now)
+        if wait_s := self.get_wait_s(tenant, now):
+            debt = max(debt, (1 + wait_s) * limit)
         return {
             "x-ratelimit-limit-requests": str(math.ceil(60 * limit)),
             "x-ratelimit-remaining-requests": str(max(0, math.floor(1 + limit - debt))),

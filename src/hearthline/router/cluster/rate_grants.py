@@ -1,0 +1,87 @@
+"""One router of the metro grants each request of a tenant with a rate limit.
+
+Routers hear of each other's requests only a tick later, so each alone would admit a whole burst.
+Their own buckets still apply first, and alone while the granting router does not answer.
+"""
+
+import asyncio
+import hashlib
+from collections.abc import Callable
+
+import msgspec
+
+from hearthline.journal.sessions import Membership
+from hearthline.protocol.peer_messages import Method
+from hearthline.router.admission.rate_limits import RateLimits
+from hearthline.router.cluster.peers import Peers, PeerUnavailableError
+from hearthline.router.fleet.node_link import TICK_INTERVAL_S
+
+_TIMEOUT_S = 0.1
+"""The wait counts against the request's deadline."""
+_MIN_BLOCK_S = 0.01
+"""A block must last until admission has seen the refused request."""
+
+
+class RateGrants:
+    def __init__(
+        self,
+        link_address: str,
+        membership: Membership,
+        peers: Peers,
+        rate_limits: RateLimits,
+        get_limit: Callable[[str], float],
+        get_time: Callable[[], float],
+    ) -> None:
+        self._link_address = link_address
+        self._membership = membership
+        self._peers = peers
+        self._rate_limits = rate_limits
+        self._granted = RateLimits(get_limit)
+        """Counts only the grants of this router."""
+        self._get_time = get_time
+
+    async def count_request(self, tenant: str) -> bool:
+        """Return whether the request was granted and counted. Otherwise admission decides."""
+        address = self._select_address(tenant)
+        if not address or self._rate_limits.get_wait_s(tenant, self._get_time()):
+            return False
+        try:
+            wait_s = await self._request_grant(address, tenant)
+        except (PeerUnavailableError, TimeoutError):
+            return False
+        if wait_s:  # After one tick, this router's own bucket has the granted requests too.
+            block_s = min(max(wait_s, _MIN_BLOCK_S), TICK_INTERVAL_S)
+            self._rate_limits.block_tenant(tenant, self._get_time() + block_s)
+        else:
+            self._rate_limits.record_request(tenant, self._get_time())
+        return not wait_s
+
+    async def answer_invocation(self, payload: bytes) -> bytes:
+        return msgspec.msgpack.encode(self._grant_request(payload.decode()))
+
+    async def _request_grant(self, address: str, tenant: str) -> float:
+        if address == self._link_address:
+            return self._grant_request(tenant)
+        async with asyncio.timeout(_TIMEOUT_S):
+            answer = await self._peers.invoke(address, Method.RATE_GRANT, tenant.encode())
+        return msgspec.msgpack.decode(answer, type=float)
+
+    def _grant_request(self, tenant: str) -> float:
+        """Return 0 for a grant, or the time until the next one."""
+        now = self._get_time()
+        if not (wait_s := self._granted.get_wait_s(tenant, now)):
+            self._granted.record_remote_requests({tenant: 1}, now)
+        return wait_s
+
+    def _select_address(self, tenant: str) -> str | None:
+        """Choose by rendezvous hashing. Return None if no other router takes part."""
+        addresses = {
+            member.link_address
+            for member in self._membership.members.values()
+            # Release 0.7.0, which stores no `erasure_cluster_ids`, does not know the method.
+            if member.erasure_cluster_ids is not None
+            and not self._peers.is_unreachable(member.link_address)
+        }
+        if addresses <= {self._link_address}:
+            return None
+        return max(addresses, key=lambda each: hashlib.sha256(f"{tenant} {each}".encode()).digest())
