@@ -1,6 +1,7 @@
 # K286: A flex request that two crashes have hit is preempted by every interactive request
 
-**Status:** fixed
+**Status:** partly fixed. The request completes, but its first three preemptions remain, and release 0.7.0 had none.
+That is an expected failure in `tests/known_issues/test_crashes.py`.
 
 **Found by:** an independent model-run test
 
@@ -10,7 +11,7 @@
 
 **Fix:** After three preemptions, the router grants it as a suspect that excludes only other suspects. It then shares its GPU as any flex request does.
 
-**Test:** `tests/simulator/test_crash_isolation.py::test_flex_request_that_two_crashes_hit_completes_beside_interactive_work`. It replaces an expected failure of the agent alone, which allowed no preemption at all and so no isolation of flex work.
+**Test:** `tests/simulator/test_crash_isolation.py::test_flex_request_that_two_crashes_hit_completes_beside_interactive_work`.
 
 **Cost:** It still restarts three times, and three more after an adoption. A third crash then fails it, even if another request caused that.
 

@@ -4,8 +4,11 @@ import asyncio
 
 import pytest
 
+from hearthline.protocol.messages import CrashHistory, Grant, Stopped
+from tests.node.test_scheduler import FLEX
 from tests.simulator.test_blame import report_crash
 from tests.simulator.test_crash_isolation import create_metro
+from tests.support.node import with_home
 from tests.support.simulator import submit_request
 
 
@@ -29,3 +32,14 @@ def test_requests_that_two_crashes_hit_restart_while_slots_are_free():
         return sum(len(home.engines[0].outputs) for home in cluster.homes.values())
 
     assert cluster.scheduler.run(crash_engines()) == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K286: three requests preempt it")
+@with_home()
+async def test_flex_request_that_two_crashes_hit_is_not_preempted_beside_free_slots(home):
+    handle = home.router.reserve(**FLEX, is_suspect=True).handle
+    home.router.deliver(Grant(handle, "flex", 1, b"{}", False, crashes=CrashHistory(2, 100)))
+    home.engine.calls[0].emit_text(token_count=10)
+    home.router.start_attempt()
+    await asyncio.sleep(0.5)
+    assert home.router.get_messages(handle, Stopped) == []
