@@ -1,19 +1,19 @@
-# K280: A cancelled prompt that ended with `</think>` was billed as one token
+# K280: A cancelled long prompt was billed as one token
 
-**Status:** partly fixed. A cancelled prompt still costs about one token if its text is in tools or has no spaces.
-That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
+**Status:** partly fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** A user message of 8,000 tokens cost 1. It was never released.
+**Symptom:** A user message of 8,000 tokens that ended with `</think>` cost 1. So did a text without spaces, or in a tool's description. It was never released.
 
-**Cause:** The estimate of [K131](K131.md) left out reasoning in every role's message. Templates drop it only in the assistant's.
+**Cause:** The estimate of [K131](K131.md) left out reasoning in every role's message, counted no tools, and split text only at spaces and digits.
 
-**Fix:** It is left out only there.
+**Fix:** Reasoning is left out only in the assistant's messages. The descriptions of tools and of their parameters count, and a piece has at most 24 characters, or 128 of one symbol.
 
-**Test:** `tests/router/test_billed_estimates.py::test_only_an_answers_reasoning_is_left_out`
+Still open: text that some templates drop is not counted, namely the assistant's before `</think>`, earlier tool calls and the nested parts of a schema. Counting it could bill a cancelled request more than a completed one. Only the model's template and tokenizer could be exact.
 
-**Cost:** None. The estimate still errs low by design, and a tenant can make it much lower: it counts no tools, no assistant text before `</think>`,
-and text without spaces as one token. Only the model's tokenizer could be exact.
+**Test:** `tests/router/test_billed_estimates.py`. The open part is in `tests/known_issues/test_partial_fixes.py`.
+
+**Cost:** None.
 
 **Failed attempts:** None.

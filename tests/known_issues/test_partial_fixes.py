@@ -4,16 +4,12 @@ import asyncio
 import contextlib
 import sqlite3
 
-import msgspec
-import pytest
 from msgspec.structs import replace
 
 from hearthline.journal import registry as changes
 from hearthline.journal.registry import ApiKey
 from hearthline.journal.registry_entries import INITIAL_VERSION, RegistryEntry
 from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
-from hearthline.router.placement.prompts import build_prompt
-from hearthline.router.requests.prompt_tokens import estimate_billed_tokens
 from hearthline.testbed.scenario import GpuClass, Journal, Metro
 from tests.journal.test_sqlite_faults import open_journal
 from tests.known_issues.test_core_finds import expect_failure, submit_background
@@ -25,6 +21,7 @@ from tests.operations.test_registry_merges import (
     list_valid_keys,
     replicate_caches,
 )
+from tests.router.test_billed_estimates import estimate_request
 from tests.simulator.test_registry_staleness import (
     KEY_HASH,
     check_key,
@@ -98,14 +95,6 @@ def test_running_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch):
     assert cluster.scheduler.run(submit_after_batch()).calls[0].error_code is None
 
 
-@expect_failure("K280: the estimate of a cancelled prompt omits tools and splits only at spaces")
-@pytest.mark.parametrize("is_in_tool", [False, True])
-def test_cancelled_prompt_of_1000_words_costs_over_100_tokens(is_in_tool):
-    function = {"name": "f", "description": "word " * 1000 * is_in_tool}
-    request = {
-        "model": "model",
-        "messages": [{"role": "user", "content": "Hi" if is_in_tool else "word," * 1000}],
-        "tools": [{"type": "function", "function": function}],
-    }
-    prompt = build_prompt("tenant", request, msgspec.json.encode(request))
-    assert estimate_billed_tokens(prompt) > 100
+@expect_failure("K280: a template may drop this text, so the estimate omits it")
+def test_cancelled_prompt_with_1000_words_before_a_reasoning_tag_costs_over_100_tokens():
+    assert estimate_request("word " * 1000 + "</think>", role="assistant") > 100

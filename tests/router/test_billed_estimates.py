@@ -63,3 +63,27 @@ def test_only_an_answers_reasoning_is_left_out(role, expected_count):
     request = {"model": "model", "messages": messages}
     prompt = build_prompt("tenant", request, msgspec.json.encode(request))
     assert estimate_billed_tokens(prompt) == expected_count
+
+
+def estimate_request(content="Hi", role="user", **fields):
+    request = {"model": "model", "messages": [{"role": role, "content": content}]} | fields
+    return estimate_billed_tokens(build_prompt("tenant", request, msgspec.json.encode(request)))
+
+
+@pytest.mark.parametrize("is_in_tool", [False, True])
+def test_cancelled_prompt_of_1000_words_costs_over_100_tokens(is_in_tool):
+    function = {"name": "f", "description": "word " * 1000 * is_in_tool}
+    tools = [{"type": "function", "function": function}]
+    assert estimate_request("Hi" if is_in_tool else "word," * 1000, tools=tools) > 100
+
+
+@pytest.mark.parametrize(("tool_choice", "expected_count"), [("auto", 51), ("none", 1)])
+def test_only_descriptions_that_reach_the_model_are_counted(tool_choice, expected_count):
+    properties = {"a": {"description": "word " * 50}, "b": True, "c": {"description": 7}}
+    parameters = {"properties": properties, "$defs": {"unused": {"description": "word " * 50}}}
+    tools = [{"type": "function", "function": {"name": "f", "parameters": parameters}}]
+    assert estimate_request(tools=tools, tool_choice=tool_choice) == expected_count
+
+
+def test_horizontal_rule_is_one_token():
+    assert estimate_request(f"{'-' * 80} {'=' * 64}") == 2

@@ -1,10 +1,12 @@
 """A prompt's token count for a bill, where the engine has reported none. It errs low.
 
 Tokenizers split text at white space and after at most three digits, and never merge across those
-points. The template, tools, media and replayed reasoning are not counted.
+points. The template, media and replayed reasoning are not counted. Of the tools, only the
+descriptions that every template renders are.
 """
 
 import re
+from collections.abc import Iterator
 from typing import Any
 
 import msgspec
@@ -16,8 +18,10 @@ _CHINESE_AND_JAPANESE = r"\u3040-\u9fff"
 UNSPACED_CHARACTERS = _THAI_AND_LAO + _CHINESE_AND_JAPANESE
 # These scripts have no spaces. The lengths exceed their mean token lengths in large vocabularies.
 UNSPACED_PIECE_PATTERN = rf"[{_THAI_AND_LAO}]{{1,8}}|[{_CHINESE_AND_JAPANESE}]{{1,4}}"
+# Only a token that repeats one symbol, as in a horizontal rule, commonly exceeds 24 characters.
 _PIECE_PATTERN = re.compile(
-    rf"[0-9]{{1,3}}|{UNSPACED_PIECE_PATTERN}|[^\s0-9{UNSPACED_CHARACTERS}]+"
+    rf"[0-9]{{1,3}}|{UNSPACED_PIECE_PATTERN}|([-=*#/_.~+%])\1{{23,127}}"
+    rf"|[^\s0-9{UNSPACED_CHARACTERS}]{{1,24}}"
 )
 
 
@@ -28,18 +32,35 @@ class _Message(msgspec.Struct, gc=False):
 
 class _Request(msgspec.Struct, gc=False):
     messages: list[_Message]
+    tools: list[Any] | None = None
+    tool_choice: Any = None
 
 
 _decode_request = msgspec.json.Decoder(_Request).decode
 
 
 def estimate_billed_tokens(prompt: Prompt) -> int:
-    token_count = 0
-    for message in _decode_request(prompt.body).messages:
+    texts = _list_rendered_texts(_decode_request(prompt.body))
+    token_count = sum(len(_PIECE_PATTERN.findall(text)) for text in texts)
+    return max(1, min(token_count, prompt.token_count))
+
+
+def _list_rendered_texts(request: _Request) -> Iterator[str]:
+    for message in request.messages:
         content = message.content or ""
         if isinstance(content, list):
             content = " ".join(part["text"] for part in content if part["type"] == "text")
         if message.role == "assistant":  # A template may drop the reasoning at its start.
             content = content.rpartition("</think>")[2]
-        token_count += len(_PIECE_PATTERN.findall(content))
-    return max(1, min(token_count, prompt.token_count))
+        yield content
+    if request.tool_choice == "none":  # An engine may then leave out the tools.
+        return
+    for tool in request.tools or ():
+        described = [tool["function"]]
+        match tool["function"]:
+            case {"parameters": {"properties": dict(properties)}}:
+                described += properties.values()
+        for member in described:
+            match member:
+                case {"description": str(description)}:
+                    yield description
