@@ -34,7 +34,7 @@ FULL_DISK_OLLAMA_SCRIPT = """#!/bin/sh
 case $1 in
     serve) exec cat ;;
     create) echo 'Error: no space left on device'; exit 1 ;;
-    show) echo 'FROM /models/blobs/sha256-{digest}' ;;
+    show) [ "$*" = "show imported --modelfile" ] && echo 'FROM /models/blobs/sha256-{digest}' ;;
 esac
 """
 
@@ -110,14 +110,23 @@ async def test_engine_that_drops_a_call_after_the_agents_exit_outlives_the_watch
     )
 
 
-@pytest.mark.parametrize(("content", "status"), [(b"imported", 0), (b"new", -signal.SIGTERM)])
-def test_managed_ollama_with_an_imported_model_restarts_on_a_full_disk(tmp_path, content, status):
+@pytest.mark.parametrize(
+    ("model", "content", "status"),
+    [
+        ("imported", b"imported", 0),
+        ("imported", b"new", -signal.SIGTERM),
+        ("absent", b"imported", -signal.SIGTERM),
+    ],
+)
+def test_managed_ollama_with_an_imported_model_restarts_on_a_full_disk(
+    tmp_path, model, content, status
+):
     program_path, model_path = tmp_path / "ollama", tmp_path / "model.gguf"
     program_path.write_text(FULL_DISK_OLLAMA_SCRIPT.format(digest=sha256(b"imported").hexdigest()))
     program_path.chmod(0o755)
     model_path.write_bytes(content)
     config = build_engine_config(
-        kind="ollama", model="imported", model_path=model_path, program=str(program_path)
+        kind="ollama", model=model, model_path=model_path, program=str(program_path)
     )
     arguments = OllamaAdapter(config).build_command().arguments
     # The command signals its own process group, so it needs a new session.

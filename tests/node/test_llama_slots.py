@@ -2,6 +2,8 @@
 
 import random
 
+import pytest
+
 from hearthline.node.kinds import create_adapter
 from tests.support.engine_calls import build_request
 from tests.support.node import build_engine_config
@@ -65,3 +67,13 @@ def test_conversations_return_to_their_slots():
     for tenant, content in reversed(prompts):
         expected = slot_ids[tenant, content], True
         assert compute_prompt(adapter, tenant, f"{content} Why?") == expected
+
+
+@pytest.mark.parametrize("progress", [b"{}", b'{"total": 0, "processed": 0}'])
+def test_progress_without_a_processed_token_does_not_unlock_the_cache(progress):
+    adapter = create_llama_adapter()
+    for _ in range(5):
+        body, decoder = adapter.adapt_request(build_request(DOCUMENT, cache_salt="a"))
+        assert not body["cache_prompt"]
+        list(decoder.decode_chunks(b'data: {"choices": [], "prompt_progress": %b}\n\n' % progress))
+        decoder.close()

@@ -50,7 +50,8 @@ async def test_silent_generation_is_no_stall_and_ends_with_usage(
 ):
     get_time = home.runtime.get_time
     listener = await start_silent_call(home, monkeypatch, [PREFILL, TEXT], get_time, **fields)
-    for _ in range(int(router_timeout_s) // 5 - 1):
+    for index in range(int(router_timeout_s) // 5 - 1):
+        assert not listener.handle_finish.called or 5 * index > 0.75 * router_timeout_s
         listener.handle_progress.reset_mock()
         await sleep(5)
         assert listener.handle_progress.called or listener.handle_finish.called
@@ -58,6 +59,7 @@ async def test_silent_generation_is_no_stall_and_ends_with_usage(
     assert chunk["choices"][0]["finish_reason"] == "length"
     assert usage == {"prompt_tokens": 31, "completion_tokens": 1}
     assert listener.handle_finish.call_count == 1
+    assert not listener.handle_failure.called
 
 
 @pytest.mark.parametrize("is_own_call_stuck", [False, True])
