@@ -132,11 +132,14 @@ class Forwarder:
             except RequestError as error:
                 failure = error.failure
                 if isinstance(error, _MayBeRunningError) and submission.idempotency_key is None:
+                    unavailability = failure
                     break  # Another owner would compute it at the same time.
             if failure is failures.DRAINING and router:
                 break  # This router's own refusal.
             if router and failure.code in _ROUTER_FAILURE_CODES:
                 unavailability = failures.describe_unavailable_metro(metro)
+            elif failure.code == failures.ROUTER_STALLED.code:
+                unavailability = unavailability or failure  # It says that nothing ran.
             elif failure.status == HTTPStatus.SERVICE_UNAVAILABLE:
                 unavailability = failure
             if not self._may_try_again(submission, failure):
