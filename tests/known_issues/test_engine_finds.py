@@ -4,7 +4,7 @@ import pytest
 
 from hearthline.node.chunks import EngineError
 from tests.node.test_llama_templates import inspect_template
-from tests.node.test_ollama_images import PNG, adapt_image, create_vision_adapter
+from tests.node.test_ollama_images import adapt_image, create_vision_adapter, encode_image
 from tests.node.test_schema_alternatives import find_refusal
 from tests.node.test_structured_output import build_tool
 from tests.support.engine_calls import adapt_request, build_request, read_recording
@@ -30,9 +30,10 @@ def test_name_of_a_user_reaches_ollama():
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K339: nothing decodes it")
-async def test_image_with_a_valid_signature_and_corrupt_data_is_refused():
+async def test_image_with_an_intact_container_and_corrupt_data_is_refused():
+    image = encode_image("GIF", "P")
     with pytest.raises(EngineError):
-        adapt_image(await create_vision_adapter(), PNG)
+        adapt_image(await create_vision_adapter(), image[:-40] + b"\xff" * 38 + image[-2:])
 
 
 @pytest.mark.xfail(strict=True, raises=EngineError, reason="K340: Ollama has no escape for it")

@@ -1,16 +1,27 @@
 """No image reaches Ollama as another tenant's bytes, or in a format that crashes its runner."""
 
 import base64
+import io
 import json
+import random
 
 import pytest
+from PIL import Image
 
 from hearthline.node.chunks import EngineError
 from hearthline.node.kinds import create_adapter
 from tests.support.engine_calls import build_request, encode_response, serve_script
 from tests.support.node import build_engine_config
 
-PNG = b"\x89PNG\r\n\x1a\n\0\0\0\rIHDR\0\0\0\0IEND\xaeB`\x82"
+
+def encode_image(image_format, mode="RGB", **options):
+    output, image = io.BytesIO(), Image.frombytes("RGB", (8, 8), random.Random(1).randbytes(192))
+    image.convert(mode).save(output, image_format, **options)
+    return output.getvalue()
+
+
+PNG = encode_image("PNG")
+CORRUPT_PNG = b"\x89PNG\r\n\x1a\n\0\0\0\rIHDR\0\0\0\0IEND\xaeB`\x82"
 WEBP = b"RIFF\0\0\0\0WEBPVP8 "
 
 
@@ -54,3 +65,29 @@ async def test_image_that_a_projector_cannot_decode_is_refused(image):
 async def test_text_is_not_taken_for_an_image(text):
     with pytest.raises(EngineError, match="for an image"):
         adapt_image(await create_vision_adapter(), PNG, text)
+
+
+async def test_image_with_a_valid_signature_and_corrupt_data_is_refused():
+    adapter, offset = await create_vision_adapter(), PNG.index(b"IDAT") + 10
+    damaged_png = PNG[:offset] + bytes([PNG[offset] ^ 1]) + PNG[offset + 1 :]
+    arithmetic_jpeg = encode_image("JPEG").replace(b"\xff\xc0", b"\xff\xc9", 1)
+    for image in (CORRUPT_PNG, damaged_png, arithmetic_jpeg):
+        with pytest.raises(EngineError):
+            adapt_image(adapter, image)
+
+
+@pytest.mark.parametrize(
+    ("image_format", "mode", "options"),
+    [
+        ("PNG", "P", {}),
+        ("JPEG", "CMYK", {"comment": b"\xff\xd9"}),
+        ("JPEG", "RGB", {"progressive": True}),
+        ("GIF", "P", {}),
+    ],
+)
+async def test_only_a_whole_image_is_accepted(image_format, mode, options):
+    adapter, image = await create_vision_adapter(), encode_image(image_format, mode, **options)
+    assert adapt_image(adapter, image).startswith(image)
+    for length in range(1, len(image) - 4):
+        with pytest.raises(EngineError, match="no complete PNG"):
+            adapt_image(adapter, image[:length])

@@ -358,8 +358,11 @@ def test_answer_does_not_pass_through_an_alternative_that_the_grammar_has_not_fo
 
     counts = {"type": "array", "minItems": 2, "maxItems": 2}
     digits = counts | {"items": {"pattern": r"^\d$"}}
+    cities = counts | {"items": {"const": "Paris"}, "uniqueItems": True}
+    with pytest.raises(openai.BadRequestError, match="violates `anyOf`"):
+        create_answer(cities, digits)
     with pytest.raises(openai.BadRequestError, match="has not enforced it"):
-        create_answer(counts | {"items": {"const": "Paris"}, "uniqueItems": True}, digits)
+        create_answer(cities, counts | {"items": {"pattern": "^[A-Za-z]{4}[A-Z]$"}})
     letters = {"type": "array", "minItems": 3, "maxItems": 3, "items": {"pattern": "^[a-z]$"}}
     answer = create_answer(letters | {"maxProperties": 1}, digits)
     assert re.fullmatch(r"[a-z]{3}|\d\d", "".join(answer))

@@ -9,9 +9,8 @@ import msgspec
 
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.generic import create_refusal
+from hearthline.node.kinds.image_containers import has_intact_container
 
-_PROJECTOR_FORMAT = re.compile(rb"\x89PNG\r\n\x1a\n.*IEND|\xff\xd8\xff|GIF8[79]a|BM", re.DOTALL)
-"""The runner of a model with a separate projector crashes on an image that it cannot decode."""
 _INDEXED_MARKER = re.compile(rb"\[img-[0-9]+\]")
 
 
@@ -33,6 +32,9 @@ def _decode_image(text: str, has_projector: bool) -> bytes:
         image = base64.b64decode(text.replace("\n", "").replace("\r", ""), validate=True)
     except ValueError as error:
         raise create_refusal(f"an `image_url` is not base64: {error}") from error
-    if has_projector and not _PROJECTOR_FORMAT.match(image):
-        raise create_refusal("an `image_url` is no complete PNG, JPEG, GIF or BMP image")
+    # The runner of a model with a separate projector crashes on an image that it cannot decode.
+    if has_projector and not has_intact_container(image):
+        raise create_refusal(
+            "an `image_url` is no complete PNG, JPEG, GIF or BMP image, or is damaged"
+        )
     return image
