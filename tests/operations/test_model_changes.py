@@ -42,6 +42,7 @@ async def test_log_of_a_registry_change_holds_no_canary(monkeypatch, caplog):
     change = SetModel("m", Model(canaries=(Canary("CANARY PROMPT", ("CANARY ANSWER",)),)))
     request = Mock(query={}, read=AsyncMock(return_value=msgspec.json.encode(change)))
     handler = Mock(_router=Mock(registry=AsyncMock()))
+    handler._router.revocation_writer = AsyncMock()
     with caplog.at_level(logging.INFO):
         await application._Endpoints._change_registry(handler, request)
     assert "CANARY" not in repr(list(map(vars, caplog.records)))
