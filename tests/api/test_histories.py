@@ -210,6 +210,7 @@ async def test_requests_of_a_tenant_share_a_limit_on_concurrent_reads(
     http, service, monkeypatch, text_bytes
 ):
     monkeypatch.setattr("hearthline.router.api.connection._QUERY_SLOT_TIMEOUT_S", 60)
+    monkeypatch.setattr("hearthline.router.api.connection._MAX_READ_WAIT_S", 60)
     responses, request_count = Responses(), 8
     response_ids = [(await responses.add_turn(None, [build_question("a")]))[0] for _ in range(62)]
     events = build_text_events("a" * text_bytes)
@@ -238,3 +239,31 @@ async def test_requests_of_a_tenant_share_a_limit_on_concurrent_reads(
     else:  # The conversation is too large after six outputs.
         assert set(statuses) <= {400, 429}
         assert responses.read_count < 60 * request_count
+
+
+async def test_request_is_refused_only_for_reads_of_other_requests(http, service, monkeypatch):
+    monkeypatch.setattr("hearthline.router.api.connection._QUERY_SLOT_TIMEOUT_S", 60)
+    responses, blocked_ids, is_released = Responses(), [], asyncio.Event()
+    response_ids = [(await responses.add_turn(None, [build_question("a")]))[0] for _ in range(62)]
+
+    async def read_output(tenant, response_id, key_hash):
+        if response_id in response_ids[:60]:
+            blocked_ids.append(response_id)
+            await is_released.wait()
+        return await responses.read_state(response_id)
+
+    async def send_request(referenced_ids):
+        body = {"model": MODEL, "input": list(map(build_reference, referenced_ids))}
+        async with http.post("/v1/responses", json=body) as response:
+            return response.status, "retry-after-ms" in response.headers
+
+    service.read_output = read_output
+    first_request = asyncio.create_task(send_request(response_ids))
+    try:
+        async with asyncio.timeout(10):
+            while len(blocked_ids) < MAX_CONCURRENT_READS:
+                await asyncio.sleep(0.01)
+            assert await send_request(response_ids[-1:]) == (429, True)
+    finally:
+        is_released.set()
+    assert await first_request == (200, False)

@@ -23,6 +23,7 @@ from hearthline.router.api.gate import (
     BYTE_COST_S,
     CALL_COST_S,
     QUERY_TIMED_OUT,
+    READS_OVER_BUDGET,
     REFUSAL_COST_S,
     SMALL_BYTES,
     Call,
@@ -46,6 +47,8 @@ _MAX_REFUSAL_DELAY_S = 0.75
 """Below the 800 ms within which a refusal is due."""
 _QUERY_SLOT_TIMEOUT_S = 1.0
 """A query that runs longer is waiting for a failed router, not reading an outcome."""
+_MAX_READ_WAIT_S = 0.5
+"""Leaves the reads that have begun 300 ms to end before the refusal is due."""
 _MAX_DISCARDED_BYTES = 64 << 20
 """Most clients read a refusal only after they have sent the whole body."""
 _UNTIMED_BODY_BYTES = 16 << 10
@@ -202,10 +205,17 @@ class ClientConnection(asyncio.Protocol):
                 raise RequestError(failure)
 
     @contextlib.asynccontextmanager
-    async def hold_read_slot(self) -> AsyncIterator[None]:
-        """Take one of the tenant's `MAX_CONCURRENT_READS`, for at most `_QUERY_SLOT_TIMEOUT_S`."""
+    async def hold_read_slot(self, started_at: float) -> AsyncIterator[None]:
+        """Take one of the tenant's `MAX_CONCURRENT_READS`, for at most `_QUERY_SLOT_TIMEOUT_S`.
+
+        Raise a 429 instead of waiting beyond `_MAX_READ_WAIT_S` after the request's `started_at`.
+        """
         slots = self._account.read_slots
-        await slots.acquire()
+        try:
+            async with asyncio.timeout(started_at + _MAX_READ_WAIT_S - self._gate.get_time()):
+                await slots.acquire()
+        except TimeoutError:
+            raise RequestError(READS_OVER_BUDGET) from None
         with contextlib.ExitStack() as stack:
             stack.callback(slots.release)
             timer = asyncio.get_running_loop().call_later(_QUERY_SLOT_TIMEOUT_S, stack.close)

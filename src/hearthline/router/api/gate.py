@@ -49,6 +49,9 @@ BODIES_OVER_BUDGET = Failure(
 _MEMORY_OVER_BUDGET = Failure(
     429, "fleet_busy", "This tenant's open calls hold all of its share of the router's memory."
 )
+READS_OVER_BUDGET = Failure(
+    429, "fleet_busy", "This tenant's requests refer to responses faster than a router reads them."
+)
 _TOO_MANY_READERS = Failure(
     429, "rate_limit_exceeded", "Too many other calls are waiting for this request."
 )

@@ -1,5 +1,8 @@
 """The Responses API's part of the shared handlers."""
 
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
 from typing import Any
 
 import msgspec
@@ -8,6 +11,7 @@ from hearthline.journal.records import HISTORY_MARGIN_FRACTION, Outcome, Request
 from hearthline.journal.routing import Route
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
+from hearthline.router.api.accounts import MAX_CONCURRENT_READS
 from hearthline.router.api.body_hashes import hash_body
 from hearthline.router.api.connection import Request
 from hearthline.router.api.endpoints import (
@@ -46,22 +50,27 @@ class ResponsesEndpoints(Endpoints):
             hold_state(request, state)
             return state
 
+        @contextlib.asynccontextmanager
+        async def hold_read_slot() -> AsyncIterator[None]:
+            """With `own_slots`, only other requests' reads can get this request refused."""
+            async with own_slots, connection.hold_read_slot(started_at):
+                yield
+
         def parse_body(body: bytes) -> tuple[Conversation, bytes | dict[str, Any]]:
             """The body stays encoded while other responses are read, as `Conversation` explains."""
             options = parse_options(fields := decode_body(body))
             parent_id, items = options.previous_response_id, options.list_items()
-            conversation = Conversation(
-                parent_id, items, read_state, request.connection.hold_read_slot
-            )
+            conversation = Conversation(parent_id, items, read_state, hold_read_slot)
             return conversation, body if conversation.has_references else fields
 
         connection = request.connection
+        started_at, own_slots = self._runtime.get_time(), asyncio.Semaphore(MAX_CONCURRENT_READS)
         conversation, body = connection.parse_body(parse_body)
         items: list[JsonObject] | Failure
         try:
             items = await conversation.resolve_items()
         except RequestError as error:
-            items = error.failure
+            items = failures.create_client_error(error.failure, self._runtime.add_jitter).failure
 
         def build_submission() -> ParseResult:
             fields = decode_body(body) if isinstance(body, bytes) else body
