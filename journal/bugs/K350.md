@@ -8,12 +8,12 @@
 
 **Cause:** A canary that finds no free slot is inconclusive. That discarded the examined GPU's failures so far, and busy control homes left a failed GPU serving.
 
-**Fix:** An examination with a negative score goes on past such a canary. Busy controls count like missing ones: one home is quarantined if a GPU has passed the entry before and no control has failed, and any other is withheld by the examining router.
+**Fix:** An examination with a negative score goes on past such a canary. With busy controls, the examining router withholds the failed GPU, and its next canaries wait for slots ([K380](K380.md)).
 
-**Open:** A GPU whose slots stay taken is not examined until a canary finds one free.
+**Open:** A GPU whose slots stay taken is not examined until a canary finds one free. While no control frees a slot, the other routers still use a failed GPU.
 
-**Test:** `tests/simulator/test_audits.py::test_bad_home_is_quarantined_although_the_other_homes_have_no_free_slot`, which fails without either change, and the expected failure in `tests/known_issues/test_busy_audits.py`
+**Test:** `tests/simulator/test_audits.py::test_examining_router_withholds_a_bad_home_while_the_other_homes_have_no_free_slot`, and the expected failure in `tests/known_issues/test_busy_audits.py`
 
-**Cost:** If canaries become outdated during an overload, each router can quarantine one honest home.
+**Cost:** See K380.
 
-**Failed attempts:** Waiting until the router's view shows a free slot. That view is up to 5 s old, so each canary waited 5 s, and the busy homes still got none.
+**Failed attempts:** Waiting until the router's view shows a free slot. That view is up to 5 s old, so each canary waited 5 s, and the busy homes still got none. Counting busy controls like missing ones caused K380.

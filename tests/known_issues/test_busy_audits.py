@@ -1,10 +1,13 @@
 """A canary needs a free slot."""
 
+import pytest
+
 from tests.known_issues.test_core_finds import expect_failure
 from tests.simulator.test_audits import run_overload
 
 
 @expect_failure("K350: a GPU whose slots stay taken is not examined")
-def test_bad_home_without_a_free_slot_is_quarantined():
-    node_id, quarantined_ids = run_overload(is_bad_home_busy=True)
+@pytest.mark.parametrize("is_bad_home_busy", [False, True])
+def test_bad_home_is_quarantined_while_slots_stay_taken(is_bad_home_busy):
+    node_id, quarantined_ids, _ = run_overload(is_bad_home_busy)
     assert quarantined_ids == [[node_id]] * 3

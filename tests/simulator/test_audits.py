@@ -138,11 +138,48 @@ def test_log_does_not_quote_the_answer_to_a_canary(caplog):
     assert all(reason.endswith("the last began [...]") for reason in reasons)
 
 
-def run_overload(is_bad_home_busy, seed=0):
-    """Corrupt one of four homes whose only slots are held for 100 s. Return it and the verdicts."""
+def create_one_slot_cluster(seed):
     gpu_class = GpuClass("small", 1.0, 1, 3000, 50, 0.1, 50, 40)
-    cluster = create_cluster(audits=True, gpu_classes=(gpu_class,), seed=seed, duration_s=200)
-    node_id, quarantined_ids = next(iter(cluster.homes)), []
+    return create_cluster(audits=True, gpu_classes=(gpu_class,), seed=seed, duration_s=200)
+
+
+def create_overload():
+    """Each request holds a slot for 4 s, and they arrive at ten times the capacity."""
+    return [create_request(index, 4000 + 100 * index, 200, 100) for index in range(1200)]
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("corrupted_count", [1, 4])
+def test_overload_quarantines_a_failed_home_only_if_another_passes(corrupted_count, seed):
+    cluster = create_one_slot_cluster(seed)
+    node_ids, quarantined_ids = list(cluster.homes)[:corrupted_count], []
+
+    def truncate_canary(request):
+        if "fake_label" not in request:
+            truncate_answer(request)
+
+    async def corrupt_homes():
+        await asyncio.sleep(5)
+        for node_id in node_ids:
+            corrupt_home(cluster.homes[node_id], truncate_canary)
+        await asyncio.sleep(115)
+        auditors = [server.router.auditor for server in cluster.routers.values()]
+        quarantined_ids.extend(sorted(auditor.quarantines.by_home) for auditor in auditors)
+        suspensions.extend(auditor.suspended_models.copy() for auditor in auditors)
+
+    suspensions = []
+    run_requests(cluster, create_overload(), corrupt_homes)
+    assert quarantined_ids == [node_ids if corrupted_count == 1 else []] * 3
+    assert any(suspensions) == (corrupted_count == 4)
+
+
+def run_overload(is_bad_home_busy, seed=0):
+    """Corrupt one of four homes whose only slots are held for 100 s.
+
+    Return it, and each router's quarantined homes and withheld homes.
+    """
+    cluster = create_one_slot_cluster(seed)
+    node_id, quarantined_ids, withheld_ids = next(iter(cluster.homes)), [], []
 
     def truncate_selected_answer(request):
         if "fake_label" not in request:
@@ -156,13 +193,15 @@ def run_overload(is_bad_home_busy, seed=0):
         await asyncio.sleep(70)
         for server in cluster.routers.values():
             quarantined_ids.append(sorted(server.router.auditor.quarantines.by_home))
+            gpus = server.router.auditor.list_audited_gpus()
+            withheld_ids.append([gpu.node.node_id for gpu in gpus if gpu.is_withheld])
 
     requests = [create_request(index, 12_000 + 730 * index, 5000, 100) for index in range(100)]
     run_requests(cluster, requests, corrupt_home_in_overload)
-    return node_id, quarantined_ids
+    return node_id, quarantined_ids, withheld_ids
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_bad_home_is_quarantined_although_the_other_homes_have_no_free_slot(seed):
-    node_id, quarantined_ids = run_overload(is_bad_home_busy=False, seed=seed)
-    assert quarantined_ids == [[node_id]] * 3
+def test_examining_router_withholds_a_bad_home_while_the_other_homes_have_no_free_slot(seed):
+    node_id, _, withheld_ids = run_overload(is_bad_home_busy=False, seed=seed)
+    assert set().union(*withheld_ids) == {node_id}

@@ -65,6 +65,11 @@ class _GpuAudit:
     has_served: bool = False
     """Whether it has completed a request of this router since its latest examination."""
 
+    @property
+    def is_unconfirmed(self) -> bool:
+        """Whether the GPU has failed, and is withheld until controls show who is at fault."""
+        return bool(self.failure) and self.gpu.is_withheld
+
 
 class Auditor:
     def __init__(
@@ -209,7 +214,7 @@ class Auditor:
         """With the `failure` of samples, only the control homes are examined."""
         started_at = self._runtime.get_time()
         try:
-            failure = failure or await self._examine_gpu(audit)
+            failure = failure or await self._examine_gpu(audit, should_wait=audit.is_unconfirmed)
             if failure and await self._confirm_with_controls(audit, started_at):
                 if audit.model == self._catalogue.entries.get(audit.gpu.info.model):
                     reason = f"GPU {audit.gpu.index} with {audit.gpu.info.model}: {failure}"
@@ -224,8 +229,10 @@ class Auditor:
             audit.is_running = False
         audit.due_at = self._runtime.get_time() + self._runtime.add_jitter(delay_s)
 
-    async def _examine_gpu(self, audit: _GpuAudit) -> str | None:
-        audit.failure = await self.examiner.examine_gpu(audit.gpu, audit.model)
+    async def _examine_gpu(self, audit: _GpuAudit, *, should_wait: bool) -> str | None:
+        audit.failure = await self.examiner.examine_gpu(
+            audit.gpu, audit.model, should_wait=should_wait
+        )
         audit.examined_at, audit.has_served = self._runtime.get_time(), False
         if not audit.failure:
             self._passed_models.add(audit.gpu.info.model)
@@ -251,14 +258,13 @@ class Auditor:
         for control in controls[:_CONTROL_HOME_COUNT]:
             with contextlib.suppress(InconclusiveError):
                 if control.examined_at < started_at:
-                    await self._examine_gpu(control)
+                    await self._examine_gpu(control, should_wait=audit.is_unconfirmed)
                 if not control.failure:
                     return True
                 failure_count += 1
         if failure_count < _MIN_FAILED_CONTROLS:
             # The controls are too few or too busy.
-            is_uncontradicted = len(controls) < _MIN_FAILED_CONTROLS or not failure_count
-            if is_uncontradicted and name in self._passed_models:
+            if len(controls) < _MIN_FAILED_CONTROLS and name in self._passed_models:
                 self._passed_models.remove(name)  # The canaries may have become outdated since.
                 return True
             self.unconfirmed_models.add(name)

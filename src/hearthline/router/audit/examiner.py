@@ -1,6 +1,8 @@
 """Runs canaries on one GPU. They take the path of customers' requests, without the journal."""
 
 import asyncio
+import contextlib
+import dataclasses
 
 import msgspec
 
@@ -26,6 +28,9 @@ _CANARY_TIMEOUT_S = 60.0
 _CHECK_INTERVAL_S = 0.1
 _MAX_CANARY_COUNT = 60
 """An examination that has reached neither score by then is inconclusive."""
+_SLOT_TIMEOUT_S = 30.0
+_MAX_WAITING_CANARIES = 4
+"""They share the placer's `MAX_REPEATED_SEARCH_COUNT` with moved requests."""
 _TOKEN_LIMITS = (evidence.CANARY_TOKENS, 40, 48, 50)
 _REFUSALS = (
     StopReason.INVALID_REQUEST,
@@ -59,9 +64,13 @@ class Examiner:
         self._metro = metro
         self._runtime = runtime
         self._placer = placer
+        self._waiting_canaries = asyncio.Semaphore(_MAX_WAITING_CANARIES)
 
-    async def examine_gpu(self, gpu: Gpu, model: Model) -> str | None:
-        """Return why `gpu` failed, or None if it passed. This is a sequential test."""
+    async def examine_gpu(self, gpu: Gpu, model: Model, *, should_wait: bool = False) -> str | None:
+        """Return why `gpu` failed, or None if it passed. This is a sequential test.
+
+        With `should_wait`, a canary that finds no free slot waits for one ahead of new work.
+        """
         canaries = self._runtime.rng.sample(model.canaries, len(model.canaries))
         # A home sees only a hash of the tenant, so it must not be able to guess the name.
         tenant = self._runtime.generate_secret(SECRET_BYTES).hex()
@@ -69,7 +78,7 @@ class Examiner:
         for index in range(_MAX_CANARY_COUNT):
             try:
                 score, failure = await self._score_canary(
-                    gpu, model, canaries[index % len(canaries)], tenant
+                    gpu, model, canaries[index % len(canaries)], tenant, should_wait=should_wait
                 )
             except InconclusiveError:
                 if total_score < 0 and gpu.node.is_open:
@@ -91,7 +100,7 @@ class Examiner:
         return evidence.find_anomaly(model, answer, recount, known_prompt_tokens)
 
     async def _score_canary(
-        self, gpu: Gpu, model: Model, canary: Canary, tenant: str
+        self, gpu: Gpu, model: Model, canary: Canary, tenant: str, *, should_wait: bool
     ) -> tuple[int, str | None]:
         fields = {
             "model": gpu.info.model,
@@ -101,7 +110,7 @@ class Examiner:
         }
         request = rebuild_request(fields, ())
         prompt = build_prompt(tenant, request, msgspec.json.encode(request))
-        offer = await self._reserve_slot(gpu, tenant, prompt)
+        offer = await self._reserve_slot(gpu, tenant, prompt, should_wait=should_wait)
         result, duration_s = await self._run_attempt(offer, tenant, prompt, canary)
         if isinstance(result, AttemptLost):
             if result.stop_reason not in _REFUSALS:
@@ -117,7 +126,9 @@ class Examiner:
         anomaly = await self.find_anomaly(model, answer, canary.prompt_tokens)
         return evidence.ANOMALY_SCORE if anomaly else score, anomaly
 
-    async def _reserve_slot(self, gpu: Gpu, tenant: str, prompt: Prompt) -> Reservation:
+    async def _reserve_slot(
+        self, gpu: Gpu, tenant: str, prompt: Prompt, *, should_wait: bool
+    ) -> Reservation:
         """A GPU that is too slow or busy for a stream's deadline gets a background request's."""
         for mode in (Mode.STREAMING, Mode.BACKGROUND):
             now = self._runtime.get_time()
@@ -136,7 +147,22 @@ class Examiner:
             self._placer.start_search(demand, results.put_nowait)
             if offer := await results.get():
                 return offer
+        if should_wait and (offer := await self._wait_for_slot(demand)):
+            return offer
         raise InconclusiveError
+
+    async def _wait_for_slot(self, demand: Demand) -> Reservation | None:
+        """Search as moved work does, for at most `_SLOT_TIMEOUT_S`."""
+        demand = dataclasses.replace(demand, priority=Priority.ACCEPTED)
+        results = asyncio.Queue[Reservation | None]()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_SLOT_TIMEOUT_S), self._waiting_canaries:
+                search = self._placer.start_search(demand, results.put_nowait)
+                try:
+                    return await results.get()
+                finally:
+                    search.cancel()
+        return None if results.empty() else results.get_nowait()
 
     async def _run_attempt(
         self, offer: Reservation, tenant: str, prompt: Prompt, canary: Canary
