@@ -1,8 +1,11 @@
 """`b` loses writes that no history shows, `c` lags, and only `a` has them."""
 
 import asyncio
+import contextlib
+import os
 import signal
 
+from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.journal.supervisor import operations
 from hearthline.journal.witness.messages import Phase
 from tests.journal.replicas.test_damaged_disks import wait_for_durable_index
@@ -63,4 +66,39 @@ async def test_cold_start_elects_the_replica_with_every_write(start_group):
     group.start("a", "b", "c")
     waits = (group.wait_for_vote_or_reason(name, "went back") for name in group.names)
     assert await asyncio.gather(*waits) == [Phase.VOTER] * 3
+    await assert_recovered(group, load)
+
+
+async def test_lagging_replica_that_kept_running_accepts_no_write_beside_a_rollback(start_group):
+    """Writes of a router that missed the lost commits would raise the revision, and hide them."""
+    group, load = await start_group()
+    group.back_up_disk("b")
+    group.send_signal("c", signal.SIGSTOP)
+    for _ in range(32):  # More than the sockets to `c` can buffer.
+        write = Transaction(puts=[(b"filler", os.urandom(1 << 19))])
+        await wait_for_result(lambda write=write: load.store.transact(write))
+    await load.wait_for_writes(200)
+    await wait_for_durable_index(group, "a")
+    group.kill("a", "b")
+    roll_back_b(group)
+    group.send_signal("c", signal.SIGCONT)
+    store, results = await group.open_store(names="c"), []
+
+    async def write_repeatedly():
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                results.append(await store.transact(Transaction(puts=[(b"other", b"")])))
+
+    tasks = [asyncio.create_task(write_repeatedly()) for _ in range(4)]
+    try:
+        group.start("b")
+        await group.wait_for_phase("c", Phase.WAITING, "kept for a forced recovery")
+    finally:
+        for task in tasks:
+            task.cancel()
+        await store.close()
+    assert len(results) == 0
+    group.start("a")
+    await group.wait_for_phase("a", Phase.WAITING, "went back")
+    await operations.force_recovery(group.get_config("a"))
     await assert_recovered(group, load)

@@ -224,7 +224,9 @@ class MemberRunner:
             )
             if await self._data_check.is_majority_behind(header.cluster_id, expected_revision):
                 return await self._mark_regressed(regression)
-        replica.is_revision_checked = not regression
+        replica.is_revision_checked, replica.needs_revision_check = not regression, bool(regression)
+        if replica.may_serve():
+            return "restarting etcd at its client address, because no commit is missing"
         if await self._has_snapshot_changed_value():
             return self._mark_data_damaged(_CHANGED_VALUE_REASON)
         for check, activity, damage_reason in self._list_data_checks():

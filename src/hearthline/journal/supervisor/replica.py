@@ -54,6 +54,8 @@ class Replica:
         """The index at which the last check of the log stopped short. None if etcd exited."""
         self.is_data_checked = False
         """Whether this process has found the database equal to another replica's."""
+        self.needs_revision_check = False
+        """Whether etcd must run out of the routers' reach, even if `is_data_checked`."""
         self.prior_values: PriorValues | None = None
         """From a start without a leader, until they are compared with the member's."""
         self.is_private = False
@@ -78,6 +80,9 @@ class Replica:
         if (phase, reason) != (self.phase, self._reason):
             self.phase, self._reason = phase, reason
             _logger.info("replica phase changed", extra={"phase": phase, "reason": reason})
+
+    def may_serve(self) -> bool:
+        return self.is_data_checked and not self.needs_revision_check
 
     def is_voting(self) -> bool:
         idle_s = asyncio.get_running_loop().time() - self.committed_at

@@ -171,6 +171,15 @@ def needs_log_check(state: ReplicaState, view: View) -> bool:
     return not state.stale_reason or (view.log_check is LogCheck.FIRST_PENDING and not has_voters)
 
 
+def needs_revision_check(view: View) -> bool:
+    """Return whether a start may form a majority with a disk that has lost its last moments.
+
+    A member that served at once would let writes raise the revision, which hides that loss.
+    """
+    has_restarted_peer = any(not (r.has_voted or r.is_stale) for r in view.reports.values())
+    return has_restarted_peer and not view.serving_names
+
+
 def needs_leader_probe(state: ReplicaState, reports: Mapping[str, PeerReport]) -> bool:
     """Return whether `View.serving_names` can change the decision for a running etcd."""
     return state.should_rejoin or bool(list_gated_names(state, reports))

@@ -168,6 +168,7 @@ class Supervisor:
                 await self._rejoin(decision, view)
             case rules.Run():
                 exchange.check = rules.Check.VERIFIED
+                self._replica.needs_revision_check = rules.needs_revision_check(view)
                 return await self._restart_member()
         await exchange.save_state()
         return None
@@ -273,10 +274,10 @@ class Supervisor:
 
     async def _restart_member(self) -> int | None:
         replica = self._replica
-        if replica.is_data_checked or not self._config.other_replicas:
+        if replica.may_serve() or not self._config.other_replicas:
             return await self._run_member(RESTART_FLAGS)
         exit_code = await self._runner.run_private_member(RESTART_FLAGS)
-        if replica.is_data_checked:
+        if replica.may_serve():
             self._first_start_flags = RESTART_FLAGS
         return await self._count_failed_start(exit_code)
 
