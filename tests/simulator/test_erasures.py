@@ -8,6 +8,7 @@ import pytest
 from hearthline.journal.erasure_log import ErasureLog
 from hearthline.journal.outcomes import OutcomeStore
 from hearthline.journal.requests import RequestJournal
+from hearthline.journal.sessions import Membership
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from tests.support.journal_simulation import (
@@ -146,5 +147,33 @@ def test_delete_of_a_request_that_is_unfinished_in_the_backup_is_repeated(monkey
             replace_machine(simulated)
         await asyncio.sleep(5)
         assert await fetch_result(cluster, router_id, request_id) == "request_deleted"
+
+    run_script(cluster, run_steps)
+
+
+@pytest.mark.parametrize("rejoin_delay_s", [0.0, 1.5])
+def test_router_without_the_delete_serves_no_text_right_after_a_restore(
+    monkeypatch, rejoin_delay_s
+):
+    """The calls skip authentication, like those that are under way or come from another metro."""
+    cluster, send_heartbeat = create_cluster(), Membership._send_heartbeat
+    database, (router_id, new_id, _) = cluster.journals[METRO].database, cluster.routers
+
+    async def delay_rejoin(membership):
+        if membership is not cluster.routers[new_id].router.membership:
+            await asyncio.sleep(0 if membership.session_id else rejoin_delay_s)
+        await send_heartbeat(membership)
+
+    async def run_steps():
+        request_id = (await submit_request(cluster, router_id)).request_id
+        backup = dict(database.entries)
+        assert await delete_request(cluster, router_id, request_id) is None
+        replace_machine(cluster.routers[new_id])
+        await asyncio.sleep(5)
+        monkeypatch.setattr(Membership, "_send_heartbeat", delay_rejoin)
+        restore_database(database, backup)
+        results = [await fetch_result(cluster, new_id, request_id) for _ in range(500)]
+        assert "completed" not in results
+        assert results[-1] == "request_deleted"
 
     run_script(cluster, run_steps)

@@ -162,6 +162,8 @@ class OutcomeStore:
         result = await self._store.transact(_select_outcome(request_id, tenant))
         if not (stored := packs.find_outcome(result.entries, request_id)):
             return None
+        if self.state.cluster_id not in (0, result.cluster_id):  # It may have been deleted since.
+            raise StoreUnavailableError("the journal was restored after the last heartbeat")
         outcome = decode_entry(stored, Outcome)
         if outcome and outcome.info.tenant:
             is_erased = self.erasure_logs.has_erasure(request_id)

@@ -66,7 +66,9 @@ class ErasureReplication:
         """Also query each router that has not finished repeating its deletes since a restore."""
         if self._logs.has_erasure(request_id):
             return True
-        cluster_id = self._membership.journal_state.cluster_id
+        cluster_id = self._journal.state.cluster_id
+        if cluster_id != self._journal.state.rejoined_cluster_id:
+            raise StoreUnavailableError("a router with deletes to repeat may have no session yet")
         lookups = [
             self._invoke_peer(address, request_id)
             for address, cluster_ids in self._list_peers().items()

@@ -75,8 +75,9 @@ class RegistryVerification:
             write = Transaction(puts=[encode_verification(cluster_id)], is_quota_exempt=True)
             await self._store.transact(write)
             return True
-        is_recorded = self._registry.has_verification
+        is_recorded, state = self._registry.has_verification, self._membership.journal_state
         if is_recorded:  # The whole metro may have been down while the others changed.
+            state.rejoined_cluster_id = cluster_id
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
                     await self._pull_from_other_metros(_CATCH_UP_METRO_COUNT)
@@ -84,7 +85,7 @@ class RegistryVerification:
             members = await read_members(self._store)
             await asyncio.gather(self._pull_from_own_metro(members), self._pull_from_other_metros())
             await self._registry.refresh()  # Routers that did not answer may have written back.
-        self._verified_cluster_id = cluster_id
+        self._verified_cluster_id = state.rejoined_cluster_id = cluster_id
         if cluster_id == self._registry.cluster_id:
             for listener in self.listeners:
                 listener()
