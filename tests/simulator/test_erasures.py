@@ -5,6 +5,8 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from hearthline.journal import keys
+from hearthline.journal.batches import decode_usage_batch
 from hearthline.journal.erasure_log import ErasureLog
 from hearthline.journal.outcomes import OutcomeStore
 from hearthline.journal.requests import RequestJournal
@@ -175,5 +177,30 @@ def test_router_without_the_delete_serves_no_text_right_after_a_restore(
         results = [await fetch_result(cluster, new_id, request_id) for _ in range(500)]
         assert "completed" not in results
         assert results[-1] == "request_deleted"
+
+    run_script(cluster, run_steps)
+
+
+def test_usage_is_batched_while_deletes_are_repeated(monkeypatch):
+    cluster, repeated_ids = create_cluster(), set()
+    database, router_id = cluster.journals[METRO].database, next(iter(cluster.routers))
+
+    async def repeat_slowly(journal, erasure):
+        """Takes as long as a log with many entries."""
+        repeated_ids.add(erasure.request_id)
+        await asyncio.sleep(600)
+
+    async def run_steps():
+        deleted_id = (await submit_request(cluster, router_id)).request_id
+        assert await delete_request(cluster, router_id, deleted_id) is None
+        monkeypatch.setattr(OutcomeStore, "_repeat_erasure", repeat_slowly)
+        restore_database(database, dict(database.entries))
+        await asyncio.sleep(8)
+        request_id = (await submit_request(cluster, router_id)).request_id
+        await asyncio.sleep(30)
+        entries = [e for key, e in database.entries.items() if key.startswith(keys.USAGE_BATCH)]
+        billed_ids = {r.request_id for each in entries for r in decode_usage_batch(each).records}
+        assert repeated_ids == {deleted_id}
+        assert request_id in billed_ids
 
     run_script(cluster, run_steps)

@@ -71,6 +71,7 @@ class JournalMaintenance:
             group.create_task(self._repeat_step(self._advance_clock, self._get_clock_interval_s))
             for step in steps:
                 group.create_task(self._repeat_step(step, lambda: _INTERVAL_S))
+            group.create_task(self._repeat_erasures())
 
     @property
     def _should_free_space(self) -> bool:
@@ -92,6 +93,13 @@ class JournalMaintenance:
                 await step()
             await asyncio.sleep(self._membership.get_poll_delay_s(get_interval_s()))
 
+    async def _repeat_erasures(self) -> None:
+        """A pass can take minutes after a restore. Otherwise it reads nothing, so has no jitter."""
+        while True:
+            with contextlib.suppress(StoreUnavailableError), _log_unexpected_error():
+                await self._outcomes.repeat_erasures()
+            await asyncio.sleep(_INTERVAL_S)
+
     async def _advance_clock(self) -> None:
         """The first member may be of release 0.6.0, which has no journal time."""
         membership = self._membership
@@ -108,7 +116,6 @@ class JournalMaintenance:
 
     async def _batch_usage(self) -> None:
         """Batch the newest usage that is due, ending holds, and in rotation two other slices."""
-        await self._outcomes.repeat_erasures()
         if not self._membership.is_first_member:
             return
         metro, now, prefix = self._metro, self._runtime.get_wall_time(), keys.PENDING_USAGE
