@@ -98,12 +98,21 @@ async def test_snapshot_and_its_source_do_not_outvote_the_third_replica(start_la
 
 
 async def test_copied_damage_without_checksum_is_not_served(start_lagging_group):
-    group, _, value, path = await start_lagging_group(has_checksum=False)
+    group, load, value, path = await start_lagging_group(has_checksum=False)
     group.kill("a", "b")
     corrupt_value(path, value)
     group.start("a", "c")
     assert await group.wait_for_vote_or_reason("c", "differ") is not Phase.VOTER
     assert (await group.fetch_status("a")).phase is not Phase.VOTER
+    group.start("b")
+    assert await group.wait_for_vote_or_reason("b", "no independent majority") is Phase.STARTING
+    assert (await group.run_command("a", "status")).returncode == 1
+
+    group.kill("a", "c")
+    await operations.force_recovery(group.get_config("b"))
+    group.start("a", "c")
+    await assert_recovered(group, load)
+    assert await group.read_replica("a", b"key") == {b"key": value}
 
 
 async def test_snapshot_from_a_leader_that_was_damaged_while_serving_is_refused(
