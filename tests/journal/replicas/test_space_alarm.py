@@ -1,15 +1,21 @@
-"""Replicas compare their data also while etcd's space alarm refuses every put."""
+"""Replicas compare and restore their data also while etcd's space alarm refuses every put."""
+
+import os
 
 import pytest
 
+from hearthline.journal import keys
 from hearthline.journal.etcd.maintenance import (
     call_method,
     clear_space_alarms,
     commit_barrier,
     compact_history,
 )
+from hearthline.journal.generation import decode_generation
+from hearthline.journal.store import StoreFullError, Transaction
 from hearthline.journal.supervisor import operations
 from hearthline.journal.supervisor.group import Group
+from hearthline.journal.witness.messages import Phase
 from tests.journal.replicas.test_damaged_disks import store_value
 from tests.support.journal import assert_recovered, corrupt_value
 from tests.support.waiting import WAIT_TIMEOUT_S, wait_for_result
@@ -54,3 +60,36 @@ async def test_replicas_restart_during_a_space_alarm(start_group, is_damaged):
     await assert_recovered(group, load)
     assert await group.read_replica("b", b"key") == {b"key": value}
     assert (await group.fetch_status("b")).has_archived_data == is_damaged
+
+
+async def test_forced_recovery_repairs_and_marks_a_full_database(start_group):
+    group, load = await start_group(backend_quota_bytes=16 << 20)
+    value, path = await store_value(group, load, "a", has_checksum=True)
+    await load.close()
+    assert await load.count_lost_writes(group) == {}
+    store = await group.open_store(router_id="router")
+
+    async def fill_file():
+        try:
+            await store.transact(Transaction(puts=[(b"filler", os.urandom(1 << 19))]))
+        except StoreFullError:
+            return True
+
+    async def delete_filler():
+        await store.transact(Transaction(deletes=[b"filler"]))
+        await store.reclaim_space()
+        return await store.transact(Transaction(puts=[(b"filler", b"")], reads=[keys.GENERATION]))
+
+    await wait_for_result(fill_file)
+    await group.read_replica("a", b"key")  # It has then applied the alarm.
+    group.kill(*group.names)
+    load.resume(store)
+    corrupt_value(path, value)
+    group.start("a")
+    await group.wait_for_phase("a", Phase.WAITING, "differ from their checksums")
+    warning = await operations.force_recovery(group.get_config("a"))
+    assert warning == "1 of its entries were damaged, and are lost"
+    result = await wait_for_result(delete_filler)
+    assert decode_generation(result).restored_cluster_id == result.cluster_id
+    group.start("b", "c")
+    await assert_recovered(group, load)

@@ -97,8 +97,13 @@ async def clear_space_alarms(endpoints: Sequence[Endpoint]) -> None:
     """Shrink each member's file, one at a time because it blocks the member, and disarm."""
     for endpoint in endpoints:
         await call_method(endpoint, b"maintenance/defragment", {}, object, REWRITE_TIMEOUT_S)
-    response = await call_method(endpoints[0], b"maintenance/alarm", {"action": "GET"}, _Alarms)
+    await disarm_space_alarms(endpoints[0])
+
+
+async def disarm_space_alarms(endpoint: Endpoint) -> None:
+    """etcd raises the alarm again at the next put that exceeds its quota."""
+    response = await call_method(endpoint, b"maintenance/alarm", {"action": "GET"}, _Alarms)
     for alarm in response.alarms:
         if alarm["alarm"] == "NOSPACE":
             parameters = {**alarm, "action": "DEACTIVATE"}
-            await call_method(endpoints[0], b"maintenance/alarm", parameters, object)
+            await call_method(endpoint, b"maintenance/alarm", parameters, object)

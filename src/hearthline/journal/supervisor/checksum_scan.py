@@ -11,7 +11,7 @@ import msgspec
 
 from hearthline.journal.checksums import add_checksum, mark_undecodable, remove_checksum
 from hearthline.journal.etcd.endpoint import Endpoint
-from hearthline.journal.etcd.maintenance import call_method, fetch_status
+from hearthline.journal.etcd.maintenance import call_method, disarm_space_alarms, fetch_status
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.supervisor import isolation, snapshots
 from hearthline.journal.supervisor.config import SupervisorConfig
@@ -28,6 +28,8 @@ _KEY_PAGE_SIZE = 4096
 _VALUE_PAGE_SIZE = 16
 """This many values of `MAX_TRANSACTION_BYTES` fit in `MAX_RESPONSE_BYTES`."""
 _PAGE_TIMEOUT_S = 60.0
+_RESTORE_QUOTA_FACTOR = 3
+"""Times `backend_quota_bytes`. A backup may have twice that size, and must accept writes."""
 _UNBOUNDED = b"\0"
 """As either end of a range."""
 
@@ -86,6 +88,7 @@ async def invalidate_restored_entries(
     """
     invalidated_keys: set[bytes] = set()
     async with _serve_restored_data(config, disk, group, data_directory) as endpoint:
+        await disarm_space_alarms(endpoint)  # The database contains those of its previous cluster.
         while entries := await find_damaged_entries(endpoint):
             if entries[0].key in invalidated_keys:
                 raise StoreUnavailableError(f"cannot replace the value of {entries[0].key!r}")
@@ -93,7 +96,7 @@ async def invalidate_restored_entries(
             invalidated_keys.update(each.key for each in entries)
         try:
             await write_restore_marker(endpoint)
-        except StoreUnavailableError as error:  # As with a NOSPACE alarm. Routers see the new ID.
+        except StoreUnavailableError as error:  # Routers see the new cluster ID.
             _logger.warning("the restore's marker was not stored", extra={"error": str(error)})
     return len(invalidated_keys)
 
@@ -118,7 +121,9 @@ async def _serve_restored_data(
     config: SupervisorConfig, disk: ReplicaDisk, group: Group, data_directory: Path
 ) -> AsyncIterator[Endpoint]:
     """Run an isolated etcd on the output of `restore_database`. The replica's must be stopped."""
-    epoch, overrides = isolation.create_isolated_epoch(), Overrides({"data-dir": data_directory})
+    epoch = isolation.create_isolated_epoch()
+    quota_bytes = _RESTORE_QUOTA_FACTOR * config.backend_quota_bytes
+    overrides = Overrides({"data-dir": data_directory, "quota-backend-bytes": quota_bytes})
     async with isolation.run_isolated_etcd(config, disk, epoch, overrides=overrides) as etcd:
         with group.redirect_endpoint(config.name, etcd.client_address):
             endpoint = group.get_endpoint(config.name)
