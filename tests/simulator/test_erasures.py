@@ -13,6 +13,7 @@ from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import RequestError
+from hearthline.testbed.scenario import Metro
 from tests.support.journal_simulation import (
     call_router,
     delete_and_restore,
@@ -153,16 +154,18 @@ def test_delete_of_a_request_that_is_unfinished_in_the_backup_is_repeated(monkey
     run_script(cluster, run_steps)
 
 
-@pytest.mark.parametrize("rejoin_delay_s", [0.0, 1.5])
+@pytest.mark.parametrize(("rejoin_delay_s", "new_router_count"), [(0.0, 1), (1.5, 1), (0.8, 7)])
 def test_router_without_the_delete_serves_no_text_right_after_a_restore(
-    monkeypatch, rejoin_delay_s
+    monkeypatch, rejoin_delay_s, new_router_count
 ):
     """The calls skip authentication, like those that are under way or come from another metro."""
-    cluster, send_heartbeat = create_cluster(), Membership._send_heartbeat
-    database, (router_id, new_id, _) = cluster.journals[METRO].database, cluster.routers
+    cluster = create_cluster(metros=(Metro(METRO, nodes=4, routers=new_router_count + 2),))
+    database, (*new_ids, _, router_id) = cluster.journals[METRO].database, cluster.routers
+    send_heartbeat = Membership._send_heartbeat
+    monkeypatch.setattr(OutcomeStore, "repeat_erasures", AsyncMock())
 
     async def delay_rejoin(membership):
-        if membership is not cluster.routers[new_id].router.membership:
+        if all(membership is not cluster.routers[each].router.membership for each in new_ids):
             await asyncio.sleep(0 if membership.session_id else rejoin_delay_s)
         await send_heartbeat(membership)
 
@@ -170,11 +173,12 @@ def test_router_without_the_delete_serves_no_text_right_after_a_restore(
         request_id = (await submit_request(cluster, router_id)).request_id
         backup = dict(database.entries)
         assert await delete_request(cluster, router_id, request_id) is None
-        replace_machine(cluster.routers[new_id])
+        for new_id in new_ids:
+            replace_machine(cluster.routers[new_id])
         await asyncio.sleep(5)
         monkeypatch.setattr(Membership, "_send_heartbeat", delay_rejoin)
         restore_database(database, backup)
-        results = [await fetch_result(cluster, new_id, request_id) for _ in range(500)]
+        results = [await fetch_result(cluster, new_ids[-1], request_id) for _ in range(500)]
         assert "completed" not in results
         assert results[-1] == "request_deleted"
 

@@ -203,7 +203,9 @@ class Membership:
         if not known_id:
             self.session_started_at, self._next_session_id = started_at, self._create_session_id()
         if should_read:
-            self._read_at = started_at
+            # While routers rejoin a restored journal, the next heartbeat reads the sessions too.
+            have_routers_rejoined = state.cluster_id == state.rejoined_cluster_id
+            self._read_at = started_at if have_routers_rejoined else -math.inf
             entries = [entry for entry in result.entries if entry.key not in _HEARTBEAT_KEYS]
             self._update_members(entries)
         for listener in self.registry_listeners:
