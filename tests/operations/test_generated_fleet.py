@@ -199,6 +199,24 @@ def read_issuer(config_path):
     return x509.load_pem_x509_certificates(content)[1]
 
 
+def revoke_first_router(fleet):
+    fleet.table["metros"][0]["machines"].remove(fleet.machines["r1"])
+    assert "--restart" not in fleet.generate_files("--revoke", "denver/r1")
+
+
+def wait_for_replica_restarts(fleet):
+    for name in REPLICAS:
+        fleet.wait_for_log(f"denver/{name}/journal", '"phase": "voter"', count=2)
+
+
+@pytest.fixture
+def revoked_router(fleet):
+    """Revoke `r1`, unless an earlier test has."""
+    if fleet.machines["r1"] in fleet.table["metros"][0]["machines"]:
+        revoke_first_router(fleet)
+        wait_for_replica_restarts(fleet)
+
+
 def test_entry_forwards_and_prometheus_can_verify_every_router(fleet):
     assert "denver" in fleet.entry_client.chat.completions.create(**build_chat_request()).id
     directory = fleet.directory / "generated/prometheus"
@@ -258,13 +276,11 @@ def test_revoked_router_is_shut_out_without_an_outage(fleet, tmp_path):
     assert all("CN=r1" in str(read_issuer(path).subject) for path in fleet.home_paths.values())
 
     with stream_continuously(fleet.client, fleet.client):
-        fleet.table["metros"][0]["machines"].remove(fleet.machines["r1"])
-        assert "--restart" not in fleet.generate_files("--revoke", "denver/r1")
+        revoke_first_router(fleet)
         # A stream that the entry had forwarded to the revoked router itself may restart.
         fleet.wait_for_log("east/e1/router@0", "trust list applied", count=2)
         with stream_continuously(fleet.entry_client):
-            for name in REPLICAS:
-                fleet.wait_for_log(f"denver/{name}/journal", '"phase": "voter"', count=2)
+            wait_for_replica_restarts(fleet)
         fleet.wait_for_log("garage", "the certificate of r1-0, or its issuer, is revoked")
 
     assert list(map(post_json, connections)) == [None] * 3
@@ -296,6 +312,7 @@ def test_revoked_router_is_shut_out_without_an_outage(fleet, tmp_path):
     assert count_serving_homes(fleet) == 2
 
 
+@pytest.mark.usefixtures("revoked_router")
 def test_previous_releases_home_renews_at_the_remaining_issuer(fleet):
     path, program = fleet.home_paths["attic"], fleet.previous_release
     fleet.processes["attic"].kill()
@@ -307,6 +324,7 @@ def test_previous_releases_home_renews_at_the_remaining_issuer(fleet):
     wait_until(lambda: count_serving_homes(fleet) == 2)
 
 
+@pytest.mark.usefixtures("revoked_router")
 def test_root_is_replaced_without_an_outage(fleet, tmp_path):
     config = load_config(fleet.home_paths["garage"], NodeConfig)
     old_credentials = shutil.copytree(config.credentials_directory, tmp_path / "old")
