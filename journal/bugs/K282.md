@@ -24,6 +24,7 @@ By reading, the same holds for a leader that is disputed or is damaged between t
 2. A replica records `is_unconfirmed_copy` when etcd's metrics show a received snapshot, until it has equalled all others. An eviction by hash needs two replicas without that mark, and valid checksums in the majority.
 3. A comparison continues until a majority is equal, so two equal damaged databases of five no longer confirm each other.
 4. Damage that all voters share, or that a restore installs, is replaced by an undecodable value. Otherwise every replica would stop for it.
+   A start without a leader cannot compare the databases, so there they do all stop, until `force-recovery`.
 5. If no replica serves, the scan of part 1 remembers up to 500,000 values without a checksum, in memory (`supervisor/prior_values.py`). If a snapshot then changes one, the replica stops, and it gives no hash before it knows. So neither it nor its source serves.
 
 **Test:** `tests/journal/replicas/test_damaged_entries.py`, on real replicas. Damage without a checksum is an expected failure in `tests/known_issues/test_replicas.py`.
