@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import multiprocessing.connection
 import os
 import re
 import resource
@@ -151,10 +152,20 @@ class ReplicaGroup:
             os.killpg(self.processes[name].pid, signal_number)
 
     def kill(self, *names: str) -> None:
+        """Also wait for each etcd, which can hold its ports beyond its supervisor's exit."""
+        descriptors = []
+        for name in names:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                for child in psutil.Process(self.processes[name].pid).children(recursive=True):
+                    with contextlib.suppress(ProcessLookupError):
+                        descriptors.append(os.pidfd_open(child.pid))
         for name in names:
             self.send_signal(name, signal.SIGKILL)
         for name in names:
             self.processes.pop(name).wait()
+        for descriptor in descriptors:
+            multiprocessing.connection.wait([descriptor], timeout=5)
+            os.close(descriptor)
 
     def set_file_size_limit(self, limit_bytes: int, *names: str) -> None:
         """Each etcd that a supervisor starts later inherits the limit."""
