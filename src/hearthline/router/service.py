@@ -1,6 +1,7 @@
 """The `RequestService` of a router. The API, the simulator and forwarding routers all call it."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Coroutine, Sequence
 from typing import Any
@@ -291,6 +292,20 @@ class RouterService:
             Query(Operation.FETCH, tenant, request_id, wait_s=wait_s, key_hash=key_hash)
         )
 
+    async def fetch_for_submitter(self, info: RequestInfo) -> Outcome:
+        query = Query(Operation.FETCH, info.tenant, info.request_id)
+        try:
+            return await self.resolve_outcome(query, is_new_call=False)
+        except asyncio.CancelledError:
+            self._runtime.spawn_task(self._abandon_request(info))
+            raise
+
+    async def _abandon_request(self, info: RequestInfo) -> None:
+        """If this fails, the owner cancels the request after `READER_TIMEOUT_S`."""
+        query = Query(Operation.ABANDON, info.tenant, info.request_id, receipt=Receipt())
+        with contextlib.suppress(RequestError):
+            await self._resolver.resolve_query(query, is_new_call=False)
+
     async def cancel(self, tenant: str, request_id: str, key_hash: str = "") -> Outcome:
         return await self.resolve_outcome(
             Query(Operation.CANCEL, tenant, request_id, key_hash=key_hash)
@@ -348,11 +363,13 @@ class _Handle:
             try:
                 return await self._request.wait_for_outcome(None)
             except OwnershipLostError:
-                self._request = None
+                is_keyed, self._request = self._request.state.is_keyed, None
             except asyncio.CancelledError:
                 self._request.record_receipt(Receipt())
                 self.abandon()
                 raise
+            if not is_keyed:
+                return await self._service.fetch_for_submitter(self.info)
         query = Query(Operation.FETCH, self.info.tenant, self.info.request_id)
         return await self._service.resolve_outcome(query, is_new_call=False)
 

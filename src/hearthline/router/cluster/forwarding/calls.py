@@ -65,3 +65,5 @@ class Response(_Fields, frozen=True):
     claim: IdempotencyClaim | None = None
     info: RequestInfo | None = None
     load: RouterLoad = RouterLoad()
+    has_outcome: bool = False
+    """The submission repeats a request that has ended."""

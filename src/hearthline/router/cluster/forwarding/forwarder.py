@@ -256,7 +256,10 @@ class Forwarder:
             self._service,
             router.address,
             response.info,
+            is_keyed=submission.idempotency_key is not None,
         )
+        if response.has_outcome and response.info.mode is Mode.BACKGROUND:
+            handle.state = await self._service.describe(submission.tenant, response.info.request_id)
         # A keyed request needs no confirmation, and a blocking call has no acknowledgement.
         if submission.idempotency_key is None and submission.mode is not Mode.BLOCKING:
             time_left_s = submission.received_at + ANSWER_TIMEOUT_S - get_time()
@@ -271,7 +274,7 @@ class _RemoteHandle:
     It reads from the router that accepted the request, and by ID if that one has lost it.
     """
 
-    __slots__ = ("_address", "_resolver", "_runtime", "_service", "info", "state")
+    __slots__ = ("_address", "_is_keyed", "_resolver", "_runtime", "_service", "info", "state")
 
     def __init__(
         self,
@@ -280,6 +283,8 @@ class _RemoteHandle:
         service: LocalService,
         address: str,
         info: RequestInfo,
+        *,
+        is_keyed: bool,
     ) -> None:
         self.info = info
         self.state: RequestInfo | Outcome = info
@@ -287,6 +292,7 @@ class _RemoteHandle:
         self._resolver = resolver
         self._service = service
         self._address = address
+        self._is_keyed = is_keyed
 
     async def confirm(self, timeout_s: float) -> bool:
         """Return whether the owner has answered, after which the client may get its 200."""
@@ -319,6 +325,8 @@ class _RemoteHandle:
         except asyncio.CancelledError:
             self._runtime.spawn_task(self._query_owner(Operation.ABANDON, receipt=Receipt()))
             raise
+        if not self._is_keyed:
+            return await self._service.fetch_for_submitter(self.info)
         return await self._service.fetch(self.info.tenant, self.info.request_id, None)
 
     def _query_owner(

@@ -12,7 +12,7 @@ from typing import Protocol
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.journal.records import IdempotencyClaim
+from hearthline.journal.records import IdempotencyClaim, Outcome, RequestInfo
 from hearthline.journal.registry import RegistryError
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import Failure, RequestError
@@ -54,6 +54,9 @@ class LocalService(RequestService, Protocol):
 
     async def open_repeat(self, submission: Submission, claim: IdempotencyClaim) -> RequestHandle:
         """Return a handle of the request that holds the submission's idempotency key."""
+
+    async def fetch_for_submitter(self, info: RequestInfo) -> Outcome:
+        """Wait for the outcome by ID. If this is cancelled, abandon the request."""
 
 
 class Owner:
@@ -172,7 +175,7 @@ class Owner:
         ):
             raise RequestError(failures.ROUTER_STALLED)
         handle = await self.submit_request(replace(submission, needs_confirmation=True))
-        return Response(info=handle.info)
+        return Response(info=handle.info, has_outcome=isinstance(handle.state, Outcome))
 
     async def _read_claim(self, idempotency_hash: bytes, table_digest: bytes) -> Response:
         await self._commit_table()
