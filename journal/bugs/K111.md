@@ -1,6 +1,6 @@
 # K111: A partition duplicated a generation for its whole length
 
-**Status:** fixed
+**Status:** fixed, except for [K390](K390.md)
 
 **Found by:** an independent model-run test
 

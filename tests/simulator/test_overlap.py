@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from hearthline.journal import keys
 from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
 from hearthline.testbed.scenario import Metro
@@ -58,6 +60,32 @@ def test_attempt_stops_if_its_home_and_owner_are_cut_off_together(monkeypatch):
             assert busy_home is not home
 
     cluster.scheduler.run(partition_network())
+
+
+def measure_overlap_with_late_adopter(monkeypatch, stop_method):
+    """The only other router is down when the owner and the home are cut off, and then starts."""
+    cluster = create_cluster(metros=(Metro(METRO, nodes=4, routers=2),))
+    owner_id, adopter_id = cluster.routers
+
+    async def partition_network():
+        _, home = await start_long_request(cluster, owner_id)
+        await getattr(cluster, stop_method)("router", adopter_id)
+        await asyncio.sleep(10)
+        minority = [home.host, cluster.hosts[owner_id]]
+        majority = [host for host in cluster.hosts.values() if host not in minority]
+        cut_journal_routes(monkeypatch, minority)
+        with cut_routes(minority[0], majority), cut_routes(minority[1], majority):
+            await cluster.restart("router", adopter_id, "intact")
+            overlap_s = await measure_overlap_s(cluster, 30)
+            assert set(list_busy_homes(cluster)) - {home}
+            return overlap_s
+
+    return cluster.scheduler.run(partition_network())
+
+
+@pytest.mark.parametrize("stop_method", ["kill", "drain"])
+def test_attempt_stops_if_its_adopter_was_down_when_the_partition_began(monkeypatch, stop_method):
+    assert measure_overlap_with_late_adopter(monkeypatch, stop_method) == 0
 
 
 def test_journal_outage_stops_no_attempt_while_every_router_reaches_the_home(monkeypatch):
