@@ -11,7 +11,7 @@ not billed.
 
 **Fix:** In format 1 such an outcome stays out of packs, and its delivery schedules the deletion of its key, which 0.6.0 ignores. Format 1
 has one usage record for each request, so it cannot bill a part now and the rest at a later fetch. So the deferred usage stores the received
-part, and the expiry bills it unless a fetch has billed the whole. If a router of 0.6.0 runs that expiry, nothing is billed. The same holds
+part, and the expiry bills it unless a fetch has billed the whole. If a router of 0.7.0 or earlier runs that expiry, nothing is billed. The same holds
 for a cancelled stream whose complete receipt never arrives.
 
 An earlier bill would need a second record at a later fetch, or would make that fetch free. A router of 0.6.0 drops `is_adjustment` when it

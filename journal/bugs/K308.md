@@ -15,6 +15,6 @@ which bills an `adjustment` in full for any query. In format 1, a failure used t
 `tests/journal/test_receipt_orders.py::test_bill_equals_the_furthest_receipt`
 
 **Cost:** A cancelled stream that received less than was relayed has its record 30 s later. In format 1, one that was closed just before its cancel
-has it at the expiry ([K18](K18.md)). A router of 0.7.0 that deletes the request drops what is still unbilled.
+has it at the expiry ([K18](K18.md)). In format 2, a router of 0.7.0 that deletes the request drops what is still unbilled.
 
 **Failed attempts:** None.

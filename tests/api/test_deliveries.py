@@ -89,6 +89,14 @@ async def test_call_that_the_router_breaks_has_no_receipt(http, api_server, serv
     assert (b"journal_unavailable" in body, service.receipts) == (True, [])
 
 
+async def test_stream_that_a_delete_ends_has_a_partial_receipt(http, api_server, service):
+    service.interruption = RequestError(failures.DELETED)
+    body = await (await http.post(CHAT, json=REQUEST | {"stream": True})).read()
+    await wait_for_handlers(api_server)
+    assert b"request_deleted" in body
+    assert service.receipts == [Receipt(attempt=1, token_count=2)]
+
+
 async def test_stream_that_its_client_closes_has_a_partial_receipt(http, service):
     service.is_finished.clear()
     response = await http.post(CHAT, json=REQUEST | {"stream": True})

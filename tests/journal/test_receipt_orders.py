@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal import keys
+from hearthline.journal.format_1_usage import bill_deferred_usage
 from hearthline.journal.records import (
     Hold,
     Outcome,
@@ -163,6 +164,23 @@ async def test_failure_in_format_1_pays_only_for_its_receipts(
     assert record.status == "request_cancelled"
 
 
+@pytest.mark.parametrize("receipt_format_version", [1, 2])
+async def test_cancel_by_release_0_7_0_leaves_the_bill_open_in_format_1(
+    store, receipt_format_version
+):
+    outcome = await finish_request(create_journal(store, format_version=1), 0, failures.CANCELLED)
+    if outcome.is_usage_deferred:  # Release 0.7.0 does this for any query.
+        await bill_deferred_usage(store, build_id(0), 250.0)
+    journal = create_journal(store, format_version=receipt_format_version)
+    receipt = Receipt(1, 40, is_complete=True)
+    for _ in range(2):
+        assert not await journal.try_delivery(build_id(0), "acme", receipt, 300.0)
+        await send_receipt(journal, build_id(0), receipt)
+    await run_maintenance(store, 2 * RETENTION_S, format_version=1)
+    (record,), _ = await read_usage(store)
+    assert (record.prompt_tokens, record.completion_tokens) == (3, 40)
+
+
 async def test_receipts_rewrite_packs_only_within_the_tenants_share(store):
     journal = create_journal(store)
     for index in range(50):
@@ -199,6 +217,8 @@ async def erase_as_release_0_7_0(store, outcome):
         (COMPLETION, Receipt(1, 40), False, 40),
         (COMPLETION, Receipt(1, 40), True, 40),
         (failures.CANCELLED, Receipt(1, 40, is_complete=True), False, 40),
+        (failures.CANCELLED, Receipt(1, 40, is_complete=True), True, 40),
+        (failures.CANCELLED, Receipt(1, 40), True, 40),
     ],
 )
 async def test_receipt_that_a_delete_overtakes_is_billed_in_format_1(

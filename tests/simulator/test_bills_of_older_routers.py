@@ -21,6 +21,7 @@ from tests.simulator.test_bills import (
     stop_router,
     submit,
 )
+from tests.simulator.test_late_receipts import OTHER_ROUTER, check_bill
 from tests.support.simulator import METRO, make_call
 
 
@@ -65,6 +66,19 @@ def test_stopped_stream_is_billed_as_far_as_it_was_relayed(cluster, is_cancelled
     received_count = count_received_tokens(records[0])
     assert 10 < received_count < TOKEN_COUNT
     assert bills[records[0].request_id][1] == pytest.approx(received_count, abs=5)
+
+
+def test_cancelled_stream_on_an_older_router_of_the_same_metro_is_billed(cluster):
+    records = []
+
+    async def run_script():
+        records.append(record := await submit(cluster, OWNER_ROUTER, timeout_s=0.5))
+        stream = asyncio.ensure_future(make_call(cluster, record, "resume", OTHER_ROUTER, None, 0))
+        await asyncio.sleep(1.5)
+        await make_call(cluster, record, "cancel", OTHER_ROUTER)
+        await stream
+
+    assert check_bill(cluster, run_script, records).outcome.failure
 
 
 def test_adopted_background_response_is_billed_without_a_fetch(monkeypatch):

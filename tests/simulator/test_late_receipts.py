@@ -72,6 +72,27 @@ def test_stream_that_is_closed_while_its_router_is_paused_is_billed(token_count)
     assert len({record.owner for _, record in trace.records}) == 2
 
 
+@pytest.mark.parametrize(
+    ("token_count", "router_id"),
+    [(240, OWNER_ROUTER), (LONG_TOKEN_COUNT, OWNER_ROUTER), (LONG_TOKEN_COUNT, ENTRY_ROUTER)],
+)
+def test_stream_that_is_deleted_while_its_router_is_paused_is_billed(token_count, router_id):
+    cluster, records = create_fleet(), []
+
+    async def run_script():
+        stream = asyncio.ensure_future(submit(cluster, router_id, token_count=token_count))
+        await asyncio.sleep(1.5)
+        record = find_running_request(cluster)
+        await cluster.pause("router", router_id)
+        await asyncio.sleep(10)
+        await make_call(cluster, record, "delete", OTHER_ROUTER)
+        await cluster.resume("router", router_id)
+        records.append(await stream)
+
+    check_bill(cluster, run_script, records)
+    assert records[0].calls[0].error_code == "request_deleted"
+
+
 @pytest.mark.parametrize("cut_s", [45, 80])
 @pytest.mark.parametrize("token_count", [240, LONG_TOKEN_COUNT])
 def test_receipt_that_a_partition_delays_is_billed(token_count, cut_s):

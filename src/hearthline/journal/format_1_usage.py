@@ -25,6 +25,7 @@ from hearthline.journal.deliveries import raise_open_bill, reduce_usage
 from hearthline.journal.expiry import ExpiryBound
 from hearthline.journal.records import (
     NEVER_FETCHED_STATUS,
+    OpenBill,
     Outcome,
     PendingUsage,
     Receipt,
@@ -46,6 +47,14 @@ class DeferredUsage(Stored, frozen=True):
     """None if release 0.6.0 wrote the value."""
     received_usage: UsageRecord | None = None
     """The part of `usage` that a closed stream received. Release 0.6.0 ignores it."""
+    open_bill: OpenBill | None = None
+    """A copy of the outcome's, which a delete by release 0.7.0 or earlier drops."""
+
+
+async def read_deferred_usage(store: Store, request_id: str) -> DeferredUsage | None:
+    key = keys.FORMAT_1_DEFERRED_USAGE + request_id.encode()
+    entry = (await store.transact(Transaction(reads=[key]))).find_entry(key)
+    return decode_entry(entry, DeferredUsage) if entry else None
 
 
 def schedule_deletion(info: RequestInfo, time_s: float) -> list[tuple[bytes, bytes]]:

@@ -77,4 +77,4 @@ FORMAT_1_REGISTRY = b"registry"
 release 0.6.0 exits. Without the key, that router would accept the revoked keys in its file."""
 
 FORMAT_1_DEFERRED_USAGE = b"deferred-usage/"
-"""By request ID: the `DeferredUsage` of an outcome with `is_usage_deferred`, until both expire."""
+"""By request ID: the `DeferredUsage` of an outcome with `has_deferred_usage`, until its expiry."""

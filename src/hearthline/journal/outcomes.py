@@ -24,6 +24,7 @@ from hearthline.journal.erasure_log import Erasure, ErasureLogs
 from hearthline.journal.format_1_usage import (
     DeferredUsage,
     bill_deferred_usage,
+    read_deferred_usage,
     record_partial_delivery,
     schedule_deletion,
 )
@@ -78,13 +79,18 @@ def encode_outcome(
         received_usage = _convert_to_format_1(usage) if usage else None
         usage = _convert_to_format_1(total)
         if bill := outcome.open_bill:
-            bill = replace(bill, total=_convert_to_format_1(bill.total))
+            bill = replace(bill, total=_convert_to_format_1(bill.total), is_deferred=True)
             outcome = replace(outcome, open_bill=bill)
-        if bill or (deferred_usage and not outcome.failure):
+        elif deferred_usage and not outcome.failure:
             outcome = replace(outcome, is_usage_deferred=True)
+        if outcome.has_deferred_usage:
             written_s = state.time_s + MAX_STEP_S + SESSION_TIMEOUT_S
             deferred = DeferredUsage(
-                usage, idempotency_hash, written_journal_s=written_s, received_usage=received_usage
+                usage,
+                idempotency_hash,
+                written_journal_s=written_s,
+                received_usage=received_usage,
+                open_bill=bill,
             )
             return outcome, [
                 (keys.OUTCOME + name, encode_value(outcome)),
@@ -174,9 +180,9 @@ class OutcomeStore:
         self, outcome: Outcome, wall_time: float, receipt: Receipt = _COMPLETE_RECEIPT
     ) -> bool:
         """Bill what `receipt` adds, exactly once. Return False if the outcome is gone."""
-        if outcome.is_usage_deferred:
+        if outcome.has_deferred_usage:
             return await self._record_deferred_delivery(outcome, wall_time, receipt)
-        if outcome.is_deleted:  # An earlier release's tombstone omits `is_usage_deferred`.
+        if outcome.is_deleted:  # An earlier release's tombstone has no billing fields.
             await self._record_deferred_delivery(outcome, wall_time, receipt)
         if not (outcome.awaits_receipt or outcome.is_deleted):
             return True
@@ -186,6 +192,10 @@ class OutcomeStore:
     async def _record_deferred_delivery(
         self, outcome: Outcome, wall_time: float, receipt: Receipt
     ) -> bool:
+        if not outcome.has_deferred_usage:
+            if not (deferred := await read_deferred_usage(self._store, outcome.info.request_id)):
+                return False
+            outcome = replace(outcome, open_bill=deferred.open_bill)
         if outcome.open_bill or not (receipt.is_complete or outcome.info.mode is Mode.BACKGROUND):
             await record_partial_delivery(self._store, outcome, receipt)
             if not (receipt.is_complete and receipt.token_count):
@@ -210,7 +220,7 @@ class OutcomeStore:
         result = yield read
         stored = packs.find_outcome(result.entries, request_id)
         before = decode_entry(stored, Outcome) if stored else None
-        if not (stored and before) or before.is_usage_deferred or before.is_deleted:
+        if not (stored and before) or before.has_deferred_usage or before.is_deleted:
             return False
         after, puts = modify(before, _find_pending_values(result, request_id))
         if after != before:

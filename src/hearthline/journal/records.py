@@ -187,6 +187,10 @@ class Outcome(Stored, frozen=True):
     """The router that counts it in its tenant's share. Release 0.7.0 stores none."""
 
     @property
+    def has_deferred_usage(self) -> bool:
+        return self.is_usage_deferred or bool(self.open_bill and self.open_bill.is_deferred)
+
+    @property
     def awaits_receipt(self) -> bool:
         return self.is_usage_deferred or self.adjustment is not None or self.open_bill is not None
 
@@ -241,6 +245,8 @@ class OpenBill(Stored, frozen=True):
     """Above `total` after an adoption, since an earlier owner may have relayed more."""
     billed_tokens: int | None = None
     """None if not even the prompt is billed."""
+    is_deferred: bool = False
+    """Format 1. With `is_usage_deferred`, release 0.7.0 would close the bill at any query."""
 
     def compute_usage(self, token_count: int) -> UsageRecord:
         token_count = min(token_count, self.max_tokens)

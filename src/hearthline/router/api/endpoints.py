@@ -26,7 +26,11 @@ from hearthline.router.api.response import Response, create_error_response
 from hearthline.router.api.socket_wait import measure_socket_wait_s
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.placement.prompts import build_prompt
-from hearthline.router.requests.deliveries import build_receipt
+from hearthline.router.requests.deliveries import (
+    build_receipt,
+    build_stream_receipt,
+    is_stream_broken,
+)
 from hearthline.router.requests.interfaces import (
     Cursor,
     PartialOutput,
@@ -322,16 +326,16 @@ class Endpoints(abc.ABC):
             self._service.report_delivery(info, Receipt())
         is_broken, receipt = False, None
         try:
-            frames, outcome = await self._relay_events(state, cursor, stream, renderer, handle)
+            frames, ending = await self._relay_events(state, cursor, stream, renderer, handle)
             while frames is None:
                 renderer = self._create_renderer(info, starting_after)
                 cursor = Cursor(is_fresh=True)
                 stream.replace_renderer(renderer, cursor)
-                frames, outcome = await self._relay_events(info, cursor, stream, renderer, None)
-            is_broken = outcome is None
+                frames, ending = await self._relay_events(info, cursor, stream, renderer, None)
+            is_broken = is_stream_broken(ending)
             await stream.finish(frames)
             cursor.token_count = stream.written_token_count
-            receipt = build_receipt(outcome, cursor) if outcome else None
+            receipt = build_stream_receipt(ending, cursor)
         except (asyncio.CancelledError, ConnectionError):
             if not is_broken:
                 receipt = Receipt(cursor.attempt, stream.written_token_count)
@@ -348,8 +352,8 @@ class Endpoints(abc.ABC):
         stream: EventStream,
         renderer: Renderer,
         handle: RequestHandle | None,
-    ) -> tuple[bytes | None, Outcome | None]:
-        """Write the attempt's events to `stream`. Return the last frames, and their outcome.
+    ) -> tuple[bytes | None, Outcome | Failure]:
+        """Write the attempt's events to `stream`. Return the last frames, and what they report.
 
         The frames are None if the attempt was abandoned before the client saw any of it.
         """
@@ -373,8 +377,9 @@ class Endpoints(abc.ABC):
             failure = attribute_failure(INTERNAL_ERROR, info.request_id, cursor.attempt)
         await stream.flush()
         if failure.next_attempt and is_unbound and cursor.attempt and not stream.has_output:
-            return None, None
-        return renderer.render_failure(failure, is_final=bool(final_outcome)), final_outcome
+            return None, failure
+        frames = renderer.render_failure(failure, is_final=bool(final_outcome))
+        return frames, final_outcome or failure
 
     async def _create_outcome_response(self, outcome: Outcome) -> Response:
         """Return a completion as a 200, and a failure as its stored HTTP error."""

@@ -24,6 +24,7 @@ from hearthline.router.cluster.erasures import ErasureReplication
 from hearthline.router.cluster.forwarding.metros import RemoteMetros
 from hearthline.router.cluster.peers import Peers, PeerUnavailableError
 from hearthline.router.cluster.queries import Answer, Operation, Query
+from hearthline.router.cluster.receipt_forwarding import ReceiptForwarder
 from hearthline.router.cluster.receipts import ReceiptSender
 from hearthline.router.cluster.recovery import Recovery
 from hearthline.router.requests import events
@@ -84,8 +85,8 @@ class Resolver:
         self._erasures = erasures
         self.retention_s = retention_s
         self._retention_s_by_metro: dict[str, float] = {}
-        resolve_receipt = functools.partial(self.resolve_query, is_new_call=False)
-        self.receipts = ReceiptSender(metro, dependencies, requests, resolve_receipt)
+        self._receipt_forwarder = ReceiptForwarder(dependencies, peers, metros)
+        self.receipts = ReceiptSender(metro, dependencies, requests, self._resolve_receipt)
 
     async def resolve_query(
         self, query: Query, sink: Sink | None = None, *, is_new_call: bool = True
@@ -146,10 +147,23 @@ class Resolver:
             answer = await _query_owned_request(request, query, sink)
             # If this fails, the caller asks again by ID.
             with contextlib.suppress(StoreUnavailableError):
-                if answer.outcome and query.is_from_submitter:
-                    await self._settle_outcome(query, answer.outcome)
+                outcome = answer.outcome
+                is_older_stream = query.is_delivery and query.cursor  # It ignores `open_bill`.
+                if outcome and (query.is_from_submitter or (is_older_stream and outcome.open_bill)):
+                    await self._settle_outcome(query, outcome)
                 return answer
         raise OwnershipLostError
+
+    async def _resolve_receipt(self, query: Query, excluded_addresses: set[str]) -> None:
+        origin = parse_request_id(query.request_id, query.tenant)
+        if not origin or origin.metro == self._metro:
+            await self.resolve_query(query, is_new_call=False)
+            return
+        self.active_count += 1
+        try:
+            await self._receipt_forwarder.forward_receipt(origin.metro, query, excluded_addresses)
+        finally:
+            self.active_count -= 1
 
     async def _try_delivery(self, query: Query) -> bool:
         """A complete receipt implies an outcome, so the request need not be located."""

@@ -14,7 +14,7 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Event
 from hearthline.router.api.errors import build_error_headers
 from hearthline.router.placement.prompts import build_prompt
-from hearthline.router.requests.deliveries import build_receipt
+from hearthline.router.requests.deliveries import build_receipt, build_stream_receipt
 from hearthline.router.requests.interfaces import (
     Cursor,
     RequestHandle,
@@ -143,6 +143,7 @@ class _Handler:
                 state = await self._service.follow(state.tenant, state.request_id, cursor, self)
         except RequestError as error:
             self._exchange.write(_record_failure, error.failure, False)
+            self._report_stream_end(info, error.failure, cursor)
             return
         except asyncio.CancelledError:
             self._service.report_delivery(info, Receipt(cursor.attempt, self._written_token_count))
@@ -152,8 +153,13 @@ class _Handler:
         else:
             write_new_events(cursor, self, state.attempt, state.events)
             self._exchange.write(CallRecorder.record_completion)
+        self._report_stream_end(info, state, cursor)
+
+    def _report_stream_end(
+        self, info: RequestInfo, ending: Outcome | Failure, cursor: Cursor
+    ) -> None:
         cursor.token_count = self._written_token_count
-        if receipt := build_receipt(state, cursor):
+        if receipt := build_stream_receipt(ending, cursor):
             self._service.report_delivery(info, receipt)
 
     def _write_outcome(self, outcome: Outcome) -> None:
