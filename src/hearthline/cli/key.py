@@ -35,10 +35,19 @@ def create_key(metros: list[MetroClient], tenant: str, key_hash: str | None) -> 
 @command.command("rotate")
 @click.argument("tenant")
 @_key_hash_option
+@click.option(
+    "--issued-at",
+    type=click.FloatRange(1, 1e10),
+    help="Repeat the rotation of this Unix time. Needs --key-hash.",
+)
 @_admin.metro_options
-def rotate_key(metros: list[MetroClient], tenant: str, key_hash: str | None) -> None:
+def rotate_key(
+    metros: list[MetroClient], tenant: str, key_hash: str | None, issued_at: float | None
+) -> None:
     """Print a new key for TENANT, and revoke all its other keys in the same step."""
-    _add_key(metros, tenant, key_hash, revokes_others=True)
+    if issued_at and key_hash is None:
+        raise click.UsageError("--issued-at needs --key-hash")
+    _add_key(metros, tenant, key_hash, revokes_others=True, issued_at=issued_at)
 
 
 @command.command("revoke")
@@ -50,17 +59,25 @@ def revoke_key(metros: list[MetroClient], key_id: str) -> None:
 
 
 def _add_key(
-    metros: list[MetroClient], tenant: str, key_hash: str | None, *, revokes_others: bool
+    metros: list[MetroClient],
+    tenant: str,
+    key_hash: str | None,
+    *,
+    revokes_others: bool,
+    issued_at: float | None = None,
 ) -> None:
     api_key = generate_api_key()
     fields = {"tenant": tenant, "key_hash": hash_secret(api_key) if key_hash is None else key_hash}
-    options = {"revokes_others": revokes_others, "issued_at": _fetch_wall_time(metros)}
+    options = {"revokes_others": revokes_others, "issued_at": issued_at or _fetch_wall_time(metros)}
     change = load_config(None, AddKey, fields | options)
     if key_hash is None:
         # Printed first, because after a partial failure the key is valid in some metros.
         click.echo(api_key)
     click.echo(f"Key ID: {change.key_hash[:KEY_ID_LENGTH]}", err=True)
-    _admin.apply_change(metros, change, f"Repeat the command with --key-hash {change.key_hash}")
+    retry_hint = f"Repeat the command with --key-hash {change.key_hash}"
+    if revokes_others:
+        retry_hint += f" --issued-at {change.issued_at}"
+    _admin.apply_change(metros, change, retry_hint)
 
 
 def _fetch_wall_time(metros: list[MetroClient]) -> float:

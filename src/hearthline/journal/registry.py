@@ -296,7 +296,8 @@ class AddKey(_Change, frozen=True):
             )
             if self._is_valid(key := registry.api_keys[key_hash]) and key_hash != self.key_hash
         }
-        is_rotated = latest and latest.key_hash == self.key_hash and not other_keys
+        is_repeat = latest and self.issued_at is not None and self.issued_at <= latest.rotated_at
+        is_rotated = latest and latest.key_hash == self.key_hash and (is_repeat or not other_keys)
         if known and (is_rotated or not self.revokes_others):
             return
         created_at = self._select_time(latest, now)
@@ -304,7 +305,9 @@ class AddKey(_Change, frozen=True):
         if self.revokes_others:
             registry.key_rotations[self.tenant] = KeyRotation(created_at, self.key_hash)
         for key_hash, key in other_keys.items():
-            registry.api_keys[key_hash] = replace(key, is_revoked=True)
+            # Only a repeated command can meet a key that is newer by more than the clocks' skew.
+            if (key.created_at or 0.0) <= created_at + 2 * _MAX_COMMAND_SKEW_S:
+                registry.api_keys[key_hash] = replace(key, is_revoked=True)
 
     def _is_valid(self, key: ApiKey) -> bool:
         return key.tenant == self.tenant and not key.is_revoked

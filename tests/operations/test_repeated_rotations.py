@@ -1,0 +1,21 @@
+"""The repeat of a rotation revokes only the keys that precede it."""
+
+import pytest
+
+from hearthline.journal.registry import AddKey, CreateTenant, Registry
+
+OLD_HASH, ROTATED_HASH, LATER_HASH = (digit * 64 for digit in "abc")
+
+
+@pytest.mark.parametrize("has_rotation", [False, True])
+@pytest.mark.parametrize("is_repeat", [False, True])
+def test_only_a_new_rotation_revokes_a_later_key(has_rotation, is_repeat):
+    registry = Registry()
+    CreateTenant("acme").apply(registry, 1000.0)
+    AddKey("acme", OLD_HASH).apply(registry, 1000.0)
+    if has_rotation:
+        AddKey("acme", ROTATED_HASH, True, 2000.0).apply(registry, 2000.0)
+    AddKey("acme", LATER_HASH).apply(registry, 2001.0 if has_rotation else 3000.0)
+    AddKey("acme", ROTATED_HASH, True, 2000.0 if is_repeat else 4000.0).apply(registry, 4000.0)
+    valid_hashes = {key_hash for key_hash, key in registry.api_keys.items() if not key.is_revoked}
+    assert valid_hashes == ({ROTATED_HASH, LATER_HASH} if is_repeat else {ROTATED_HASH})
