@@ -13,8 +13,7 @@ That is an expected failure in `tests/known_issues/test_core_finds.py`.
 
 **Test:** `tests/simulator/test_rate_limits.py`
 
-**Cost:** One round trip within the metro for each request of a tenant with a limit, and up to 0.1 s while the granting router is slow. A granted request counts
-even if admission then refuses it for another reason.
+**Cost:** One round trip within the metro for each request of a tenant with a limit, and up to 0.1 s while the granting router is slow. The first version caused [K394](K394.md).
 
 **Failed attempts:** None. For the rest, a router cannot know what a silent one has granted. Refusing meanwhile would break the same promise the other way, with
 `rate_limit_exceeded` below the limit.

@@ -2,15 +2,17 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import click
 import pytest
 
 from hearthline.cli import forwarding
 from hearthline.cli._admin import AdminError
+from hearthline.journal.registry import Registry
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.routing import ForwardingTable
+from hearthline.router.cluster.forwarding.table import TableReplica
 from hearthline.testbed.scenario import Journal, Metro
 from tests.simulator.test_forwarding import (
     ENTRY_ROUTER,
@@ -118,5 +120,39 @@ def test_metro_settles_soon_after_its_last_key_has_expired():
         assert not replica.is_unused("west")
         await asyncio.sleep(80)
         assert replica.is_unused("west")
+
+    cluster.scheduler.run(run_script())
+
+
+@pytest.mark.parametrize("has_fleet_table", [False, True])
+def test_seed_waits_for_the_table_of_the_other_metros(has_fleet_table):
+    registry = Mock(current=Registry())
+    seed_weights = {"east": 1.0, "north": 0.0, "south": 0.0}
+    replica = TableReplica("north", registry, Mock(), Mock(), 3600, seed_weights)
+    (apply_registry,) = registry.add_listener.call_args.args
+    apply_registry(set())
+    if has_fleet_table:
+        registry.current.merge_forwarding_table(ForwardingTable.from_seed({"east": 1.0}))
+        apply_registry({"forwarding"})
+    replica.enable_seed()
+    assert replica.table.list_metros() == (["east"] if has_fleet_table else list(seed_weights))
+
+
+def test_routers_of_a_settled_metro_of_weight_0_are_learned():
+    cluster = create_fleet()
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        set_weights(cluster, ENTRY_ROUTER, 2, east=0.0, west=1.0)
+        await asyncio.sleep(30)
+        router = cluster.routers[ENTRY_ROUTER].router
+        assert router.forwarding.is_unused("east")
+        metros = router._metros
+        addresses = metros.list_addresses("east")
+        metros._reported_addresses.clear()
+        metros.set_addresses({"east": addresses[:1], "west": metros.list_addresses("west")})
+        assert metros.list_addresses("east") != addresses
+        await asyncio.sleep(65)
+        assert metros.list_addresses("east") == addresses
 
     cluster.scheduler.run(run_script())

@@ -6,7 +6,9 @@ from collections import Counter
 import pytest
 
 from hearthline.protocol.peer_messages import Method
+from hearthline.router.admission.rate_limits import RateLimits
 from hearthline.router.admission.tenants import Tenants
+from hearthline.router.failures import ROUTER_BUSY
 from hearthline.testbed.scenario import Metro
 from tests.simulator.test_blame_evidence import submit_background
 from tests.simulator.test_crash_isolation import GPU_CLASS
@@ -92,3 +94,31 @@ def test_requests_below_the_limit_need_no_other_router(monkeypatch, fault, route
 
     assert set(map(get_error_code, cluster.scheduler.run(send_requests()))) == {None}
     assert not invocations
+
+
+@pytest.mark.parametrize("router_index", range(2))
+def test_request_that_admission_refuses_does_not_count(monkeypatch, router_index):
+    monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 0.1)
+    cluster = create_metro(4, 2)
+    router_id, request = list(cluster.routers)[router_index], create_request(0, 0, 1, 10)
+
+    async def send_requests():
+        await cluster.wait_until_ready()
+        with monkeypatch.context() as patch:
+            table = cluster.routers[router_id].router.requests
+            patch.setattr(table, "submit_request", lambda *_: ROUTER_BUSY)
+            records = [await submit_background(cluster, router_id, request)]
+        return records + [await submit_background(cluster, router_id, request) for _ in range(2)]
+
+    codes = list(map(get_error_code, cluster.scheduler.run(send_requests())))
+    assert codes == ["fleet_busy", None, "rate_limit_exceeded"]
+
+
+def test_lower_limit_does_not_prolong_the_debt_of_earlier_requests():
+    limits = {"tenant": 100.0}
+    rate_limits = RateLimits(limits.get)
+    rate_limits.record_remote_requests({"tenant": 60}, 1.0)
+    limits["tenant"] = 1.0
+    assert rate_limits.get_wait_s("tenant", 1.0) == 0
+    rate_limits.record_remote_requests({"tenant": 2}, 11.0)
+    assert rate_limits.get_wait_s("tenant", 11.0) == 1

@@ -38,3 +38,14 @@ def test_turn_leaves_a_settled_metro_of_weight_0():
         set_weights(cluster, ENTRY_ROUTER, 2, east=1.0, west=0.0)
 
     assert select_metros_after(drain_west) == ("west", None, "west")
+
+
+def test_turn_stays_in_a_metro_of_weight_0_if_no_other_has_its_model():
+    def drain_west_and_partition_east(cluster):
+        set_weights(cluster, ENTRY_ROUTER, 2, east=1.0, west=0.0)
+        for node_id in cluster.homes:
+            cluster.hosts[node_id].is_partitioned = node_id.startswith("east")
+        for router_id in ("east-router-0", "east-router-1"):
+            cluster.routers[router_id].router.fleet.list_models = list
+
+    assert select_metros_after(drain_west_and_partition_east) == ("west", "west", "west")

@@ -59,6 +59,8 @@ class Method(enum.IntEnum):
     """Within a metro: store or look up a delete. Sent only if the callee's session offers it."""
     RATE_GRANT = 5
     """Within a metro: count a request against a rate limit. Sent on the same condition."""
+    RATE_REFUND = 6
+    """Undo the `RATE_GRANT` of a request that was then refused."""
 
 
 class Invoke(Fields, frozen=True, tag=61):

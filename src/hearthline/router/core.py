@@ -202,12 +202,13 @@ class Router:
         self.verification: RegistryVerification = RegistryVerification(
             config, store, self.registry, self._replication, membership, fleet, runtime.get_time
         )
-        self.verification.listeners.append(self.homes.check_early_links)
+        self.verification.listeners += [self.homes.check_early_links, self.forwarding.enable_seed]
         self.peers.handlers[Method.FORWARDING] = self.service.forwarder.owner.answer_invocation
         self.peers.handlers[Method.TRANSFER] = self._transfers.answer_transfer
         self.peers.handlers[Method.REGISTRY] = self._replication.answer_pull
         self.peers.handlers[Method.ERASURE] = erasures.answer_invocation
         self.peers.handlers[Method.RATE_GRANT] = rate_grants.answer_invocation
+        self.peers.handlers[Method.RATE_REFUND] = rate_grants.answer_refund
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
 

@@ -156,9 +156,13 @@ class RouterService:
         return self.submit_locally(submission, is_only_try=True)
 
     async def _submit_after_grant(self, submission: Submission) -> RequestHandle:
-        if await self._rate_grants.count_request(submission.tenant):
-            submission = replace(submission, is_rate_counted=True)
-        return await self.submit(submission, needs_grant=False)
+        address = await self._rate_grants.acquire_grant(submission.tenant)
+        try:
+            return await self.submit(submission, needs_grant=False)
+        except RequestError:
+            if address:
+                self._runtime.spawn_task(self._rate_grants.refund_grant(address, submission.tenant))
+            raise
 
     async def submit_locally(
         self,

@@ -11,14 +11,17 @@ _MAX_DEBT_S = 60.0
 class TokenBucket:
     """Starts full. The rate and capacity may differ from one call to the next."""
 
-    __slots__ = ("_debt", "_updated_at")
+    __slots__ = ("_debt", "_rate_per_s", "_updated_at")
 
     def __init__(self) -> None:
-        self._debt = 0.0
+        self._debt = self._rate_per_s = 0.0
         self._updated_at = 0.0
 
     def add_debt(self, amount: float, rate_per_s: float, max_debt: float, now: float) -> float:
         """Take `amount` tokens, and return how many the bucket then lacks of its capacity."""
+        if rate_per_s < self._rate_per_s:  # A lower rate must not prolong an earlier debt.
+            self._debt *= rate_per_s / self._rate_per_s
+        self._rate_per_s = rate_per_s
         repaid = max(0.0, now - self._updated_at) * rate_per_s
         self._debt, self._updated_at = max(0.0, min(self._debt, max_debt) - repaid) + amount, now
         return self._debt

@@ -5,6 +5,7 @@ Their own buckets still apply first, and alone while the granting router does no
 """
 
 import asyncio
+import contextlib
 import hashlib
 from collections.abc import Callable
 
@@ -40,21 +41,31 @@ class RateGrants:
         """Counts only the grants of this router."""
         self._get_time = get_time
 
-    async def count_request(self, tenant: str) -> bool:
-        """Return whether the request was granted and counted. Otherwise admission decides."""
+    async def acquire_grant(self, tenant: str) -> str | None:
+        """Return the granting router's address, if any. A denial makes admission refuse."""
         address = self._select_address(tenant)
         if not address or self._rate_limits.get_wait_s(tenant, self._get_time()):
-            return False
+            return None
         try:
             wait_s = await self._request_grant(address, tenant)
         except (PeerUnavailableError, TimeoutError):
-            return False
+            return None
         if wait_s:  # After one tick, this router's own bucket has the granted requests too.
             block_s = min(max(wait_s, _MIN_BLOCK_S), TICK_INTERVAL_S)
             self._rate_limits.block_tenant(tenant, self._get_time() + block_s)
-        else:
-            self._rate_limits.record_request(tenant, self._get_time())
-        return not wait_s
+        return None if wait_s else address
+
+    async def refund_grant(self, address: str, tenant: str) -> None:
+        if address == self._link_address:
+            await self.answer_refund(tenant.encode())
+            return
+        with contextlib.suppress(PeerUnavailableError, TimeoutError):
+            async with asyncio.timeout(_TIMEOUT_S):
+                await self._peers.invoke(address, Method.RATE_REFUND, tenant.encode())
+
+    async def answer_refund(self, payload: bytes) -> bytes:
+        self._granted.record_remote_requests({payload.decode(): -1}, self._get_time())
+        return b""
 
     async def answer_invocation(self, payload: bytes) -> bytes:
         return msgspec.msgpack.encode(self._grant_request(payload.decode()))

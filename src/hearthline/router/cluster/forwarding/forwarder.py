@@ -96,10 +96,15 @@ class Forwarder:
         """A keyed turn stays even if its metro lacks the model, so that a repeat finds it."""
         if not (routing := self._replica.routing):
             return self._metro
+        weighted_metros = (metro for metro, weight in routing.weights.items() if weight)
         if (
             is_keyed
             or tenant in routing.tenant_metros
             or not self._lacks_model(parent_metro, model)
+            or (
+                self._replica.is_unused(parent_metro)
+                and all(self._lacks_model(each, model) for each in weighted_metros)
+            )
         ):
             return routing.rank_metros(tenant, Route(metro=parent_metro))[0]
         return None

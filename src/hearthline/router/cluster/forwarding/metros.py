@@ -184,14 +184,14 @@ class RemoteMetros:
             await asyncio.sleep(_POLL_INTERVAL_S / 4)
 
     async def discover_routers(self) -> None:
-        """Learn addresses while there are no polls, with at most one call at a time."""
+        """Learn the addresses of metros that are not polled, with at most one call at a time."""
         get_time, due_times = self._runtime.get_time, dict[str, float]()
         failure_counts = Counter[str]()
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
-            metros = (each for each in self._routers if not self._replica.is_unused(each))
+            metros = filter(self._needs_discovery, self._routers)
             metro = min(metros, key=lambda each: due_times.get(each, 0.0), default=None)
-            if not metro or get_time() < due_times.get(metro, 0.0) or self._is_forwarding():
+            if not metro or get_time() < due_times.get(metro, 0.0):
                 continue
             addresses = self.list_addresses(metro)
             address = addresses[failure_counts[metro] % len(addresses)]
@@ -200,6 +200,12 @@ class RemoteMetros:
             else:
                 failure_counts[metro] += 1
                 due_times[metro] = get_time() + _DISCOVERY_RETRY_S
+
+    def _needs_discovery(self, metro: str) -> bool:
+        """A drained metro may still store responses. An entry has never had any."""
+        if (table := self._replica.table) and self._replica.is_unused(metro):
+            return any(routing.weights.get(metro) for routing in table.routings.values())
+        return not self._is_forwarding()
 
     async def _fetch_addresses(self, metro: str, address: str) -> bool:
         """Return whether a ready router answered. Its status is not kept, as it would go stale."""

@@ -48,9 +48,15 @@ class TableReplica:
         self._journal = journal
         self._key_lifetime_s = key_lifetime_s
         self._seed_weights = seed_weights
+        self._may_seed = False
         self._checked_s = 0.0
         """The journal time at which `_settle_routing` last looked for claims."""
         registry.add_listener(self._apply_registry)
+
+    def enable_seed(self) -> None:
+        """Call this once the other metros have been asked for their registries and tables."""
+        self._may_seed = True
+        self._apply_registry({"forwarding"})
 
     def merge_table(self, table: ForwardingTable | None) -> None:
         if table and (merged := table.merge(self.table)) != self.table:
@@ -65,10 +71,10 @@ class TableReplica:
                 self.settled_ids = self.settled_ids | {metro: routing_id}
 
     def is_unused(self, metro: str) -> bool:
-        """Return whether `metro` has no weight, and no key of an earlier routing."""
-        if not self.table or (self.routing and self.routing.weights.get(metro)):
+        """Return whether `metro` has no weight or fixed tenant, and no earlier routing's key."""
+        if not self.table or self.settled_ids.get(metro) != self.table.current_id:
             return False
-        return self.settled_ids.get(metro) == self.table.current_id
+        return self.table.is_retired(metro, self.settled_ids)
 
     async def commit_table(self) -> tuple[bytes, int]:
         """Return a condition that holds only while the journal's table is the present `table`."""
@@ -120,5 +126,6 @@ class TableReplica:
         if not changed_kinds.isdisjoint(("forwarding", "settled_metros")):
             self.merge_table(self._registry.current.forwarding.get(TABLE_ENTRY))
             self.record_settlements(self._registry.current.settled_metros)
-        if self._seed_weights and not self.table and self._membership.journal_state.has_format_2:
+        needs_seed = self._may_seed and self._seed_weights and not self.table
+        if needs_seed and self._membership.journal_state.has_format_2:
             self.merge_table(ForwardingTable.from_seed(self._seed_weights))

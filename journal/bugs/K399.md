@@ -1,0 +1,19 @@
+# K399: A new entry's seed blocked the keys of an established fleet
+
+**Status:** partly fixed
+
+**Found by:** an independent model-run test. The fix of [K349](K349.md) caused it.
+
+**Symptom:** Two entries were added to a fleet file, and one was bootstrapped. 20 of 20 keyed requests in the healthy metro got 503 until the other was bootstrapped too.
+
+**Cause:** The new router applied its seed at its first read of the empty journal, before it had pulled the fleet's table. The seed named the other entry, and spread.
+
+**Fix:** The seed waits until the router has asked the other metros for their registries.
+
+**Open:** A new metro that reaches no other, but has a key or a home of its own, cannot tell that the fleet has a table. Its seed is then a first table, as in [K302](K302.md).
+
+**Test:** `tests/simulator/test_metro_changes.py::test_seed_waits_for_the_table_of_the_other_metros`
+
+**Cost:** None.
+
+**Failed attempts:** None.
