@@ -53,7 +53,8 @@ stream in 0.06 to 0.09 s, and prefills are cancelled 2 s earlier. A false verdic
 of an engine that has already overrun the lease. Without the threshold, an agent that is late, or that thaws
 together with its watchdog, would get a sound engine killed.
 
-One case has no evidence: the agent hung with its calls open, so the engine was never asked to stop.
+One case has no evidence: the agent hung with its calls open, so the engine was never asked to stop. A managed engine is now
+killed in that case too ([K404](bugs/K404.md)). For an owner's engine:
 
 | Option for that case | Why not |
 |---|---|

@@ -21,7 +21,7 @@ from hearthline.node.engine_record import Phase
 from hearthline.node.kinds.ollama import OllamaAdapter
 from hearthline.node.panel import HttpPanel
 from hearthline.node.state_files import AGENT_PID_FILE, lock_pid_file, map_engine_record
-from hearthline.node.watchdog.main import serve_spawned_watchdog, serve_watchdog
+from hearthline.node.watchdog.main import serve_watchdog, serve_watchdog_until_stopped
 from hearthline.node.watchdog.processes import ExternalEngine
 from hearthline.router.config import ModelConfig, RouterConfig
 from hearthline.runtime import Runtime, read_lease_clock
@@ -79,6 +79,7 @@ async def stop_watchdog_beside_orphaned_call(tmp_path, monkeypatch, active_count
     config = build_node_config(state_directory=tmp_path, engines=(engine,), watchdog="external")
     record = map_engine_record(tmp_path, engine)
     record.charged_count = 1
+    (tmp_path / AGENT_PID_FILE).touch()
     with (
         subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process,
         contextlib.ExitStack() as stack,
@@ -189,7 +190,7 @@ async def test_spawned_watchdog_awaits_the_agents_exit_if_an_owners_engine_could
     for name, value in (fields | {"has_agent_exited": has_agent_exited}).items():
         setattr(record, name, value)
     with lock_pid_file(tmp_path / AGENT_PID_FILE):
-        watchdog = asyncio.create_task(serve_spawned_watchdog(lambda: config))
+        watchdog = asyncio.create_task(serve_watchdog_until_stopped(lambda: config))
         await has_started.wait()
         watchdog.cancel()
         for _ in range(20):

@@ -364,3 +364,16 @@ async def test_calls_of_an_agent_that_hangs_are_suspended_after_10_s(home, is_ag
     home.engine.set_counts(0, 0)
     await sleep(5)
     assert home.engine.record.phase == Phase.RUNNING
+
+
+@run_in_virtual_time(create_managed_home)
+async def test_managed_engine_never_continues_calls_that_have_moved(home):
+    await home.set_budget(FULL_WATTS, 1)
+    home.engine.record.ready_at = home.runtime.get_time()
+    home.engine.set_counts(2, 2)
+    await home.set_budget(0, 4.5)
+    home.cancel_calls(home.engine)
+    await sleep(1.5)
+    assert home.engine.signals == [SIGSTOP]
+    await home.set_budget(FULL_WATTS, 1)
+    assert (home.engine.start_count, home.engine.signals) == (2, [SIGSTOP, SIGKILL])

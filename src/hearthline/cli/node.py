@@ -12,8 +12,8 @@ from hearthline.node.config import NodeConfig, load_node_config
 from hearthline.node.main import serve_node
 from hearthline.node.pauses import set_paused
 from hearthline.node.status import format_status, read_status
-from hearthline.node.watchdog.main import serve_spawned_watchdog, serve_watchdog
-from hearthline.process import run_until_signal
+from hearthline.node.watchdog.main import serve_watchdog_until_stopped
+from hearthline.process import STOP_SIGNALS, run_until_signal
 
 _CONFIG_PATH = "hearthline.node.config_path"
 
@@ -81,12 +81,12 @@ def run_watchdog() -> None:
     for terminal_signal in (signal.SIGHUP, signal.SIGTSTP, signal.SIGTTOU):
         signal.signal(terminal_signal, signal.SIG_IGN)
     load_config = functools.partial(_load_node_config, {})
+    stop_signals = list(STOP_SIGNALS)
     if load_config().watchdog == "spawn":
         # Ctrl-C reaches the agent too, which stops the watchdog once its streams have finished.
         signal.signal(signal.SIGINT, signal.SIG_IGN)
-        run_until_signal(serve_spawned_watchdog(load_config), [signal.SIGTERM], max_cancel_count=2)
-    else:
-        run_until_signal(serve_watchdog(load_config))
+        stop_signals.remove(signal.SIGINT)
+    run_until_signal(serve_watchdog_until_stopped(load_config), stop_signals, max_cancel_count=2)
 
 
 def _load_node_config(overrides: dict[str, object]) -> NodeConfig:

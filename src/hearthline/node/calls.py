@@ -181,7 +181,7 @@ class CallTable:
         elif self.orphan_count:
             await asyncio.sleep(ORPHAN_TIMEOUT_S)
         if self.orphan_count and active_count is None:
-            self._record_unverified_work(started_at, self.orphan_count)
+            self._record.add_unverified_calls(started_at, self.orphan_count)
         self.orphan_count = 0
         self._cancel_times.pop(None, None)
         self._publish_counts()
@@ -200,15 +200,8 @@ class CallTable:
                 self._runtime.spawn_task(self._verify_stops(self._gauge))
         else:
             if call.is_cancelled and not call.is_refused:
-                self._record_unverified_work(self._cancel_times[call])
+                self._record.add_unverified_calls(self._cancel_times[call])
             self._release_call(call)
-
-    def _record_unverified_work(self, cancelled_at: float, call_count: int = 1) -> None:
-        """Call this before the release. A process newer than `cancelled_at` has no such work."""
-        record = self._record
-        if cancelled_at > record.verified_at:
-            record.unverified_count = record.get_unverified_count() + call_count
-            record.unverified_at = max(record.unverified_at, cancelled_at)
 
     def _publish_counts(self) -> None:
         record, open_calls = self._record, self._open_calls
@@ -232,7 +225,7 @@ class CallTable:
             active_count = await _fetch_active_count(gauge)
             if active_count is None:
                 active_count = 0
-                self._record_unverified_work(max(self._cancel_times.values()), asked_count)
+                self._record.add_unverified_calls(max(self._cancel_times.values()), asked_count)
             # A call that started or ended meanwhile must not hide one that still runs.
             running_count = max(0, active_count - min(open_count, len(self._open_calls)))
             for _ in range(asked_count - running_count):

@@ -16,8 +16,16 @@ class Phase(enum.IntEnum):
     """Resumed, and expected to drop the work that it had."""
 
 
+class AgentPhase(enum.IntEnum):
+    """An agent that is killed stays in its phase."""
+
+    RUNNING = 0
+    STOPPING = 1
+    EXITED = 2
+
+
 class EngineRecord(ctypes.Structure):
-    """It outlives every process, but not a reboot. Each field has one writer.
+    """It outlives every process, but not a reboot. Each field has one writer at a time.
 
     Times are on the lease clock.
     """
@@ -87,9 +95,11 @@ class EngineRecord(ctypes.Structure):
     failing_since: float
     """Agent: since when request after request has failed without any output, or 0."""
     has_agent_exited: int
-    """Agent: whether it has exited cleanly, which returns an owner's engine to its owner."""
+    """Agent: whether it has exited cleanly, and left no call that the engine visibly computes."""
     loaded_at: float
     """Agent: when an inspection last showed that the engine loads no model by itself."""
+    agent_phase: int
+    """Agent: an `AgentPhase`."""
 
     _fields_ = (
         ("boot_id", ctypes.c_char * 40),
@@ -127,11 +137,18 @@ class EngineRecord(ctypes.Structure):
         ("failing_since", ctypes.c_double),
         ("has_agent_exited", ctypes.c_int64),
         ("loaded_at", ctypes.c_double),
+        ("agent_phase", ctypes.c_int64),
     )
 
     def get_unverified_count(self) -> int:
         """Return the slots that the engine may still use for calls that are no longer charged."""
         return self.unverified_count if self.unverified_at > self.verified_at else 0
+
+    def add_unverified_calls(self, cancelled_at: float, call_count: int = 1) -> None:
+        """Call this before the release. A process newer than `cancelled_at` has no such work."""
+        if cancelled_at > self.verified_at:
+            self.unverified_count = self.get_unverified_count() + call_count
+            self.unverified_at = max(self.unverified_at, cancelled_at)
 
     def has_hidden_work(self, now: float) -> bool:
         """Return whether the engine may be in a model load or a prefill that no gauge counts."""

@@ -11,7 +11,7 @@ from hearthline.node.agent import Agent
 from hearthline.node.config import NodeConfig
 from hearthline.node.directory_file import load_directories, save_directories
 from hearthline.node.engine import HttpEngine
-from hearthline.node.engine_record import EngineRecord, Phase
+from hearthline.node.engine_record import AgentPhase, EngineRecord
 from hearthline.node.interfaces import Panel
 from hearthline.node.kinds.ollama import OllamaAdapter
 from hearthline.node.lease_relay import RelayedPanel
@@ -26,6 +26,7 @@ from hearthline.node.state_files import (
 )
 from hearthline.node.status import publish_status
 from hearthline.node.tracked_engine import TrackedEngine
+from hearthline.node.watchdog.exits import record_agent_exit, release_unwatched_engine
 from hearthline.node.watchdog.launcher import WatchdogLauncher
 from hearthline.node.watchdog.main import check_engines
 from hearthline.protocol.tls_network import TlsNetwork
@@ -44,7 +45,7 @@ async def serve_node(config: NodeConfig) -> None:
     with lock_pid_file(config.state_directory / AGENT_PID_FILE):
         records = [map_engine_record(config.state_directory, engine) for engine in config.engines]
         for record in records:
-            record.has_agent_exited = False
+            record.has_agent_exited, record.agent_phase = False, AgentPhase.RUNNING
         runtime = Runtime()
         launcher = WatchdogLauncher(config, runtime) if config.watchdog == "spawn" else None
         if launcher:
@@ -55,15 +56,30 @@ async def serve_node(config: NodeConfig) -> None:
                 network = _create_network(config)
                 _logger.info("restarting the agent to announce an engine's slots and context")
         finally:
-            await runtime.cancel_tasks()
-            for record in records:
-                # No gauge shows the end of a hidden prefill, or of a suspended engine's calls.
-                is_in_prefill = read_lease_clock() < record.hidden_work_until
-                is_suspended = record.phase == Phase.SUSPENDED
-                record.has_agent_exited = is_in_prefill or is_suspended or not record.charged_count
-            # Work that an engine has not stopped still needs the watchdog.
-            if launcher and not any(record.charged_count for record in records):
-                await launcher.stop()
+            await _finish_exit(config, records, runtime, launcher)
+
+
+async def _finish_exit(
+    config: NodeConfig,
+    records: list[EngineRecord],
+    runtime: Runtime,
+    launcher: WatchdogLauncher | None,
+) -> None:
+    """Apply the agent's part of the rule in `watchdog.exits`."""
+    for record in records:
+        record_agent_exit(record, read_lease_clock())
+    owner_records = [r for e, r in zip(config.engines, records, strict=True) if not e.is_managed]
+    has_stopped_watchdog = False
+    try:
+        await runtime.cancel_tasks()
+        # Otherwise the watchdog exits by itself, once that work has ended.
+        if launcher and not any(record.charged_count for record in owner_records):
+            await launcher.stop()
+            has_stopped_watchdog = True
+    finally:
+        for record in owner_records:
+            if has_stopped_watchdog or not record.checked_at:
+                release_unwatched_engine(record)
 
 
 async def _run_agent(config: NodeConfig, records: list[EngineRecord], network: TlsNetwork) -> None:
@@ -85,6 +101,8 @@ async def _run_agent(config: NodeConfig, records: list[EngineRecord], network: T
         changes = [runtime.spawn_task(client.health.has_other_limits.wait()) for client in clients]
         await asyncio.wait(changes, return_when=asyncio.FIRST_COMPLETED)
     except asyncio.CancelledError:
+        for record in records:
+            record.agent_phase = AgentPhase.STOPPING
         await agent.drain()  # A second cancel ends this wait.
         raise
     finally:

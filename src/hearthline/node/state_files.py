@@ -102,6 +102,18 @@ def is_locked(pid_path: Path) -> bool:
         return False
 
 
+@contextlib.contextmanager
+def exclude_process(pid_path: Path) -> Iterator[bool]:
+    """Yield whether `pid_path` exists and is unlocked. If so, it stays unlocked in the body."""
+    try:
+        file = pid_path.open("rb")
+    except OSError:
+        yield False
+    else:
+        with file:
+            yield _try_lock(file, fcntl.LOCK_SH)
+
+
 def find_process(pid_path: Path) -> psutil.Process | None:
     """Return the process that holds `pid_path` through `lock_pid_file`."""
     with contextlib.suppress(OSError, ValueError, psutil.Error):

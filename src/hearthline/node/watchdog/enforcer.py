@@ -2,8 +2,9 @@
 
 An engine goes RUNNING -> SUSPENDED when its work exceeds every unexpired lease, and stays there
 until the newest lease covers that work. One that had already ignored a cancel is then killed
-without running again. Any other goes -> DRAINING once all of its work is cancelled, and -> RUNNING
-once the work is gone. It is killed if it keeps the work.
+without running again, as is a managed one with calls, whose requests may be running elsewhere. Any
+other goes -> DRAINING once all of its work is cancelled, and -> RUNNING once the work is gone. It
+is killed if it keeps the work.
 
 An engine is also suspended if the agent hangs while it has calls, whose requests will have moved.
 
@@ -338,14 +339,16 @@ class Enforcer:
         record = state.record
         if record.uncancelled_count and not record.has_ignored_cancel:
             return
+        has_calls = record.charged_count > 0
+        should_kill = record.has_ignored_cancel or (state.config.is_managed and has_calls)
         # Abandoned work takes no power from other engines, which would take it back in a loop.
         is_load = state.is_loading() or record.is_load_requested
         is_abandoned = record.get_unverified_count() or state.suspended_hidden_work_s > 0
-        has_priority = record.has_ignored_cancel or is_load or not is_abandoned
+        has_priority = should_kill or is_load or not is_abandoned
         check_power = self._acquire_power if has_priority else self._is_covered
         if check_power(state, record.suspended_count, now):
             state.call_count, state.resumed_at = record.suspended_count, now
-            number = signal.SIGKILL if record.has_ignored_cancel else signal.SIGCONT
+            number = signal.SIGKILL if should_kill else signal.SIGCONT
             self._change_phase(state, Phase.DRAINING, number)
         elif state.is_restart_due(now) and self._acquire_power(state, 1, now):
             state.call_count, state.resumed_at = 1, now

@@ -7,8 +7,8 @@ from collections.abc import Callable
 
 from hearthline.config import ConfigError
 from hearthline.node.agent import DRAIN_TIMEOUT_S
-from hearthline.node.config import EngineConfig, NodeConfig
-from hearthline.node.engine_record import EngineRecord, Phase
+from hearthline.node.config import NodeConfig
+from hearthline.node.engine_record import AgentPhase
 from hearthline.node.http import parse_endpoint
 from hearthline.node.lease_relay import open_relay
 from hearthline.node.panel import HttpPanel
@@ -22,13 +22,18 @@ from hearthline.node.state_files import (
     map_engine_record,
 )
 from hearthline.node.watchdog.enforcer import Enforcer
+from hearthline.node.watchdog.exits import needs_agent_exit, needs_spawned_watchdog
 from hearthline.node.watchdog.managed_engine import ManagedEngine, find_engine_user
+from hearthline.node.watchdog.orphaned_calls import release_orphaned_calls
 from hearthline.node.watchdog.processes import EngineProcess, ExternalEngine
 from hearthline.runtime import Runtime, read_lease_clock
 
 _FILE_CHECK_INTERVAL_S = 0.5
 _ORPHAN_EXIT_TIMEOUT_S = 30.0
 _AGENT_EXIT_TIMEOUT_S = DRAIN_TIMEOUT_S + 10.0
+_AGENT_SIGNAL_TIMEOUT_S = 1.0
+"""How much later than an external watchdog the agent may get the signal of a common stop."""
+_EXIT_POLL_INTERVAL_S = 0.1
 _logger = logging.getLogger(__name__)
 
 
@@ -52,7 +57,7 @@ def check_engines(config: NodeConfig) -> None:
 async def serve_watchdog(load_config: Callable[[], NodeConfig]) -> None:
     """Run one home's watchdog until cancelled. It loads the configuration again for each new agent.
 
-    One that an agent spawned also returns once the agent and all engines are gone.
+    One that an agent spawned also returns once the agent is gone and no engine needs it.
     """
     config: NodeConfig | None = load_config()
     while config:
@@ -60,34 +65,44 @@ async def serve_watchdog(load_config: Callable[[], NodeConfig]) -> None:
         config = await _watch_home(config, load_config)
 
 
-async def serve_spawned_watchdog(load_config: Callable[[], NodeConfig]) -> None:
-    """Like `serve_watchdog`, but while there is work, only a second cancel ends it at once.
+async def serve_watchdog_until_stopped(load_config: Callable[[], NodeConfig]) -> None:
+    """Like `serve_watchdog`, but the first cancel lets an agent that is stopping too exit first.
 
-    A signal to the agent's process group reaches the watchdog too, whose exit would end the calls
-    that the agent lets finish, or leave an owner's engine to the stop timer before the agent has
-    recorded its clean exit. The agent sends the second signal when it exits.
+    The watchdog's exit would end the calls that the agent lets finish, or leave an owner's engine
+    to the stop timer. A second cancel ends the wait.
     """
     config = load_config()
-    records = [map_engine_record(config.state_directory, engine) for engine in config.engines]
-    serving = asyncio.create_task(serve_watchdog(load_config))
+
+    def reload_config() -> NodeConfig:
+        nonlocal config
+        check_engines(new_config := load_config())
+        return (config := new_config)
+
+    serving = asyncio.create_task(serve_watchdog(reload_config))
     try:
         await asyncio.shield(serving)
     except asyncio.CancelledError:
-        if any(map(_needs_agent_exit, config.engines, records)):
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_AGENT_EXIT_TIMEOUT_S):
-                    while is_locked(config.state_directory / AGENT_PID_FILE) and not serving.done():
-                        await asyncio.sleep(_FILE_CHECK_INTERVAL_S)
+        await _wait_for_agent_exit(config, serving)
         raise
     finally:
         serving.cancel()
         await serving
 
 
-def _needs_agent_exit(engine: EngineConfig, record: EngineRecord) -> bool:
-    may_stay_stopped = record.phase == Phase.SUSPENDED or record.may_have_work(read_lease_clock())
-    is_released = engine.is_managed or record.has_agent_exited
-    return bool(record.uncancelled_count or (may_stay_stopped and not is_released))
+async def _wait_for_agent_exit(config: NodeConfig, serving: asyncio.Task[None]) -> None:
+    """A spawned watchdog is in the agent's process group, so it assumes that both got a signal."""
+    records = [map_engine_record(config.state_directory, engine) for engine in config.engines]
+    started_at = read_lease_clock()
+    while is_locked(config.state_directory / AGENT_PID_FILE) and not serving.done():
+        now = read_lease_clock()
+        is_stopping = config.watchdog == "spawn" or any(
+            record.agent_phase != AgentPhase.RUNNING for record in records
+        )
+        timeout_s = _AGENT_EXIT_TIMEOUT_S if is_stopping else _AGENT_SIGNAL_TIMEOUT_S
+        pairs = zip(config.engines, records, strict=True)
+        if now > started_at + timeout_s or not any(needs_agent_exit(*pair, now) for pair in pairs):
+            return
+        await asyncio.sleep(_EXIT_POLL_INTERVAL_S)
 
 
 async def _watch_home(
@@ -110,12 +125,17 @@ async def _watch_home(
         )
         async with asyncio.TaskGroup() as tasks:
             enforcing = tasks.create_task(enforcer.run(relay_confirmation))
+            releasing = [
+                tasks.create_task(release_orphaned_calls(each, directory / AGENT_PID_FILE, runtime))
+                for each in engines
+            ]
             try:
                 next_config = await _wait_for_change(config, load_config, engines, is_file_current)
             except asyncio.CancelledError:
                 await _wait_for_orphaned_calls(config, engines, enforcing)
                 raise
-            enforcing.cancel()
+            for task in (enforcing, *releasing):
+                task.cancel()
     return next_config
 
 
@@ -127,9 +147,16 @@ async def _wait_for_orphaned_calls(
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(_ORPHAN_EXIT_TIMEOUT_S):
             while not (enforcing.done() or is_locked(config.state_directory / AGENT_PID_FILE)):
-                if not any([await engine.has_orphaned_calls() for engine in external_engines]):
+                if not any(engine.has_orphaned_calls() for engine in external_engines):
                     return
                 await asyncio.sleep(_FILE_CHECK_INTERVAL_S)
+
+
+def _is_needed_without_agent(config: NodeConfig, engines: list[EngineProcess]) -> bool:
+    return any(
+        engine.process and needs_spawned_watchdog(engine_config, engine.record, read_lease_clock())
+        for engine_config, engine in zip(config.engines, engines, strict=True)
+    )
 
 
 async def _wait_for_change(
@@ -142,7 +169,7 @@ async def _wait_for_change(
     while True:
         await asyncio.sleep(_FILE_CHECK_INTERVAL_S)
         if not is_locked(pid_path):
-            if config.watchdog == "spawn" and not any(engine.process for engine in engines):
+            if config.watchdog == "spawn" and not _is_needed_without_agent(config, engines):
                 return None
         elif not is_file_current():
             _logger.warning("state_directory was replaced", extra={"node": config.node_id})

@@ -11,11 +11,11 @@ import psutil
 from hearthline.config import ConfigError
 from hearthline.node.abandoned_work import add_abandoned_slots, count_abandoned_slots
 from hearthline.node.config import EngineConfig, NodeConfig
-from hearthline.node.engine_record import Phase, encode_error
+from hearthline.node.engine_record import EngineRecord, Phase, encode_error
 from hearthline.node.http import parse_endpoint
 from hearthline.node.kinds import create_adapter
 from hearthline.node.state_files import map_engine_record
-from hearthline.node.time_budget import GAUGE_TIMEOUT_S, NOTICE_S
+from hearthline.node.time_budget import NOTICE_S
 from hearthline.node.watchdog.listeners import (
     holds_listeners,
     is_alive,
@@ -151,31 +151,23 @@ class ExternalEngine(EngineProcess):
         self._addresses = parse_host(self._host)
         self._resolve_task = None if self._addresses else runtime.spawn_task(self._resolve_host())
         self._stale_id = self._read_process_id()
-        self._dropped_at = 0.0
-        """When the gauge showed that the charged calls have ended, or 0."""
 
-    async def has_orphaned_calls(self) -> bool:
-        """Return whether a gauge may still show calls that an exited agent has left charged."""
+    def has_orphaned_calls(self) -> bool:
+        """Return whether the engine may still drop calls that an exited agent has left charged."""
         record = self.record
-        if record.has_agent_exited or not (record.charged_count and self._adapter.gauge):
-            return False
-        if not (self.process and record.is_running()):
-            return False
-        asked_at = self._runtime.get_time()
-        is_idle = await self.fetch_active_count(GAUGE_TIMEOUT_S) == 0
-        self._dropped_at = asked_at if is_idle and not record.has_hidden_work(asked_at) else 0.0
-        return not is_idle
+        is_computing = self.process and record.charged_count and record.is_running()
+        return bool(is_computing and not record.has_agent_exited)
 
     def close(self, *, is_record_current: bool) -> None:
         """After the agent's clean exit, nothing would ever continue a suspended engine."""
         record = self.record
         if self._resolve_task:
             self._resolve_task.cancel()
-        is_released = record.has_agent_exited or self._dropped_at > record.agent_checked_at
-        super().close(is_record_current=is_record_current and not is_released)
-        if is_released and record.phase == Phase.SUSPENDED and self.process:
-            record.phase = Phase.RUNNING
-            self.send_signal(signal.SIGCONT)
+        super().close(is_record_current=is_record_current)
+        if record.has_agent_exited:
+            self._timer.cancel()
+            if record.phase == Phase.SUSPENDED:
+                continue_engine(record)
 
     def _identify_process(self) -> psutil.Process:
         process_id = self._read_process_id()
@@ -219,6 +211,16 @@ class ExternalEngine(EngineProcess):
             if 0 < (process_id := int(self._pid_path.read_bytes())) < 1 << 31:
                 return process_id
         return None
+
+
+def continue_engine(record: EngineRecord) -> None:
+    """Send SIGCONT to the process of `record` and its descendants, unless it has exited."""
+    with contextlib.suppress(OSError, psutil.Error):
+        process = psutil.Process(record.process_id)
+        if _read_start_ticks(process.pid) == record.process_start_ticks:
+            _signal_targets(_list_targets(process), signal.SIGCONT)
+            if process.status() != psutil.STATUS_STOPPED:
+                record.phase = Phase.RUNNING
 
 
 def _read_start_ticks(process_id: int) -> int:

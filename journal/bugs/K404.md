@@ -1,0 +1,19 @@
+# K404: A continued engine computes calls whose requests have moved
+
+**Status:** partly fixed
+
+**Found by:** the scenario `managed-engines` of `scripts/check-promises`
+
+**Symptom:** The agent was paused during a cut, so the watchdog suspended the engine. The agent then cancelled the calls, and their requests started elsewhere. 0.7 s later power returned, and the engine had the old calls for 0.5 ms before it read the cancels. A real engine would finish its step, or its part of a prefill.
+
+**Cause:** A suspended process cannot read a cancel, and the agent reports the stop after 1 s without the engine's answer. It needs no starved core, only a next attempt that runs when power returns.
+
+**Fix:** A managed engine that was suspended with charged calls is killed instead of continued, and restarted.
+
+Still open: an owner's engine is continued. A kill would end its owner's own work, and nothing may restart it. Withholding the stop would delay the request for the whole cut.
+
+**Test:** `test_managed_engine_never_continues_calls_that_have_moved` in `tests/node/test_watchdog.py`. The open part is in `tests/known_issues/test_homes.py`.
+
+**Cost:** A model load and the prefix cache, whenever a hung agent or watchdog, or a freeze, gets a busy managed engine suspended.
+
+**Failed attempts:** None.

@@ -1,0 +1,208 @@
+"""The rule of `hearthline.node.watchdog.exits`, as a table, on real processes and a mock Ollama."""
+
+import contextlib
+import os
+import pwd
+import signal
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import psutil
+import pytest
+import tomli_w
+
+from hearthline.node.config import load_node_config
+from hearthline.node.engine_record import Phase
+from hearthline.node.state_files import WATCHDOG_PID_FILE, find_process, map_engine_record
+from hearthline.router.config import ModelConfig, RouterConfig
+from hearthline.runtime import read_lease_clock
+from tests.node.test_managed_engines import has_exited
+from tests.support.cluster import override_config, start_cluster
+from tests.support.sdk import cancel_chat
+from tests.support.waiting import wait_until
+
+NODE_ID = "local-node-0"
+MODEL = "mock-ollama"
+SCRIPT_PATH = Path(__file__).parents[1] / "support" / "mock_engine.py"
+
+EXITS = [
+    # watchdog, engine, its work, steps, its final state
+    ("external", "owner", "abandoned", "stop_agent stop_watchdog", "running"),
+    ("external", "owner", "abandoned", "stop_watchdog stop_agent", "running"),
+    ("external", "owner", "abandoned", "stop_watchdog wait_for_timer stop_agent", "running"),
+    ("external", "owner", "abandoned", "stop_both", "running"),
+    ("external", "owner", "abandoned", "cut_power stop_agent stop_watchdog", "running"),
+    ("external", "owner", "abandoned", "cut_power stop_watchdog stop_agent", "running"),
+    ("external", "owner", "abandoned", "stop_watchdog", "stopped"),
+    ("external", "owner", "abandoned", "kill_agent stop_watchdog", "stopped"),
+    ("external", "owner", "abandoned", "kill_watchdog stop_agent", "stopped"),
+    ("external", "owner", "abandoned", "stop_agent kill_watchdog", "stopped"),
+    ("external", "owner", "hidden", "cut_power stop_watchdog stop_agent", "running"),
+    ("external", "owner", "none", "kill_agent kill_watchdog", "running"),
+    ("external", "owner", "prefill", "stop_both", "running"),
+    ("external", "owner", "prefill", "stop_watchdog stop_agent", "running"),
+    ("external", "owner", "prefill", "stop_agent cycle_power stop_watchdog", "running"),
+    ("external", "owner", "prefill", "kill_agent cycle_power stop_watchdog", "stopped"),
+    ("external", "managed", "prefill", "stop_both", "exited"),
+    ("external", "managed", "prefill", "stop_watchdog", "exited"),
+    ("spawn", "owner", "abandoned", "stop_agent", "running"),
+    ("spawn", "owner", "abandoned", "cut_power stop_both", "running"),
+    ("spawn", "owner", "abandoned", "kill_agent cycle_power stop_watchdog", "stopped"),
+    ("spawn", "owner", "prefill", "stop_both", "running"),
+    ("spawn", "owner", "prefill", "stop_agent cycle_power backdate_exit", "running"),
+    ("spawn", "managed", "prefill", "stop_agent", "exited"),
+    ("spawn", "managed", "prefill", "stop_both", "exited"),
+    ("spawn", "managed", "prefill", "kill_agent cut_power kill_watchdog", "exited"),
+]
+
+
+class Home:
+    """Takes the identity and the panel of the cluster's home."""
+
+    def __init__(self, cluster, directory, stack, watchdog_mode, is_managed):
+        self.cluster, self.stack, self.has_call = cluster, stack, False
+        table = tomllib.loads((cluster.state_directory / NODE_ID / "node.toml").read_text())
+        url, program = table["engines"][0]["url"], directory / "ollama"
+        program.write_text(f'#!/bin/sh\nexec "{sys.executable}" "{SCRIPT_PATH}" ollama "$@"\n')
+        program.chmod(0o755)
+        engine = {"kind": "ollama", "model": MODEL, "url": url, "idle_watts": 5, "active_watts": 30}
+        if is_managed:
+            engine |= {"model_path": str(SCRIPT_PATH), "program": str(program)}
+        else:
+            process = self.start_process("env", f"OLLAMA_HOST={url}", program, "serve")
+            (directory / "engine.pid").write_text(f"{process.pid}\n")
+            engine["pid_path"] = str(directory / "engine.pid")
+        table |= {
+            "engines": [engine],
+            "engine_user": pwd.getpwuid(os.geteuid()).pw_name,
+            "state_directory": str(directory),
+            "watchdog": watchdog_mode,
+        }
+        config_path = directory / "node.toml"
+        config_path.write_text(tomli_w.dumps(table))
+        self.record = record = map_engine_record(
+            directory, *load_node_config(config_path, {}).engines
+        )
+        cluster.set_power(NODE_ID, 1000)
+        command = (sys.executable, "-m", "hearthline", "node", "--config", config_path)
+        self.agent = self.start_process(*command)
+        if watchdog_mode == "external":
+            self.start_process(*command, "watchdog")
+        wait_until(
+            lambda: record.ready_at and record.armed_process_id == record.timer_process_id > 0
+        )
+        self.watchdog = find_process(directory / WATCHDOG_PID_FILE)
+        self.engine = psutil.Process(record.process_id)
+
+    def start_process(self, *command):
+        def kill_group():
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+        process = self.stack.enter_context(subprocess.Popen(command, start_new_session=True))
+        self.stack.callback(kill_group)
+        return process
+
+    def start_work(self, work):
+        record = self.record
+        if work == "abandoned":
+            record.unverified_count, record.unverified_at = 1, read_lease_clock()
+        elif work == "hidden":
+            record.hidden_work_until = read_lease_clock() + 120
+        elif work == "prefill":
+            client = self.cluster.create_client().with_options(max_retries=20)
+            stream = client.chat.completions.create(
+                model=MODEL,
+                messages=[{"role": "user", "content": "prefill"}],
+                stream=True,
+                extra_headers={"Hearthline-Deadline-Ms": "60000"},
+            )
+            self.stack.enter_context(stream)
+            self.stack.callback(cancel_chat, client, stream.response.headers["x-request-id"])
+            self.has_call = wait_until(lambda: record.uncancelled_count)
+
+    def stop_agent(self):
+        self.agent.terminate()
+        if self.has_call:
+            wait_until(lambda: self.record.agent_phase)
+            self.agent.terminate()
+        assert self.agent.wait(60) == 0
+
+    def stop_watchdog(self):
+        self.watchdog.terminate()
+        wait_until(lambda: has_exited(self.watchdog))
+
+    def stop_both(self):
+        self.watchdog.terminate()
+        self.stop_agent()
+
+    def kill_agent(self):
+        self.agent.kill()
+        self.agent.wait()
+
+    def kill_watchdog(self):
+        self.watchdog.kill()
+
+    def cut_power(self):
+        self.cluster.set_power(NODE_ID, 0)
+        wait_until(lambda: self.get_engine_state() == "stopped")
+
+    def cycle_power(self):
+        self.cut_power()
+        self.cluster.set_power(NODE_ID, 1000)
+        wait_until(lambda: self.get_engine_state() != "stopped", timeout_s=30)
+        wait_until(lambda: self.record.phase == Phase.RUNNING or has_exited(self.engine))
+
+    def backdate_exit(self):
+        """Skip the 120 s for which a spawned watchdog outlives an exit in a prefill."""
+        self.record.agent_checked_at -= 120
+
+    def wait_for_timer(self):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            timer = psutil.Process(self.record.armed_process_id)
+            wait_until(lambda: has_exited(timer))
+
+    def get_engine_state(self):
+        """Return None while the engine is runnable, as it is with a pending signal."""
+        if has_exited(self.engine):
+            return "exited"
+        states = {psutil.STATUS_SLEEPING: "running", psutil.STATUS_STOPPED: "stopped"}
+        return states.get(self.engine.status())
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    adjust_config = override_config(RouterConfig, models={MODEL: ModelConfig()})
+    options = {"node_count": 1, "router_count": 1, "adjust_config": adjust_config}
+    with start_cluster(tmp_path_factory.mktemp("exits"), **options) as cluster:
+        cluster.kill_member("node", NODE_ID)
+        yield cluster
+
+
+@pytest.mark.parametrize(("watchdog_mode", "engine", "work", "steps", "expected_state"), EXITS)
+def test_engine_state_after_exits(
+    cluster, tmp_path, watchdog_mode, engine, work, steps, expected_state
+):
+    with contextlib.ExitStack() as stack:
+        home = Home(cluster, tmp_path, stack, watchdog_mode, engine == "managed")
+        home.start_work(work)
+        for step in steps.split():
+            getattr(home, step)()
+        wait_until(lambda: has_exited(home.watchdog), timeout_s=30)
+        home.wait_for_timer()
+        assert wait_until(home.get_engine_state) == expected_state
+
+
+def test_external_watchdog_renews_the_lease_of_an_agent_that_is_draining(cluster, tmp_path):
+    with contextlib.ExitStack() as stack:
+        home = Home(cluster, tmp_path, stack, "external", is_managed=True)
+        home.start_work("prefill")
+        home.agent.terminate()
+        wait_until(lambda: home.record.agent_phase)
+        home.watchdog.terminate()
+        deadline = read_lease_clock() + 2
+        wait_until(lambda: home.record.lease_asked_at > deadline or has_exited(home.watchdog))
+        assert not has_exited(home.engine)
+        home.stop_watchdog()
