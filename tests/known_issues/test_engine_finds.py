@@ -3,11 +3,18 @@
 import pytest
 
 from hearthline.node.chunks import EngineError
+from tests.node.test_llama_forced_calls import CALL, TEXT, run_forced_request
 from tests.node.test_llama_templates import inspect_template
 from tests.node.test_ollama_images import adapt_image, create_vision_adapter, encode_image
+from tests.node.test_ollama_reasoning import (
+    CONVERSATION,
+    PATTERN_FORMAT,
+    generate_without_reasoning,
+)
 from tests.node.test_schema_alternatives import find_refusal
 from tests.node.test_structured_output import build_tool
 from tests.support.engine_calls import adapt_request, build_request, read_recording
+from tests.support.scripted_ollama import serve_ollama
 
 
 @pytest.mark.xfail(
@@ -58,3 +65,19 @@ async def test_model_that_reasons_without_a_tag_in_its_prompt_takes_an_effort():
 def test_patterns_that_differ_only_in_order_are_told_apart():
     schema = {"oneOf": [{"pattern": "^[0-9][a-z]$"}, {"pattern": "^[a-z][0-9]$"}]}
     assert find_refusal(schema, '"1a"', strict=True) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K384: Ollama applies no grammar")
+async def test_conversation_without_reasoning_gets_the_grammar():
+    async with serve_ollama(generate_without_reasoning, "qwen3.5") as run_request:
+        recorder = await run_request(
+            messages=CONVERSATION, response_format=PATTERN_FORMAT, reasoning_effort="none"
+        )
+    assert recorder.finish
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K398: a prefill's text is continued")
+async def test_forced_call_follows_a_prefill():
+    messages = [{"role": "user", "content": "Go"}, {"role": "assistant", "content": "Sure."}]
+    recorder, _ = await run_forced_request([TEXT] * 500, [CALL], messages=messages)
+    assert recorder.finish[0]["choices"][0]["finish_reason"] == "tool_calls"

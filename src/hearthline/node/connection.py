@@ -34,7 +34,7 @@ class EngineConnection(asyncio.Protocol):
         self._request = request
         self._listener = listener
         self._parser = httptools.HttpResponseParser(self)
-        self._decoder = decoder
+        self.decoder = decoder
         self._translator = ChunkTranslator(listener)
         self._transport: asyncio.Transport | None = None
         self._socket: socket.socket | None = None
@@ -65,13 +65,13 @@ class EngineConnection(asyncio.Protocol):
                 self._transport.write_eof()
 
     def has_hidden_output(self) -> bool:
-        return self._decoder.has_hidden_output()
+        return self.decoder.has_hidden_output()
 
     def get_prompt_tokens(self) -> int:
-        return self._decoder.get_prompt_tokens()
+        return self.decoder.get_prompt_tokens()
 
     def is_provisional(self) -> bool:
-        return self._decoder.is_provisional()
+        return self.decoder.is_provisional()
 
     def pause_output(self) -> None:
         # Unlike `pause_reading`, a low-water mark lets the engine's close wake the loop at once.
@@ -113,7 +113,7 @@ class EngineConnection(asyncio.Protocol):
         if not self._is_closed:
             self._is_closed = True
             self._end_response()
-            self._decoder.close()
+            self.decoder.close()
             self._listener.handle_close()
             # Reference cycles would keep the output alive until a rare garbage collection.
             del self._listener, self._translator, self._parser
@@ -128,7 +128,7 @@ class EngineConnection(asyncio.Protocol):
             self._error_body += data[: _MAX_ERROR_BODY_BYTES - len(self._error_body)]
             return
         try:
-            for chunk in self._decoder.decode_chunks(data):
+            for chunk in self.decoder.decode_chunks(data):
                 if chunk is None:
                     self._end_response()
                 elif not self._is_settled:
@@ -141,7 +141,7 @@ class EngineConnection(asyncio.Protocol):
     def on_message_complete(self) -> None:
         if self._status == 200 and not self._is_settled:
             try:
-                self._decoder.check_end()
+                self.decoder.check_end()
             except EngineError as error:
                 self._report_failure(error)
         self._end_response()

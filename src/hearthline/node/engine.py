@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from collections.abc import Callable
 
 from hearthline.node.chunks import EngineError, Suspect
 from hearthline.node.config import EngineConfig
@@ -38,6 +39,7 @@ class _Probe:
 
     def __init__(self) -> None:
         self.has_finished = False
+        self.error: EngineError | None = None
         self.usage: JsonObject = {}
         self.is_closed = asyncio.Event()
         self.connection: EngineConnection
@@ -58,6 +60,7 @@ class _Probe:
         self.has_finished, self.usage = True, usage or {}
 
     def handle_failure(self, reason: StopReason, message: str) -> None:
+        self.error = EngineError(message, reason, self.connection.suspect)
         self.connection.cancel()
 
     def handle_close(self) -> None:
@@ -146,6 +149,9 @@ class _Call:
             self._listener.handle_finish(chunk, usage)
 
     def handle_failure(self, reason: StopReason, message: str) -> None:
+        if self.connection.decoder.get_continuation():
+            self.connection.cancel()
+            return
         if reason in _REFUSAL_REASONS and self.fallback_body and not self.is_cancelled:
             self._is_retrying = True
             self.connection.cancel()
@@ -164,6 +170,8 @@ class _Call:
     def handle_close(self) -> None:
         if self._is_connection_closed:
             self._is_connection_closed.set()
+        elif (build_body := self.connection.decoder.get_continuation()) and not self.is_cancelled:
+            self._engine.continue_call(build_body(), self)
         elif self._is_retrying and self.fallback_body and not self.is_cancelled:
             request, self.fallback_body = decode_granted_request(self.fallback_body), None
             del request["max_tokens"]
@@ -275,28 +283,62 @@ class HttpEngine:
         return call
 
     def send_request(self, request: JsonObject, call: _Call) -> None:
+        if feature_probe := self.health.adapter.build_feature_probe(request):
+            self._run_after_probe(feature_probe, call, lambda: self.send_request(request, call))
+            return
         cache_salt = request.get("cache_salt")
         try:
             http_request, decoder = self._encode_request(request)
         except (EngineError, RecursionError) as error:
             self._refuse_call(call, str(error))
             return
-        owns_cache = cache_salt and cache_salt == self._cache_salt
-        if owns_cache or not (cache_reset := self.health.adapter.build_cache_reset()):
-            call.connection = self._open_connection(http_request, decoder, call)
-            return
-        self._cache_salt, probe = None, _Probe()
-        call.connection = probe.connection = self._open_connection(*cache_reset, probe)
 
-        async def send_after_reset() -> None:
+        def start_generation() -> None:
+            call.connection = self._open_connection(http_request, decoder, call)
+
+        def send_prompt() -> None:
+            self._cache_salt = cache_salt
+            if prompt_probe := decoder.get_prompt_probe():
+                self._run_after_probe(prompt_probe, call, start_generation, has_prompt=True)
+            else:
+                start_generation()
+
+        owns_cache = cache_salt and cache_salt == self._cache_salt
+        if owns_cache:
+            send_prompt()
+        elif cache_reset := self.health.adapter.build_cache_reset():
+            self._cache_salt = None
+            self._run_after_probe(cache_reset, call, send_prompt)
+        else:
+            start_generation()
+
+    def continue_call(self, body: JsonObject, call: _Call) -> None:
+        http_request = self.health.adapter.encode_request(body)
+        call.connection = self._open_connection(http_request, call.connection.decoder, call)
+
+    def _run_after_probe(
+        self,
+        probe_request: tuple[bytes, StreamDecoder],
+        call: _Call,
+        callback: Callable[[], None],
+        *,
+        has_prompt: bool = False,
+    ) -> None:
+        """Only if the probe has the prompt of `call` can its failure be the request's fault."""
+        probe = _Probe()
+        call.connection = probe.connection = self._open_connection(*probe_request, probe)
+
+        async def wait_for_probe() -> None:
             await probe.is_closed.wait()
             if probe.has_finished and not call.is_cancelled:
-                self._cache_salt = cache_salt
-                call.connection = self._open_connection(http_request, decoder, call)
+                callback()
+            elif has_prompt and probe.error:
+                self._abort_call(call, probe.error)
             else:
-                self._abort_call(call, EngineError("the engine did not reset its prompt cache"))
+                message = "the engine did not reset its prompt cache, or failed a probe"
+                self._abort_call(call, EngineError(message))
 
-        self._runtime.spawn_task(send_after_reset())
+        self._runtime.spawn_task(wait_for_probe())
 
     async def watch_health(self, handle_health: HealthHandler) -> None:
         await self.health.watch_health(handle_health)
@@ -330,7 +372,7 @@ class HttpEngine:
 
     def _encode_request(self, request: JsonObject) -> tuple[bytes, StreamDecoder]:
         body, decoder = self.health.adapter.adapt_request(request)
-        return self.health.adapter.chat_endpoint.encode_post(body), decoder
+        return self.health.adapter.encode_request(body), decoder
 
     def _open_connection(
         self, http_request: bytes, decoder: StreamDecoder, listener: EngineListener

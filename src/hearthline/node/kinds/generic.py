@@ -1,6 +1,6 @@
 """Any OpenAI-compatible server. The adapters of the known kinds override what differs."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import ClassVar, NamedTuple, TypeVar
 
 import msgspec
@@ -52,6 +52,17 @@ class StreamDecoder:
         """Return the prompt's length once the engine has reported the end of its prefill, or 0."""
         return 0
 
+    def get_prompt_probe(self) -> "tuple[bytes, StreamDecoder] | None":
+        """Return an HTTP request that must finish before this one, and its response's decoder."""
+        return None
+
+    def get_continuation(self) -> Callable[[], JsonObject] | None:
+        """Return what builds the next request's body, if the decoder has interrupted the answer.
+
+        It is called after `close`, and the same decoder then reads the next response.
+        """
+        return None
+
     def is_provisional(self) -> bool:
         """Return whether the complete answer may fail a check that no grammar anticipates."""
         return False
@@ -60,7 +71,7 @@ class StreamDecoder:
         """May raise `EngineError` for a complete HTTP response that did not yield None."""
 
     def close(self) -> None:
-        """Called once, when the engine has closed the call or was never reached."""
+        """Called for each request, when the engine has closed the call or was never reached."""
 
 
 class ChunkFilter(StreamDecoder):
@@ -81,6 +92,12 @@ class ChunkFilter(StreamDecoder):
 
     def get_prompt_tokens(self) -> int:
         return self._decoder.get_prompt_tokens()
+
+    def get_prompt_probe(self) -> tuple[bytes, StreamDecoder] | None:
+        return self._decoder.get_prompt_probe()
+
+    def get_continuation(self) -> Callable[[], JsonObject] | None:
+        return self._decoder.get_continuation()
 
     def check_end(self) -> None:
         self._decoder.check_end()
@@ -156,6 +173,14 @@ class EngineAdapter:
         Raise `EngineError` for a request that the engine would answer wrongly.
         """
         return request | self._config.extra_request_fields | _STREAM_FIELDS, OpenAiStreamDecoder()
+
+    def encode_request(self, body: JsonObject) -> bytes:
+        """Return the HTTP request for a `body` from `adapt_request`."""
+        return self.chat_endpoint.encode_post(body)
+
+    def build_feature_probe(self, request: JsonObject) -> tuple[bytes, StreamDecoder] | None:
+        """Return a generation that must finish before `adapt_request`, and its decoder."""
+        return None
 
     def build_cache_reset(self) -> tuple[bytes, StreamDecoder] | None:
         """Return an HTTP request that overwrites the cached prompt, and its response's decoder.

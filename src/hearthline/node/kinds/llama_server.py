@@ -3,6 +3,7 @@
 import json
 import re
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -21,6 +22,7 @@ from hearthline.node.kinds.generic import (
     rename_field,
     take_stop_sequences,
 )
+from hearthline.node.kinds.llama_forced_calls import ForcedCallFilter, find_call_marker
 from hearthline.node.kinds.llama_slots import SlotAssignment, SlotTable
 from hearthline.node.kinds.llama_stops import StopFilter
 from hearthline.node.kinds.structured_output import OutputSchemas
@@ -120,6 +122,8 @@ class LlamaServerAdapter(EngineAdapter):
         """Whether a grammar limits the arrays and objects among raw arguments."""
         self._has_format_grammar = True
         """The handlers of some templates ignore `response_format`."""
+        self._call_marker: str | None = None
+        """The text with which the template starts a tool call."""
         self._fixed_reasoning: bool | None = None
         """Whether the model always or never reasons. None if its template may have a switch."""
         self._slots = SlotTable(self.configured_limits.slots)
@@ -166,6 +170,7 @@ class LlamaServerAdapter(EngineAdapter):
             self._has_format_grammar = await self._detect_grammar(_build_format_probe)
         if properties.chat_template and self._supports_tools:
             self._has_json_arguments = await self._detect_json_arguments()
+            self._call_marker = await self._fetch_call_marker()
             self._has_nested_grammar = not self._has_json_arguments and await self._detect_grammar(
                 _build_tool_probe, _UNANCHORED_ITEMS
             )
@@ -203,6 +208,20 @@ class LlamaServerAdapter(EngineAdapter):
         except ValueError:  # The template refuses this conversation.
             return False
         return json.dumps(_QUOTED_ARGUMENT) in prompt
+
+    async def _fetch_call_marker(self) -> str | None:
+        question = _TOOL_PROBE_FIELDS["messages"][0]
+        messages = [question, {"role": "assistant", "content": "Yes"}, question]
+        try:
+            return find_call_marker(
+                await self._render_prompt(
+                    _TOOL_PROBE_FIELDS
+                    | {"messages": [*_TOOL_PROBE_FIELDS["messages"], *messages[1:]]}
+                ),
+                await self._render_prompt(_TOOL_PROBE_FIELDS | {"messages": messages}),
+            )
+        except ValueError:  # The template refuses a conversation.
+            return None
 
     async def _fetch_fixed_reasoning(self, template: str | None) -> bool | None:
         if not template or "reasoning_effort" in template:
@@ -245,14 +264,26 @@ class LlamaServerAdapter(EngineAdapter):
         # Only a write shows it that the connection has closed, so a prefill needs progress chunks.
         request["return_progress"] = True
         stop_sequences = take_stop_sequences(request)
+        if stop_sequences:
+            request["timings_per_token"] = True
+        build_call = partial(self._build_call, omits_top_logprobs=omits_top_logprobs)
+        body, decoder = build_call(request)
+        is_forced = request.get("tools") and request.get("tool_choice") == "required"
+        has_prefill = request["messages"][-1]["role"] == "assistant"
+        # No call fits into one token, and a probe has no continuation.
+        if is_forced and self._call_marker and not has_prefill and request.get("max_tokens") != 1:
+            decoder = ForcedCallFilter(decoder, request, self._call_marker, build_call)
+        if stop_sequences:
+            decoder = StopFilter(decoder, stop_sequences)
+        return body, schemas.add_checker(decoder, _get_prefill(request))
+
+    def _build_call(
+        self, request: JsonObject, omits_top_logprobs: bool
+    ) -> tuple[JsonObject, StreamDecoder]:
         body, _ = super().adapt_request(request)
         slot = self._slots.assign_slot(request)
         body |= {"id_slot": slot.slot_id, "cache_prompt": slot.may_use_cache}
-        decoder: StreamDecoder = _Decoder(slot, omits_top_logprobs)
-        if stop_sequences:
-            body["timings_per_token"] = True
-            decoder = StopFilter(decoder, stop_sequences)
-        return body, schemas.add_checker(decoder, _get_prefill(request))
+        return body, _Decoder(slot, omits_top_logprobs)
 
     def _adapt_reasoning(self, request: JsonObject) -> None:
         """llama-server ignores `reasoning_effort`, except as a variable of the chat template."""
@@ -281,6 +312,7 @@ class LlamaServerAdapter(EngineAdapter):
             if not tools:
                 raise create_refusal(f"`tool_choice` names {name!r}, which is not in `tools`")
             request |= {"tools": tools, "tool_choice": "required"}
+            request.setdefault("parallel_tool_calls", False)  # For OpenAI, it means one call.
 
 
 def _build_format_probe(schema: JsonObject) -> JsonObject:

@@ -16,9 +16,24 @@ import psutil
 from hearthline.node.config import EngineConfig
 from hearthline.node.http import fetch_body, parse_endpoint
 from hearthline.node.interfaces import JsonObject
-from hearthline.node.kinds.generic import EngineAdapter, EngineCommand, EngineLimits, StreamDecoder
+from hearthline.node.kinds.generic import (
+    EngineAdapter,
+    EngineCommand,
+    EngineLimits,
+    StreamDecoder,
+    create_refusal,
+)
+from hearthline.node.kinds.ollama_calls import CallRestorer
 from hearthline.node.kinds.ollama_chat import OllamaStreamDecoder, translate_request
 from hearthline.node.kinds.ollama_images import adapt_images
+from hearthline.node.kinds.ollama_reasoning import ReasoningFormatFilter, build_generate_body
+from hearthline.node.kinds.ollama_sampler import (
+    PROBE_OPTIONS,
+    PROBE_PROMPT,
+    SamplerProbe,
+    find_runner_option,
+)
+from hearthline.node.kinds.ollama_tools import translate_tools
 from hearthline.node.kinds.structured_output import OutputSchemas
 
 MISSING_TEMPLATE_ERROR = "Ollama has no chat template"
@@ -26,6 +41,8 @@ MISSING_TEMPLATE_ERROR = "Ollama has no chat template"
 _MIN_VERSION = (0, 13)
 """Much older releases ignore `truncate` and `shift`."""
 _LOAD_TIMEOUT_S = 300.0
+_TEXT_STOP_PARAMETER = re.compile(r'^PARAMETER stop "?+(?!<.*>"?$)(.+?)"?$', re.MULTILINE)
+"""It skips special tokens, at whose start no other token is cut."""
 _SERVE_SCRIPT = r"""
 program=$1 model=$2 model_path=$3
 shift 3
@@ -59,6 +76,12 @@ class _Description(msgspec.Struct):
     modelfile: str = ""
     projector_info: dict[str, Any] | None = None
 
+    def get_parser(self) -> str | None:
+        if match := re.search(r"^PARSER (\S+)$", self.modelfile, re.MULTILINE):
+            return match[1]
+        is_harmony = self.model_info.get("general.architecture") in ("gptoss", "gpt-oss")
+        return "harmony" if is_harmony else None
+
     def drops_messages(self) -> bool:
         """Ollama imports a file whose chat template it does not recognize with `{{ .Prompt }}`."""
         if self.template is None or "\nRENDERER " in self.modelfile:
@@ -84,6 +107,13 @@ class OllamaAdapter(EngineAdapter):
         self.health_url = f"{self._root_url}/api/ps"
         self._capabilities: frozenset[str] = frozenset()
         self._has_projector = False
+        self._parser: str | None = None
+        """The model's built-in parser of reasoning and tool calls."""
+        self._sampler_probe = SamplerProbe()
+        self._default_stop_sequences: list[str] = []
+        self._has_grammar_without_reasoning = True
+        """Whether `/api/chat` applies `format` at once if `think` is false."""
+        self._generate_endpoint = parse_endpoint(f"{self._root_url}/api/generate")
         self._context_tokens = self.configured_limits.context_tokens
         self.configured_limits = EngineLimits(1, self._context_tokens)
 
@@ -125,7 +155,8 @@ class OllamaAdapter(EngineAdapter):
     async def fetch_limits(self) -> EngineLimits:
         config = self._config
         version = (await self._fetch_json("/api/version", _Version)).version
-        if (0, 0) < tuple(map(int, re.findall(r"\d+", version)[:2])) < _MIN_VERSION:
+        release = tuple(map(int, re.findall(r"\d+", version)[:2]))
+        if (0, 0) < release < _MIN_VERSION:
             raise ValueError(f"its version is {version}, expected 0.{_MIN_VERSION[1]} or later")
         model = await self._fetch_json("/api/show", _Description, {"model": config.model})
         if model.drops_messages():
@@ -139,31 +170,76 @@ class OllamaAdapter(EngineAdapter):
             context_tokens = min(context_tokens, length)
         self._capabilities, self._context_tokens = model.capabilities, context_tokens
         self._has_projector = bool(model.projector_info)
+        self._parser, self._sampler_probe = model.get_parser(), SamplerProbe()
+        self._default_stop_sequences = _TEXT_STOP_PARAMETER.findall(model.modelfile)
+        self._has_grammar_without_reasoning = self._parser is None or (
+            self._parser == "gemma4" and release >= (0, 24)
+        )
         return EngineLimits(slots, context_tokens)
 
     def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
         schemas = OutputSchemas(request)
         schemas.require_checkable_tools()
         body = translate_request(request, self._capabilities)
+        if self._sampler_probe.applies_penalties is False and (name := find_runner_option(request)):
+            raise create_refusal(f"Ollama does not support `{name}` with this model")
+        if "tools" in body:
+            body["tools"] = translate_tools(body["tools"], self._parser)
         if "vision" in self._capabilities:
             adapt_images(body, request.get("cache_salt"), self._has_projector)
         if schemas.format_schema:
             schema, grammar_bytes = schemas.rewrite_format()
             # Ollama truncates the grammar at four times the schema's size, and then crashes on it.
             body["format"] = schema | {"$comment": " " * (grammar_bytes // 4)}
-        # While Ollama buffers a tool call, only logprobs show that the prefill is over.
-        omits_logprobs = "tools" in body and not body.get("logprobs")
+        body = self._add_settings(body)
+        defers_grammar = "format" in body and "thinking" in self._capabilities
+        generate_body = None
+        # Harmony's parser discards an answer that does not start with a header.
+        if defers_grammar and self._parser != "harmony":
+            generate_body = build_generate_body(body)
+        if defers_grammar and body.get("think") is False:
+            if self._has_grammar_without_reasoning:
+                defers_grammar = False
+            elif generate_body:
+                body, defers_grammar = generate_body, False
+        # Only logprobs show the tokens that Ollama buffers, and so that the prefill is over.
+        omits_logprobs = ("tools" in body or defers_grammar) and not body.get("logprobs")
         if omits_logprobs:
             body |= {"logprobs": True, "top_logprobs": 0}
-        decoder = OllamaStreamDecoder(request.get("parallel_tool_calls", True), omits_logprobs)
-        return self._add_settings(body), schemas.add_checker(decoder)
+        stop_sequences = body["options"].get("stop", self._default_stop_sequences)
+        restorer = CallRestorer(self._parser is None, stop_sequences) if "tools" in body else None
+        decoder = OllamaStreamDecoder(
+            request.get("parallel_tool_calls", True), omits_logprobs, restorer
+        )
+        if not defers_grammar:
+            return body, schemas.add_checker(decoder)
+        probe_body = body | {"options": body["options"] | {"num_predict": 1}}
+        del probe_body["format"]
+        max_tokens, probe = body["options"].get("num_predict"), self.encode_request(probe_body)
+        last = body["messages"][-1]
+        prefill = last["content"] if last["role"] == "assistant" else ""
+        format_filter = ReasoningFormatFilter(decoder, max_tokens, probe, generate_body)
+        return body, schemas.add_checker(format_filter, prefill)
+
+    def encode_request(self, body: JsonObject) -> bytes:
+        endpoint = self.chat_endpoint if "messages" in body else self._generate_endpoint
+        return endpoint.encode_post(body)
+
+    def build_feature_probe(self, request: JsonObject) -> tuple[bytes, StreamDecoder] | None:
+        if self._sampler_probe.applies_penalties is not None or not find_runner_option(request):
+            return None
+        self._sampler_probe = SamplerProbe()
+        return self._encode_raw_request(PROBE_PROMPT, PROBE_OPTIONS), self._sampler_probe
 
     def build_cache_reset(self) -> tuple[bytes, StreamDecoder]:
         # Without a template, its duration does not depend on the prompt that it replaces.
-        body = self._add_settings({"prompt": "0", "raw": True, "options": {}})
-        body["options"]["num_predict"] = 1
-        endpoint = parse_endpoint(f"{self._root_url}/api/generate")
-        return endpoint.encode_post(body), OllamaStreamDecoder(allows_parallel_calls=False)
+        request = self._encode_raw_request("0", {"num_predict": 1})
+        return request, OllamaStreamDecoder(allows_parallel_calls=False)
+
+    def _encode_raw_request(self, prompt: str, options: JsonObject) -> bytes:
+        body = self._add_settings({"prompt": prompt, "raw": True, "options": {}})
+        body["options"] |= options
+        return self.encode_request(body)
 
     def _add_settings(self, body: JsonObject) -> JsonObject:
         """Ollama reloads the model for a request whose load options differ from the last one's."""

@@ -12,6 +12,7 @@ from hearthline.node.kinds.generic import (
     normalize_seed,
     take_stop_sequences,
 )
+from hearthline.node.kinds.ollama_calls import CallRestorer
 from hearthline.node.kinds.ollama_logprobs import restore_token_bytes
 from hearthline.node.output import OutputTooLargeError
 from hearthline.protocol.engine_request import list_extra_fields
@@ -50,6 +51,9 @@ class _Message(msgspec.Struct, frozen=True):
 
 class _Reply(msgspec.Struct):
     message: _Message = _Message()
+    response: str = ""
+    thinking: str = ""
+    """Both are from `/api/generate`, whose grammar allows no reasoning."""
     logprobs: list[JsonObject] | None = None
     done: bool = False
     done_reason: str = ""
@@ -102,7 +106,8 @@ def _translate_message(message: JsonObject, tool_names: dict[str | None, str]) -
     for call in message.get("tool_calls", ()):
         function = call["function"]
         tool_names[call.get("id")] = function["name"]
-        function = function | {"arguments": _decode_arguments(function["arguments"])}
+        arguments = _decode_arguments(function["arguments"])
+        function = function | {"arguments": _quote_large_integers(arguments)}
         translated.setdefault("tool_calls", []).append({"id": call.get("id"), "function": function})
     if role == "tool":
         call_id = translated["tool_call_id"] = message.get("tool_call_id")
@@ -132,10 +137,51 @@ def _decode_arguments(arguments: str | JsonObject) -> JsonObject:
         raise create_refusal(f"a tool call's `arguments` is no JSON object: {error}") from error
 
 
+def _quote_large_integers(value: object) -> object:
+    """Ollama rounds a number to a float64, so only a string shows the model all its digits."""
+    if isinstance(value, dict):
+        return {key: _quote_large_integers(member) for key, member in value.items()}
+    if isinstance(value, list):
+        return list(map(_quote_large_integers, value))
+    return str(value) if isinstance(value, int) and abs(value) > 2**53 else value
+
+
+def build_usage_report(prompt_tokens: int, completion_tokens: int) -> JsonObject:
+    return {
+        "prompt_tokens": prompt_tokens,
+        "completion_tokens": completion_tokens,
+        "total_tokens": prompt_tokens + completion_tokens,
+    }
+
+
+def _restore_output(reply: _Reply, restorer: CallRestorer) -> str:
+    """Correct the calls in `reply`, and return the text that Ollama has dropped."""
+    message, text = reply.message, ""
+    if not message.thinking:
+        tokens = "".join(str(entry.get("token", "")) for entry in reply.logprobs or ())
+        restorer.record_tokens(tokens, message.content)
+    for call in message.tool_calls or ():
+        prefix, name, arguments = restorer.restore_call(
+            call.function.name, call.function.arguments or {}
+        )
+        call.function = _Function(name, arguments)
+        text += prefix
+    return text + restorer.take_dropped_text(reply.done_reason == "stop") if reply.done else text
+
+
 class OllamaStreamDecoder(StreamDecoder):
     """Decodes one JSON object from each line."""
 
-    def __init__(self, allows_parallel_calls: bool, omits_logprobs: bool = False) -> None:
+    def __init__(
+        self,
+        allows_parallel_calls: bool,
+        omits_logprobs: bool = False,
+        restorer: CallRestorer | None = None,
+    ) -> None:
+        self._restorer = restorer
+        self.prompt_tokens = 0
+        self.token_count = 0
+        """Of the output so far. Before the last line, it is exact only with logprobs."""
         self._omits_logprobs = omits_logprobs
         self._has_hidden_output = False
         self._allows_parallel_calls = allows_parallel_calls
@@ -169,8 +215,12 @@ class OllamaStreamDecoder(StreamDecoder):
             reply = msgspec.convert(fields, _Reply)
         except msgspec.ValidationError as error:
             raise EngineError(f"the engine sent an invalid chunk: {error}") from error
-        texts = {"content": reply.message.content, "reasoning": reply.message.thinking}
+        content = reply.message.content or reply.thinking + reply.response
+        texts = {"content": content, "reasoning": reply.message.thinking}
         delta: JsonObject = {key: text for key, text in texts.items() if text}
+        self.token_count += len(reply.logprobs or ()) or bool(delta and not reply.done)
+        if self._restorer and (text := _restore_output(reply, self._restorer)):
+            delta["content"] = content + text
         for call in reply.message.tool_calls or ():
             if self._allows_parallel_calls or not self._call_count:
                 delta.setdefault("tool_calls", []).append(self._translate_call(call))
@@ -179,7 +229,7 @@ class OllamaStreamDecoder(StreamDecoder):
             self._has_hidden_output = True
         elif reply.logprobs:
             entries: list[JsonObject] = [{"top_logprobs": []} | entry for entry in reply.logprobs]
-            restore_token_bytes(entries, reply.message.thinking + reply.message.content)
+            restore_token_bytes(entries, reply.message.thinking + content)
             choice["logprobs"] = {"content": entries}
         if not reply.done:
             return {"choices": [choice]}
@@ -187,11 +237,9 @@ class OllamaStreamDecoder(StreamDecoder):
             raise EngineError(f"the engine's done_reason is {reply.done_reason!r}")
         is_call = self._call_count and reply.done_reason == "stop"
         choice["finish_reason"] = "tool_calls" if is_call else reply.done_reason
-        usage = {
-            "prompt_tokens": reply.prompt_eval_count,
-            "completion_tokens": reply.eval_count,
-            "total_tokens": reply.prompt_eval_count + reply.eval_count,
-        }
+        self.prompt_tokens = reply.prompt_eval_count
+        self.token_count = max(self.token_count, reply.eval_count)
+        usage = build_usage_report(reply.prompt_eval_count, reply.eval_count)
         return {"choices": [choice], "usage": usage}
 
     def _translate_call(self, call: _ToolCall) -> JsonObject:

@@ -124,7 +124,12 @@ class OutputSchemas:
     def add_checker(self, decoder: StreamDecoder, prefill: str = "") -> StreamDecoder:
         """`prefill` is the start of the answer, from which the engine's grammar continues."""
         format_schema = self.format_schema if self._is_format_enforced else None
-        if format_schema is None and not self._strict_schemas:
+        fallback_checker = None
+        if self.format_schema and decoder.is_provisional():
+            fallback_checker = self._format_alternatives.create_checker(
+                format_schema or {}, trusts_patterns=not self._is_format_strict
+            )
+        if format_schema is None and not (self._strict_schemas or fallback_checker):
             return decoder
         is_provisional = not self._is_grammar_exact or bool(prefill)
         # An exact grammar follows only alternatives that the answer satisfies.
@@ -142,7 +147,13 @@ class OutputSchemas:
             for name, schema in self._strict_schemas.items()
         }
         return AnswerChecker(
-            decoder, format_checker, tool_checkers, self._has_stop, prefill, is_provisional
+            decoder,
+            format_checker,
+            fallback_checker,
+            tool_checkers,
+            self._has_stop,
+            prefill,
+            is_provisional,
         )
 
 
@@ -153,12 +164,15 @@ class AnswerChecker(ChunkFilter):
         self,
         decoder: StreamDecoder,
         format_checker: SchemaChecker | None,
+        fallback_checker: SchemaChecker | None,
         tool_checkers: dict[str, SchemaChecker],
         has_stop: bool,
         prefill: str,
         is_provisional: bool,
     ) -> None:
+        """`fallback_checker` applies if `decoder` finds that the engine has used no grammar."""
         super().__init__(decoder)
+        self._fallback_checker = fallback_checker
         self._format_checker = format_checker
         self._tool_checkers = tool_checkers
         self._has_stop = has_stop
@@ -171,7 +185,7 @@ class AnswerChecker(ChunkFilter):
         self._arguments: defaultdict[int, list[str]] = defaultdict(list)
 
     def is_provisional(self) -> bool:
-        return self._is_provisional
+        return self._is_provisional or self._decoder.is_provisional()
 
     def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
         match chunk:
@@ -211,27 +225,38 @@ class AnswerChecker(ChunkFilter):
         for index, name in self._names.items():
             if checker := self._tool_checkers.get(name):
                 self._check_text("".join(self._arguments[index]) or "{}", checker, _name_tool(name))
-        if self._format_checker and not self._names:
+        checker = self._fallback_checker if self._decoder.is_provisional() else self._format_checker
+        if checker and not self._names:
             text = "".join(self._texts)
             # A server that does not continue a prefill sends a whole answer.
             if self._json_prefix and (self._has_stop or _is_json(self._json_prefix + text)):
                 text = self._json_prefix + text
-            self._check_text(text, self._format_checker, _FORMAT_NAME)
+            self._check_text(text, checker, _FORMAT_NAME)
 
     def _check_text(self, text: str, checker: SchemaChecker, schema_name: str) -> None:
+        lacks_grammar = self._decoder.is_provisional()
         try:
             value = msgspec.json.decode(text)
         except (ValueError, RecursionError) as error:
-            if self._has_stop and schema_name == _FORMAT_NAME:
+            is_prose = lacks_grammar and not text.lstrip().startswith(("{", "[", '"'))
+            if self._has_stop and schema_name == _FORMAT_NAME and not is_prose:
                 return  # The client's stop sequence may have ended it.
-            if not self._is_provisional and _has_json_syntax(text):
+            if not self.is_provisional() and _has_json_syntax(text):
                 return
             raise create_refusal(f"the model's output for {schema_name} is not JSON") from error
         # An exact grammar vouches for an answer that exceeds the limits of the check.
-        ignored_errors = () if self._is_provisional else (SchemaError, RecursionError)
+        ignored_errors = () if self.is_provisional() else (SchemaError, RecursionError)
         keyword = None
         with _refuse_schema_errors(schema_name), contextlib.suppress(*ignored_errors):
-            keyword = checker.find_violation(value, has_escaped_key=_has_escaped_key(text))
+            # As with an escaped key, no `pattern` is certain to hold without a grammar.
+            keyword = checker.find_violation(
+                value, has_escaped_key=lacks_grammar or _has_escaped_key(text)
+            )
+        if keyword == UNVERIFIABLE and lacks_grammar:
+            raise create_refusal(
+                f"the engine enforces a `pattern` in the schema of {schema_name} only after "
+                "reasoning, and the answer has none; enable reasoning, or leave out `strict`"
+            )
         if keyword == UNVERIFIABLE:
             raise create_refusal(
                 f"the model's output satisfies the schema of {schema_name} only if a `pattern` "

@@ -1,0 +1,17 @@
+# K396: Ollama's parser of tool calls changed or dropped output
+
+**Status:** fixed
+
+**Found by:** an independent model-run test on real engines
+
+**Symptom:** 1234567890123456789 became 1234567890123456800, a call of `get_order_status` one of `get_order`, and an unknown or malformed call an empty answer.
+
+**Cause:** The parser decodes numbers as float64, searches the text for any tool's name, and discards its buffer at the end.
+
+**Fix:** The agent compares each call with the tokens in `logprobs`, restores its numbers and name, and delivers the dropped text as content. In a replayed call, an integer above 2^53 is sent as a string.
+
+**Test:** `tests/node/test_ollama_tools.py`, from `test_calls_keep_their_digits_and_characters` on
+
+**Cost:** A client can get a call of an unknown function, or the text of a truncated call. In restored text, a character of several tokens is U+FFFD, because Ollama has lost its bytes.
+
+**Failed attempts:** Cutting the restored text at the start of any stop sequence lost a last `<`, which begins `<|im_end|>`.

@@ -1,0 +1,105 @@
+"""Restores from the tokens in `logprobs` what Ollama's parsers of tool calls have changed.
+
+They round each number of a JSON call to a float64. The parser for a model's `TEMPLATE` also takes
+any tool's name in the text for the call's name, and drops the text that it cannot parse.
+"""
+
+import contextlib
+import itertools
+import json
+import re
+from typing import Any
+
+import msgspec
+
+from hearthline.node.interfaces import JsonObject
+from hearthline.node.output import OutputTooLargeError
+from hearthline.protocol.events import MAX_OUTPUT_BYTES
+
+_MAX_CANDIDATE_COUNT = 16
+"""Of the objects that are parsed to find one call."""
+_MAX_TOKEN_LENGTH = 256
+_MARKER = re.compile(r"<[^\s<>]{1,64}>|\[/?[A-Z_]{1,64}\]|```\w{0,16}")
+_CLOSING_MARKERS = re.compile(r"\A(\s*+(<[^\w\s<>][^\s<>]{1,64}>|\[/[A-Z_]{1,64}\]|```|[\]}]))*+")
+_RAW_DECODER = json.JSONDecoder(parse_int=msgspec.Raw, parse_float=msgspec.Raw)
+
+
+class CallRestorer:
+    def __init__(self, has_template_parser: bool, stop_sequences: list[str]) -> None:
+        self._has_template_parser = has_template_parser
+        self._stop_sequences = stop_sequences
+        self._has_call = False
+        self._buffer = bytearray()
+        """The generated text that Ollama has not delivered in any form."""
+
+    def record_tokens(self, tokens: str, content: str) -> None:
+        """`tokens` and `content` are from one line."""
+        self._buffer += tokens.encode()
+        if len(self._buffer) > MAX_OUTPUT_BYTES:
+            raise OutputTooLargeError(f"a call exceeds the limit of {MAX_OUTPUT_BYTES} bytes")
+        if content:
+            self._buffer = self._buffer.partition(content.encode())[2]
+
+    def restore_call(self, name: str, arguments: JsonObject) -> tuple[str, str, JsonObject]:
+        """Return the dropped text before the call, and its generated name and arguments."""
+        text, self._has_call = self._buffer.decode(), True
+        self._buffer.clear()
+        for brace in itertools.islice(re.finditer("{", text), _MAX_CANDIDATE_COUNT):
+            with contextlib.suppress(ValueError, RecursionError):
+                value, end = _RAW_DECODER.raw_decode(text, brace.start())
+                raw_name, raw_arguments = _split_call(value, name, arguments)
+                arguments = _restore_numbers(arguments, raw_arguments)
+                self._buffer += text[end:].encode()
+                if not self._has_template_parser:
+                    break
+                prefix = _MARKER.sub("", text[: brace.start()])
+                if name in prefix:  # The template writes the name outside the object.
+                    break
+                # A template's own syntax can have a word, but no phrase.
+                return prefix if re.search(r"\w \w", prefix) else "", raw_name, arguments
+        return "", name, arguments
+
+    def take_dropped_text(self, may_have_stop_sequence: bool) -> str:
+        """At the end of the answer, return the text that is no part of a call."""
+        text = self._buffer.decode().rstrip("\ufffd") if self._has_template_parser else ""
+        self._buffer.clear()
+        # The last token can reach into the stop sequence.
+        for sequence in self._stop_sequences if may_have_stop_sequence else ():
+            offsets = range(max(0, len(text) - _MAX_TOKEN_LENGTH), len(text) + 1)
+            text = text[
+                : next(
+                    offset
+                    for offset in offsets
+                    if sequence.startswith(text[offset : offset + len(sequence)])
+                )
+            ]
+        if not self._has_call:
+            return text
+        return _CLOSING_MARKERS.sub("", text) if re.search(r"\w", _MARKER.sub("", text)) else ""
+
+
+def _split_call(value: JsonObject, name: str, arguments: JsonObject) -> tuple[str, JsonObject]:
+    """Return the name and arguments in `value`, or raise `ValueError` if it is another call."""
+    match value:
+        case {"name": str(raw_name), "arguments": raw} | {"name": str(raw_name), "parameters": raw}:
+            with contextlib.suppress(ValueError):
+                raw = _RAW_DECODER.decode(raw) if isinstance(raw, str) else raw
+            if isinstance(raw, dict) and raw.keys() == arguments.keys():
+                # A model may write the namespace that its template shows, as in `functions.f`.
+                is_same = "\ufffd" in raw_name or raw_name.endswith(f".{name}")
+                return name if is_same else raw_name, raw
+    if value.keys() != arguments.keys():
+        raise ValueError("the object has other keys than the call's arguments")
+    return name, value
+
+
+def _restore_numbers(value: Any, raw: Any) -> Any:
+    """Only numbers are taken from `raw`, whose strings can have lost partial characters."""
+    match value, raw:
+        case dict(), dict():
+            return {key: _restore_numbers(member, raw.get(key)) for key, member in value.items()}
+        case list(), list() if len(value) == len(raw):
+            return list(map(_restore_numbers, value, raw))
+        case int() | float(), msgspec.Raw() if float(str(value)) == float(bytes(raw)):
+            return raw
+    return value

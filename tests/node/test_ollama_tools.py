@@ -1,0 +1,134 @@
+"""On Ollama, the model sees a tool's whole schema, and the client gets what the model wrote."""
+
+import json
+
+import pytest
+
+from hearthline.node.chunks import EngineError
+from tests.node.test_structured_output import build_tool
+from tests.support.engine_calls import adapt_request
+from tests.support.scripted_ollama import (
+    build_end,
+    build_line,
+    join_content,
+    list_deltas,
+    serve_ollama,
+)
+
+UNIT = {"type": "string", "enum": ["celsius"]}
+REFERENCE = {"$ref": "#/$defs/Unit"}
+LARGE_INTEGER = 1234567890123456789
+
+
+def translate_parameters(member, **definitions):
+    tool = build_tool({"properties": {"a": member}, "$defs": definitions})
+    return adapt_request("ollama", tools=[tool])[0]["tools"][0]["function"]["parameters"]
+
+
+@pytest.mark.parametrize(
+    ("member", "expected"),
+    [
+        (UNIT | {"title": "A"}, UNIT),
+        (REFERENCE, UNIT),
+        ({"allOf": [REFERENCE], "description": "d"}, UNIT | {"description": "d"}),
+        ({"items": {"anyOf": [REFERENCE, True]}}, {"items": {"anyOf": [UNIT, {}]}}),
+        ({"const": None}, {"enum": [None]}),
+        ({"oneOf": [UNIT]}, {"anyOf": [UNIT], "description": '{"oneOf":"exactly one of anyOf"}'}),
+        ({"description": "d", "format": "date"}, {"description": 'd {"format":"date"}'}),
+        (
+            {"maximum": 1, "allOf": [{"maximum": 2}]},
+            {"description": '{"maximum":1,"allOf":[{"maximum":2}]}'},
+        ),
+    ],
+)
+def test_keyword_is_translated_into_one_that_ollama_keeps(member, expected):
+    assert translate_parameters(member, Unit=UNIT) == {"properties": {"a": expected}}
+
+
+@pytest.mark.parametrize("definition_count", [1, 40])
+def test_recursive_or_exponential_definitions_stay_in_the_prompt(definition_count):
+    definitions = {
+        str(index): {"anyOf": [{"$ref": f"#/$defs/{(index + 1) % definition_count}"}] * 2}
+        for index in range(definition_count)
+    }
+    parameters = translate_parameters({"$ref": "#/$defs/0"}, **definitions)
+    assert parameters["$defs"] == definitions
+    assert len(str(parameters)) < 5 * len(str(definitions))
+
+
+def test_translation_is_bounded():
+    with pytest.raises(EngineError, match="more than 50000 subschemas"):
+        translate_parameters({"anyOf": [{}] * 50_000})
+
+
+@pytest.mark.parametrize("parser", ["gemma4", "functiongemma", "harmony"])
+async def test_alternatives_are_described_for_a_renderer_that_drops_them(parser):
+    async with serve_ollama(
+        lambda request: [build_line(json.dumps(request)), build_end()], parser
+    ) as run_request:
+        recorder = await run_request(tools=[build_tool({"properties": {"a": {"anyOf": [UNIT]}}})])
+    parameters = json.loads(join_content(recorder))["tools"][0]["function"]["parameters"]
+    assert json.loads(parameters["properties"]["a"]["description"]) == {"anyOf": [UNIT]}
+
+
+def build_call_lines(name, value, parsed_value):
+    call = {"function": {"name": "f", "arguments": {"a": parsed_value}}}
+    text = json.dumps({"name": name, "arguments": {"a": value}}, ensure_ascii=False)
+    return [
+        build_line("<tool_call>\n", content=""),
+        build_line(text, content="", tool_calls=[call]),
+        build_line("\n</tool_call>\n", content=""),
+    ]
+
+
+async def fetch_answer(lines, parser=None, **fields):
+    async with serve_ollama(lambda _: [*lines, build_end()], parser) as run_request:
+        recorder = await run_request(tools=[build_tool({})], **fields)
+    calls = [
+        call["function"] for delta in list_deltas(recorder) for call in delta.get("tool_calls", ())
+    ]
+    return join_content(recorder), [
+        (call["name"], json.loads(call["arguments"])["a"]) for call in calls
+    ]
+
+
+@pytest.mark.parametrize("parser", [None, "qwen3"])
+async def test_calls_keep_their_digits_and_characters(parser):
+    lines = build_call_lines("f", [LARGE_INTEGER], [1234567890123456800])
+    lines += build_call_lines("f", "\ufffd\ufffd", "é")
+    assert await fetch_answer(lines, parser) == ("", [("f", [LARGE_INTEGER]), ("f", "é")])
+
+
+async def test_call_keeps_its_name_and_the_text_around_it():
+    lines = [build_line("Wait."), *build_call_lines("f2", 1, 1), build_line("Done.", content="")]
+    assert await fetch_answer(lines) == ("Wait.\nDone.", [("f2", 1)])
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        '[TOOL_CALLS]f[ARGS]{"a": 1}',
+        '[TOOL_CALLS] [{"name": "f", "arguments": {"a": 1}}]',
+        '<|call_begin|>function<|sep|>f\n```json\n{"a": 1}\n```<|call_end|>',
+        '{"type": "function", "function": {"name": "functions.f", "parameters": {"a": 1}}}',
+    ],
+)
+async def test_syntax_of_a_call_is_no_content(text):
+    call = {"function": {"name": "f", "arguments": {"a": 1}}}
+    assert await fetch_answer([build_line(text, content="", tool_calls=[call])]) == ("", [("f", 1)])
+
+
+@pytest.mark.parametrize("text", ["<", "<tool_call> is a tag.", '<tool_call>{"name": "g",}'])
+async def test_text_that_is_no_call_is_content(text):
+    assert await fetch_answer([build_line(f"A {text}", content="A ")]) == (f"A {text}", [])
+
+
+async def test_stop_sequence_is_not_restored():
+    assert await fetch_answer([build_line("Paris", content="Par")], stop="is the") == ("Par", [])
+
+
+def test_replayed_large_integer_keeps_its_digits():
+    function = {"name": "f", "arguments": json.dumps({"a": [7, LARGE_INTEGER]})}
+    messages = [{"role": "assistant", "tool_calls": [{"id": "c", "function": function}]}]
+    (message,) = adapt_request("ollama", messages=messages)[0]["messages"]
+    assert message["tool_calls"][0]["function"]["arguments"] == {"a": [7, str(LARGE_INTEGER)]}
