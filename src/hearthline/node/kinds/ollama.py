@@ -191,13 +191,12 @@ class OllamaAdapter(EngineAdapter):
             schema, grammar_bytes = schemas.rewrite_format()
             # Ollama truncates the grammar at four times the schema's size, and then crashes on it.
             body["format"] = schema | {"$comment": " " * (grammar_bytes // 4)}
-        body = self._add_settings(body)
         defers_grammar = "format" in body and "thinking" in self._capabilities
         generate_body = None
         # Harmony's parser discards an answer that does not start with a header.
         if defers_grammar and self._parser != "harmony":
-            generate_body = build_generate_body(body)
-        if defers_grammar and body.get("think") is False:
+            generate_body = build_generate_body(self._add_settings(body))
+        if defers_grammar and self._add_settings(body).get("think") is False:
             if self._has_grammar_without_reasoning:
                 defers_grammar = False
             elif generate_body:
@@ -211,6 +210,7 @@ class OllamaAdapter(EngineAdapter):
         decoder = OllamaStreamDecoder(
             request.get("parallel_tool_calls", True), omits_logprobs, restorer
         )
+        body = self._add_settings(body)
         if not defers_grammar:
             return body, schemas.add_checker(decoder)
         probe_body = body | {"options": body["options"] | {"num_predict": 1}}
