@@ -131,6 +131,10 @@ class Resolver:
             return await self._peers.call(address, replace(query, is_from_submitter=True), sink)
         except PeerUnavailableError:
             return None
+        except RequestError as error:
+            if error.failure.code != failures.JOURNAL_UNAVAILABLE.code:
+                raise
+            return None
         finally:
             self.active_count -= 1
 
@@ -292,8 +296,14 @@ class Resolver:
         with contextlib.suppress(OwnershipLostError, PeerUnavailableError, TimeoutError):
             if owner_id != self._membership.session_id:
                 if owner := self._membership.members.get(owner_id):
-                    async with asyncio.timeout(timeout_s):
-                        return await self._peers.call(owner.link_address, query, sink)
+                    try:
+                        async with asyncio.timeout(timeout_s):
+                            return await self._peers.call(owner.link_address, query, sink)
+                    except RequestError as error:
+                        # If only the owner lacks the journal, another router adopts the request.
+                        is_outage = error.failure.code == failures.JOURNAL_UNAVAILABLE.code
+                        if not (is_outage and self._membership.is_session_certain):
+                            raise
             elif request := self._requests.by_id.get(query.request_id):
                 return await _query_owned_request(request, query, sink)
         return None

@@ -39,6 +39,7 @@ SECOND_OPINION_TIMEOUT_S = 30.0
 """A refusal stands if no other node is usable for this long."""
 LINK_CLOSED = "link_closed"
 
+_SUPERSEDED = StopReason.SUPERSEDED.name.lower()
 _REJECTION_TIMEOUT_S = 0.5
 """How long a router that stalled during a grant waits for the node to reject it."""
 
@@ -141,6 +142,8 @@ def _start_request(state: RequestState, event: events.Submitted, now: float) -> 
 def _resume_request(state: RequestState, event: events.Adopted, now: float) -> Effects:
     state.reader_seen_at, state.retries = now, RetryHistory(state.record)
     if state.record.node_id is None:
+        if state.is_flex:  # No node tells a previous owner, where its client may still wait.
+            state.reader_seen_at = math.inf
         return _stop_previous_attempt(state, now)
     state.is_adopted = not state.is_flex
     return [events.SendAdopt(), *_run_attempt(state, now)]
@@ -406,7 +409,9 @@ def _limit_reader_wait(state: RequestState, stall: events.WriteStalled, now: flo
     if stall.duration_s > READER_TIMEOUT_S:
         return [events.FailReaders(is_limited_to_started_streams=False)]
     if state.phase is Phase.ABANDONING:  # A stream of the lost attempt can never continue.
-        return [events.FailReaders(is_limited_to_started_streams=True)]
+        # A later owner cancels the request unless its other readers go there too.
+        has_later_owner = state.record.abandoned_attempts[-1].cause == _SUPERSEDED
+        return [events.FailReaders(is_limited_to_started_streams=not has_later_owner)]
     return ()
 
 

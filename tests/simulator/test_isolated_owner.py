@@ -1,0 +1,104 @@
+"""An owner loses the journal, but keeps its clients."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.testbed.scenario import GpuClass, Metro
+from hearthline.testbed.simulator.network import cut_routes
+from tests.simulator.test_forwarding import create_fleet, create_requests, submit_once
+from tests.simulator.test_overlap import (
+    LONG_OUTPUT_TOKENS,
+    cut_journal_routes,
+    list_busy_homes,
+    measure_overlap_s,
+    start_long_request,
+)
+from tests.simulator.test_submitter_handles import start_fleet
+from tests.support.simulator import METRO, create_cluster, create_request, make_call
+
+
+def create_blocking_request():
+    request = create_request(output_tokens=LONG_OUTPUT_TOKENS)
+    return replace(request, row=replace(request.row, is_streaming=False))
+
+
+def create_slow_cluster():
+    gpu_class = GpuClass("small", 1.0, 1, 3000, 50, 0.1, 50, 40)
+    return create_cluster(metros=(Metro(METRO, nodes=1, routers=2),), gpu_classes=(gpu_class,))
+
+
+def test_blocking_call_ends_before_the_adopter_cancels_its_request(monkeypatch):
+    cluster = create_slow_cluster()
+    owner_id, adopter_id = cluster.routers
+
+    async def fetch_after_error():
+        await cluster.wait_until_ready()
+        call = asyncio.create_task(submit_once(cluster, create_blocking_request(), owner_id))
+        await asyncio.sleep(2)
+        cut_journal_routes(monkeypatch, [cluster.hosts[owner_id]])
+        record = await call
+        await asyncio.sleep(10)
+        return await make_call(cluster, record, "fetch", adopter_id, 300)
+
+    assert cluster.scheduler.run(fetch_after_error()).result == "completed"
+
+
+def test_queued_flex_stream_completes_after_its_owner_regains_the_journal(monkeypatch):
+    cluster = create_slow_cluster()
+    owner_id, adopter_id = cluster.routers
+
+    async def isolate_owner():
+        await start_long_request(cluster, adopter_id)
+        request = replace(create_request(1), is_flex=True)
+        call = asyncio.create_task(submit_once(cluster, request, owner_id))
+        await asyncio.sleep(2)
+        with monkeypatch.context() as patch:
+            cut_journal_routes(patch, [cluster.hosts[owner_id]])
+            await asyncio.sleep(40)
+        return (await call).calls[0]
+
+    assert cluster.scheduler.run(isolate_owner()).result == "completed"
+
+
+def test_attempt_stops_if_its_client_leaves_just_after_a_partition(monkeypatch):
+    cluster = create_cluster()
+    owner_id = next(iter(cluster.routers))
+
+    async def partition_network():
+        await cluster.wait_until_ready()
+        call = asyncio.create_task(submit_once(cluster, create_blocking_request(), owner_id))
+        await asyncio.sleep(2)
+        (home,) = list_busy_homes(cluster)
+        minority = [home.host, cluster.hosts[owner_id]]
+        majority = [host for host in cluster.hosts.values() if host not in minority]
+        cut_journal_routes(monkeypatch, minority)
+        assert call.cancel()
+        await asyncio.sleep(0.2)
+        with cut_routes(minority[0], majority), cut_routes(minority[1], majority):
+            assert await measure_overlap_s(cluster, 30) == 0
+
+    cluster.scheduler.run(partition_network())
+
+
+@pytest.mark.parametrize("is_at_entry", [False, True])
+def test_stream_at_another_router_continues_at_the_adopter(monkeypatch, is_at_entry):
+    cluster, request = create_fleet(), create_requests(2, output_tokens=LONG_OUTPUT_TOKENS)[1]
+
+    async def isolate_owner():
+        await asyncio.sleep(3)
+        (owner_id,) = (key for key, each in cluster.routers.items() if each.router.requests.by_id)
+        cut_journal_routes(monkeypatch, [cluster.hosts[owner_id]])
+
+    async def read_stream():
+        if is_at_entry:
+            return (await submit_once(cluster, request)).calls[0]
+        record = await submit_once(cluster, request, "east-router-0", is_background=True)
+        return await make_call(cluster, record, "resume", "east-router-1", 1, -1)
+
+    async def run_script():
+        await start_fleet(cluster)
+        return (await asyncio.gather(read_stream(), isolate_owner()))[0]
+
+    assert cluster.scheduler.run(run_script()).result == "completed"
