@@ -12,11 +12,15 @@ from hearthline.journal.records import Receipt, RequestInfo
 from hearthline.protocol.errors import Failure
 from hearthline.router.api.errors import build_error_headers, render_error
 from hearthline.router.api.gate import Call, Gate
+from hearthline.router.api.socket_wait import has_peer_closed, has_peer_reset
 
 WRITE_TIMEOUT_S = 30.0
 """A client that does not accept one write within this time is disconnected."""
 WRITE_BUFFER_BYTES = 64 << 10
 
+_SLICE_BYTES = 16 << 10
+"""One TLS record."""
+_TIMEOUT_MESSAGE = f"the client did not read a write within {WRITE_TIMEOUT_S:g} s"
 _format_date = functools.lru_cache(maxsize=1)(functools.partial(formatdate, usegmt=True))
 
 
@@ -77,11 +81,19 @@ class ResponseWriter:
         self._write(self._encode_response(200, headers, b""))
 
     async def finish_response(self, data: bytes) -> None:
-        """Write the last bytes. An unsent tail is a view that keeps all of `data`, so await it."""
-        self._write(data)
+        """Write the last bytes, and wait until the transport has passed them on."""
+        # A TLS transport reports a FIN without `close_notify` only some iterations later.
+        if not self.transport.is_closing() and has_peer_closed(self.transport):
+            raise ConnectionResetError("the client closed the connection")
+        if len(data) > WRITE_BUFFER_BYTES:
+            await self._write_slices(data)
+        else:
+            self._write(data)
         if self.transport.get_write_buffer_size():
             self.transport.set_write_buffer_limits(high=1, low=0)
             await self.drain_buffer()
+            if has_peer_reset(self.transport):  # A reset empties uvloop's buffer too.
+                raise ConnectionResetError("the client reset the connection")
             self.transport.set_write_buffer_limits(high=WRITE_BUFFER_BYTES)
 
     async def drain_buffer(self) -> None:
@@ -90,8 +102,18 @@ class ResponseWriter:
                 async with asyncio.timeout(WRITE_TIMEOUT_S):
                     await self._resumed.wait()
             except TimeoutError:
-                message = f"the client did not read a write within {WRITE_TIMEOUT_S:g} s"
-                raise ConnectionResetError(message) from None
+                raise ConnectionResetError(_TIMEOUT_MESSAGE) from None
+
+    async def _write_slices(self, data: bytes) -> None:
+        """A TLS transport passes a write of any size to a buffer that it does not report."""
+        self.transport.set_write_buffer_limits(high=WRITE_BUFFER_BYTES)
+        try:
+            async with asyncio.timeout(WRITE_TIMEOUT_S):
+                for start in range(0, len(data), _SLICE_BYTES):
+                    await self.drain_buffer()
+                    self._write(data[start : start + _SLICE_BYTES])
+        except TimeoutError:
+            raise ConnectionResetError(_TIMEOUT_MESSAGE) from None
 
     def _write(self, data: bytes) -> None:
         if self.transport.is_closing():

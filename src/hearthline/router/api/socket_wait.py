@@ -7,6 +7,7 @@ import struct
 _TCP_INFO = struct.Struct("B51xI")
 """`tcpi_state` and `tcpi_last_data_recv` of Linux's `struct tcp_info`."""
 _TCP_ESTABLISHED = 1
+_TCP_CLOSE = 7
 
 
 def measure_socket_wait_s(transport: asyncio.BaseTransport | None) -> float:
@@ -17,6 +18,14 @@ def measure_socket_wait_s(transport: asyncio.BaseTransport | None) -> float:
 def has_peer_closed(transport: asyncio.BaseTransport) -> bool:
     """Return whether a FIN or a reset has arrived, or False if that is unknown."""
     return _read_tcp_info(transport)[0] != _TCP_ESTABLISHED
+
+
+def has_peer_reset(transport: asyncio.BaseTransport) -> bool:
+    """Return whether the socket is closed. A client that has read everything sends only a FIN."""
+    connection = transport.get_extra_info("socket")
+    if connection is not None and connection.fileno() < 0:
+        return True
+    return _read_tcp_info(transport)[0] == _TCP_CLOSE
 
 
 def _read_tcp_info(transport: asyncio.BaseTransport | None) -> tuple[int, ...]:
