@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
 from hearthline.testbed.scenario import GpuClass, Metro
 from hearthline.testbed.simulator.network import cut_routes
 from tests.simulator.test_forwarding import create_fleet, create_requests, submit_once
@@ -12,7 +13,6 @@ from tests.simulator.test_overlap import (
     LONG_OUTPUT_TOKENS,
     cut_journal_routes,
     list_busy_homes,
-    measure_overlap_s,
     start_long_request,
 )
 from tests.simulator.test_submitter_handles import start_fleet
@@ -77,7 +77,8 @@ def test_attempt_stops_if_its_client_leaves_just_after_a_partition(monkeypatch):
         assert call.cancel()
         await asyncio.sleep(0.2)
         with cut_routes(minority[0], majority), cut_routes(minority[1], majority):
-            assert await measure_overlap_s(cluster, 30) == 0
+            await asyncio.sleep(UNCLAIMED_TIMEOUT_S + 1)
+            assert home not in list_busy_homes(cluster)
 
     cluster.scheduler.run(partition_network())
 

@@ -8,11 +8,12 @@ import pytest
 from hearthline.protocol.peer_messages import Method
 from hearthline.router.admission.rate_limits import RateLimits
 from hearthline.router.admission.tenants import Tenants
+from hearthline.router.cluster.forwarding.owner import Owner
 from hearthline.router.failures import ROUTER_BUSY
 from hearthline.testbed.scenario import Metro
 from tests.simulator.test_blame_evidence import submit_background
 from tests.simulator.test_crash_isolation import GPU_CLASS
-from tests.support.simulator import METRO, create_cluster, create_request
+from tests.support.simulator import METRO, create_cluster, create_request, submit_request
 
 
 def create_metro(node_count, router_count):
@@ -122,3 +123,24 @@ def test_lower_limit_does_not_prolong_the_debt_of_earlier_requests():
     assert rate_limits.get_wait_s("tenant", 1.0) == 0
     rate_limits.record_remote_requests({"tenant": 2}, 11.0)
     assert rate_limits.get_wait_s("tenant", 11.0) == 1
+
+
+def test_denied_grant_outlasts_a_wait_before_admission(monkeypatch):
+    monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 5.0)
+    cluster, commit_table = create_metro(4, 6), Owner._commit_table
+
+    async def commit_slowly(owner):
+        await asyncio.sleep(0.25)
+        return await commit_table(owner)
+
+    async def send_burst():
+        await cluster.wait_until_ready()
+        calls = (
+            submit_request(cluster, router_id, 1, idempotency_key=str(index), is_background=True)
+            for index, router_id in enumerate([*cluster.routers] * 6)
+        )
+        return await asyncio.gather(*calls)
+
+    monkeypatch.setattr(Owner, "_commit_table", commit_slowly)
+    codes = Counter(map(get_error_code, cluster.scheduler.run(send_burst())))
+    assert codes == {None: 6, "rate_limit_exceeded": 30}

@@ -156,7 +156,8 @@ class RouterService:
         return self.submit_locally(submission, is_only_try=True)
 
     async def _submit_after_grant(self, submission: Submission) -> RequestHandle:
-        address = await self._rate_grants.acquire_grant(submission.tenant)
+        address, wait_s = await self._rate_grants.acquire_grant(submission.tenant)
+        submission = replace(submission, rate_wait_s=wait_s)
         try:
             return await self.submit(submission, needs_grant=False)
         except RequestError:
@@ -174,7 +175,11 @@ class RouterService:
         """Without `is_only_try`, a forwarder decides which reply the client gets."""
         self.submitted_at, key = submission.received_at, submission.idempotency_key
         idempotency_hash = b"" if key is None else hash_idempotency_key(submission.tenant, key)
-        request = self._requests.submit_request(submission, idempotency_hash, conditions)
+        request = (
+            self._admission.describe_rate_limit(submission.rate_wait_s)
+            if submission.rate_wait_s
+            else self._requests.submit_request(submission, idempotency_hash, conditions)
+        )
         lookup = None
         if key is not None and (
             isinstance(request, OwnedRequest) or self._lookup_budget.take_budget()

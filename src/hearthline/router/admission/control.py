@@ -81,7 +81,7 @@ class AdmissionControl:
     ) -> Failure | None:
         """Return a refusal that needs no body."""
         if wait_s := self._counters.rate_limits.get_wait_s(tenant, now):
-            return self._describe_rate_limit(wait_s)
+            return self.describe_rate_limit(wait_s)
         holdings = self._holdings
         if tenant in holdings.flex_memory.amounts and not (
             self._limiter.is_lagging and holdings.refusals.is_overloaded(tenant, now)
@@ -129,7 +129,7 @@ class AdmissionControl:
             return failures.ROUTER_STALLED
         now, rate_limits = self._holdings.get_time(), self._counters.rate_limits
         if not is_rate_counted and (wait_s := rate_limits.get_wait_s(tenant, now)):
-            return self._describe_rate_limit(wait_s)
+            return self.describe_rate_limit(wait_s)
         demand = Demand(
             tenant,
             model,
@@ -175,7 +175,7 @@ class AdmissionControl:
             raise RequestError(self._refuse_request(failures.ROUTER_BUSY, tenant, now))
         if not is_rate_counted:
             if wait_s := rate_limits.get_wait_s(tenant, now):
-                raise RequestError(self._describe_rate_limit(wait_s))
+                raise RequestError(self.describe_rate_limit(wait_s))
             rate_limits.record_request(tenant, now)
         if work:
             self._limiter.record_work(tenant, work, self._get_weight(tenant), now)
@@ -300,7 +300,7 @@ class AdmissionControl:
         """SDKs obey the delay exactly, so it carries the jitter."""
         return round(1000 * mean_s * (0.5 + self._rng.random()))
 
-    def _describe_rate_limit(self, wait_s: float) -> Failure:
+    def describe_rate_limit(self, wait_s: float) -> Failure:
         delay_s = max(wait_s, MIN_RETRY_AFTER_S / 2) + MIN_RETRY_AFTER_S * self._rng.random()
         return replace(failures.RATE_LIMITED, retry_after_ms=round(1000 * delay_s))
 

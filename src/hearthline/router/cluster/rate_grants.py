@@ -19,8 +19,6 @@ from hearthline.router.fleet.node_link import TICK_INTERVAL_S
 
 _TIMEOUT_S = 0.1
 """The wait counts against the request's deadline."""
-_MIN_BLOCK_S = 0.01
-"""A block must last until admission has seen the refused request."""
 
 
 class RateGrants:
@@ -41,19 +39,21 @@ class RateGrants:
         """Counts only the grants of this router."""
         self._get_time = get_time
 
-    async def acquire_grant(self, tenant: str) -> str | None:
-        """Return the granting router's address, if any. A denial makes admission refuse."""
+    async def acquire_grant(self, tenant: str) -> tuple[str | None, float]:
+        """Return the granting router's address, if any, and after a denial the time to wait."""
         address = self._select_address(tenant)
-        if not address or self._rate_limits.get_wait_s(tenant, self._get_time()):
-            return None
+        if not address:
+            return None, 0.0
+        if wait_s := self._rate_limits.get_wait_s(tenant, self._get_time()):
+            return None, wait_s
         try:
             wait_s = await self._request_grant(address, tenant)
         except (PeerUnavailableError, TimeoutError):
-            return None
+            return None, 0.0
         if wait_s:  # After one tick, this router's own bucket has the granted requests too.
-            block_s = min(max(wait_s, _MIN_BLOCK_S), TICK_INTERVAL_S)
+            block_s = min(wait_s, TICK_INTERVAL_S)
             self._rate_limits.block_tenant(tenant, self._get_time() + block_s)
-        return None if wait_s else address
+        return None if wait_s else address, wait_s
 
     async def refund_grant(self, address: str, tenant: str) -> None:
         if address == self._link_address:

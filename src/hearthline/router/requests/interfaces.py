@@ -51,6 +51,8 @@ class Submission(msgspec.Struct, frozen=True):
     canonical_hash: bytes = b""
     """`body_hash` with `1.0` written as `1`, if that differs."""
     is_streamed_background: bool = False
+    rate_wait_s: float = 0.0
+    """Above 0 if its rate grant was denied. It can then only repeat an accepted request."""
 
 
 class Cursor(msgspec.Struct):

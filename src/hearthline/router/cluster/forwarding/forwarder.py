@@ -233,6 +233,8 @@ class Forwarder:
         submission = replace(submission, is_drain_exempt=False)
         get_time = self._runtime.get_time
         time_left_s = submission.received_at + ANSWER_TIMEOUT_S - get_time()
+        if submission.rate_wait_s:
+            raise RequestError(self._admission.describe_rate_limit(submission.rate_wait_s))
         try:
             with self._admission.hold_forwarded(
                 submission.tenant,
