@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec.structs import replace
@@ -123,6 +124,7 @@ class MemberRunner:
                 return process.returncode
             finally:
                 replica.etcd_pid = replica.etcd_status = None
+                replica.etcd_responded_at = math.inf
                 replica.ready_at = self._runtime.get_time()
                 await self._runtime.cancel_tasks()
 
@@ -178,7 +180,8 @@ class MemberRunner:
         replica, tracker = self._replica, DurableIndexTracker()
         self._snapshot_count = 0
         while True:
-            text = await replica.group.fetch_metrics(replica.config.name)
+            if text := await replica.group.fetch_metrics(replica.config.name):
+                replica.etcd_responded_at = self._runtime.get_time()
             tracker.add_metrics(text)
             index = max(self._exchange.state.durable_index, tracker.durable_index)
             self._exchange.state = replace(self._exchange.state, durable_index=index)
@@ -192,6 +195,7 @@ class MemberRunner:
             self._exchange.state = replace(self._exchange.state, is_unconfirmed_copy=True)
 
     def _record_status(self, status: MemberStatus) -> None:
+        self._replica.etcd_responded_at = self._runtime.get_time()
         self._replica.etcd_status, position = status, (status.raft_term, status.raft_index)
         self._exchange.state = replace(self._exchange.state, position=position)
 

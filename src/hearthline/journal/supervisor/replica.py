@@ -15,7 +15,7 @@ from hearthline.journal.supervisor.group import Group
 from hearthline.journal.supervisor.leadership import is_disk_slow
 from hearthline.journal.supervisor.prior_values import PriorValues
 from hearthline.journal.supervisor.revocations import Revocations
-from hearthline.journal.supervisor.rules import LogCheck, View, list_gated_names
+from hearthline.journal.supervisor.rules import WITNESS_TIMEOUT_S, LogCheck, View, list_gated_names
 from hearthline.journal.supervisor.state import PeerReport, ReplicaState
 from hearthline.journal.witness.histories import get_generation
 from hearthline.journal.witness.messages import Phase, SupervisorStatus
@@ -48,6 +48,8 @@ class Replica:
         self.etcd_pid: int | None = None
         self.etcd_status: MemberStatus | None = None
         """The latest, while etcd runs as a voter."""
+        self.etcd_responded_at = math.inf
+        """Infinite until the running etcd has responded, which takes an election."""
         self.failed_start_count = 0
         self.log_check = LogCheck.FIRST_PENDING
         self.readable_index: float | None = math.inf
@@ -147,6 +149,8 @@ class Replica:
 
     def _build_report(self, state: ReplicaState) -> PeerReport:
         is_candidate = not (state.stale_reason or state.is_learner or self.failed_start_count)
+        silence_s = asyncio.get_running_loop().time() - self.etcd_responded_at
+        is_candidate &= silence_s < WITNESS_TIMEOUT_S
         return replace(
             state.build_report(self.is_voting(), self.disk_monitor.samples_s),
             peer_addresses={each.name: each.peer_address for each in self.config.replicas},

@@ -1,0 +1,17 @@
+# K414: A start waited for an election that needed a paused etcd
+
+**Status:** fixed
+
+**Found by:** `scripts/journal-faults`, with seed 1 in round 5
+
+**Symptom:** Of five replicas, one had a paused etcd, and three restarted, one of them during a rejoin. The three intact ones had no leader for 20 s. With the slow rejoin of [K28](K28.md), the round exceeded its limit of 40 s.
+
+**Cause:** Since the fix of [K3](K3.md), a start waits up to 15 s if a majority is already running. The paused etcd's supervisor reported it as running.
+
+**Fix:** A supervisor reports no `candidate_index` once its etcd has responded and then been silent for 5 s. That is also how long a start waits for a silent supervisor.
+
+**Test:** `tests/journal/replicas/test_paused_etcd.py`.
+
+**Cost:** If the paused etcd has the only copy of commits that another disk has lost, it is left out of the election after 5 s instead of 15 s. The journal then stops for a forced recovery, as K3 describes.
+
+**Failed attempts:** None. An etcd that is paused before its first response still causes the whole wait, because a healthy one is as silent until its first election.
