@@ -15,3 +15,5 @@
 **Cost:** If the paused etcd has the only copy of commits that another disk has lost, it is left out of the election after 5 s instead of 15 s. The journal then stops for a forced recovery, as K3 describes.
 
 **Failed attempts:** None. An etcd that is paused before its first response still causes the whole wait, because a healthy one is as silent until its first election.
+
+**A later failure:** With the fix, that round took 21.6 s, but round 11 of the same seed exceeded the 40 s, with nothing paused. The restarted member of a bare majority took 9 s to begin verifying its checksums and 11 s to finish, and the second of two empty replicas was still a learner at the limit. The cause of those times is unknown.
