@@ -5,6 +5,7 @@ import pytest
 from hearthline.node.chunks import EngineError
 from tests.node.test_llama_forced_calls import CALL, TEXT, run_forced_request
 from tests.node.test_llama_templates import inspect_template
+from tests.node.test_long_integers import rewrite_argument
 from tests.node.test_ollama_images import adapt_image, create_vision_adapter, encode_image
 from tests.node.test_ollama_reasoning import (
     CONVERSATION,
@@ -81,3 +82,30 @@ async def test_forced_call_follows_a_prefill():
     messages = [{"role": "user", "content": "Go"}, {"role": "assistant", "content": "Sure."}]
     recorder, _ = await run_forced_request([TEXT] * 500, [CALL], messages=messages)
     assert recorder.finish[0]["choices"][0]["finish_reason"] == "tool_calls"
+
+
+def decode_raw_call():
+    """The model wrote an XML-style call with the argument `"    return x"`."""
+    _, decoder = adapt_request("llama-server", logprobs=True, tools=[build_tool({})])
+    *chunks, last, _ = decoder.decode_chunks(read_recording("llama_raw_call.sse"))
+    return [chunk["choices"][0] for chunk in chunks], last["usage"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K416: the engine drops one space")
+def test_raw_argument_keeps_its_indentation():
+    calls = [
+        call for choice in decode_raw_call()[0] for call in choice["delta"].get("tool_calls", ())
+    ]
+    assert "    return x" in "".join(call["function"]["arguments"] for call in calls)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K418: the engine sends no chunk")
+def test_logprobs_have_the_tokens_of_a_calls_syntax():
+    choices, usage = decode_raw_call()
+    entry_count = sum(len(choice.get("logprobs", {}).get("content", ())) for choice in choices)
+    assert entry_count >= usage["completion_tokens"] - 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K415: only the prompt is searched")
+def test_computed_integer_can_have_more_than_16_digits():
+    assert "maximum" in rewrite_argument({"type": "integer"}, "What is 2 to the power of 60?")

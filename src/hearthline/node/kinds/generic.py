@@ -239,4 +239,14 @@ def normalize_messages(request: JsonObject) -> None:
                 for part in parts
             ]
         for call in message.get("tool_calls", ()):
-            call["function"]["arguments"] = call["function"]["arguments"] or "{}"
+            call["function"]["arguments"] = normalize_arguments(call["function"]["arguments"])
+
+
+def normalize_arguments(arguments: str | JsonObject) -> str | JsonObject:
+    """Engines refuse a replayed call that is no JSON, as one is that a token limit has ended."""
+    if arguments and isinstance(arguments, str):
+        try:
+            msgspec.json.decode(arguments, type=msgspec.Raw)
+        except ValueError:
+            return msgspec.json.encode({"incomplete_arguments": arguments}).decode()
+    return arguments or "{}"

@@ -26,6 +26,7 @@ from hearthline.node.kinds.json_schema import (
     remove_null_keywords,
     resolve_reference,
 )
+from hearthline.node.kinds.long_integers import MAX_LONG_INTEGER
 
 _MAX_DEPTH = 48
 _MAX_DEFINITION_COUNT = 500
@@ -35,6 +36,10 @@ _MAX_PATTERN_CHARACTERS = 10_000
 """Of a request's distinct patterns, whose translation blocks the event loop."""
 _MAX_INTEGER = 10**16 - 1
 """The engine's integers have at most 16 digits."""
+_MAX_LONG_INTEGER_COUNT = 64
+"""Of a request's subschemas that get the large grammar for 64 bits."""
+_ANY_REFERENCE = "Any"
+"""Stands for the schema of any value. No tenant's `$ref` can have this form."""
 _RULE_BYTES = 100
 _PROPERTY_NAME_USE_COUNT = 12
 """How often the grammar repeats the name of a property's rule, at most."""
@@ -72,7 +77,9 @@ class SchemaTooLargeError(SchemaError):
 class SchemaRewriter:
     """Rewrites the schemas of one request, whose definitions share a namespace in the engine."""
 
-    def __init__(self, max_grammar_bytes: int, *, is_compiled: bool = True) -> None:
+    def __init__(
+        self, max_grammar_bytes: int, *, is_compiled: bool = True, has_long_integers: bool = False
+    ) -> None:
         """Unless `is_compiled`, the engine never gets the rewritten schemas."""
         self.grammar_bytes = 0
         """An upper estimate of the grammars' size, which also bounds the work of the rewrite."""
@@ -84,6 +91,7 @@ class SchemaRewriter:
         """Of the last schema."""
         self._max_grammar_bytes = max_grammar_bytes
         self._is_compiled = is_compiled
+        self._remaining_long_integers = _MAX_LONG_INTEGER_COUNT if has_long_integers else 0
         self._name_count = self._pattern_characters = 0
         self._translations: dict[str, tuple[str, PatternTranslator]] = {}
         self._root: JsonObject = {}
@@ -104,7 +112,8 @@ class SchemaRewriter:
             rewritten = {"anyOf": [self._rewrite_reference("#")]}
         definitions = {}
         for reference in self._pending_references:
-            target = resolve_reference(root, reference)
+            is_any = reference == _ANY_REFERENCE
+            target = {"type": _ALL_TYPES} if is_any else resolve_reference(root, reference)
             definitions[self._names[reference]] = self._rewrite_node(target, 50, 0)
         counts: dict[str, float] = {}
         for name in definitions:
@@ -174,6 +183,8 @@ class SchemaRewriter:
 
     def _build_any_schema(self) -> JsonObject:
         """`{}` gives only objects. In a tool, the type `string` can make any value a string."""
+        if self._remaining_long_integers and not self._is_tool:
+            return self._rewrite_reference(_ANY_REFERENCE)
         return {} if self._is_tool else {"type": _ALL_TYPES}
 
     def _get_constraints(self, schema: Schema, hints: JsonObject) -> JsonObject:
@@ -319,6 +330,15 @@ class SchemaRewriter:
         if not types:
             self._add_size(12 * name_bytes)
             return self._build_any_schema()
+        has_maximum = _select_keys(constraints, "maximum", "exclusiveMaximum")
+        minimum = max(keywords.minimum or 0, keywords.exclusive_minimum or 0)
+        if (
+            self._remaining_long_integers
+            and bound_keys
+            and not has_maximum
+            and minimum < _MAX_INTEGER
+        ):
+            types = list(dict.fromkeys([*types, "integer"]))  # No bounds lengthen a `number`.
         rewritten: JsonObject = {"type": types if len(types) > 1 else types[0]}
         if "object" in types:
             rewritten |= self._rewrite_object(constraints, keywords, hints, name_bytes + 2, depth)
@@ -375,6 +395,9 @@ class SchemaRewriter:
             rewritten["additionalProperties"] = additional is True or self._rewrite_node(
                 additional, name_bytes + 20, depth
             )
+        allows_any = rewritten.get("additionalProperties", "properties" not in rewritten) is True
+        if allows_any and self._remaining_long_integers:
+            rewritten["additionalProperties"] = self._rewrite_reference(_ANY_REFERENCE)
         return rewritten
 
     def _rewrite_array(
@@ -438,7 +461,8 @@ class SchemaRewriter:
         return counts
 
     def _rewrite_integer(self, keywords: Keywords) -> JsonObject:
-        minimum, maximum = -_MAX_INTEGER, _MAX_INTEGER
+        limit = MAX_LONG_INTEGER if self._remaining_long_integers else _MAX_INTEGER
+        minimum, maximum = -limit, limit
         if keywords.minimum is not None:
             minimum = max(minimum, math.ceil(keywords.minimum))
         if keywords.exclusive_minimum is not None:
@@ -451,6 +475,7 @@ class SchemaRewriter:
             raise SchemaError("no integer of at most 16 digits is within its bounds")
         if maximum == _MAX_INTEGER and minimum in (-_MAX_INTEGER, 0, 1):
             return {} if minimum < 0 else {"minimum": minimum}
+        self._remaining_long_integers -= max(-minimum, maximum) > _MAX_INTEGER
         # With any other single bound, the engine's grammar is inexact.
         self._add_size(150 * len(f"{minimum}{maximum}"))
         return {"minimum": minimum, "maximum": maximum}

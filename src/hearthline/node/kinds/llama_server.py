@@ -23,6 +23,7 @@ from hearthline.node.kinds.generic import (
     take_stop_sequences,
 )
 from hearthline.node.kinds.llama_forced_calls import ForcedCallFilter, find_call_marker
+from hearthline.node.kinds.llama_raw_arguments import add_argument_filter
 from hearthline.node.kinds.llama_slots import SlotAssignment, SlotTable
 from hearthline.node.kinds.llama_stops import StopFilter
 from hearthline.node.kinds.structured_output import OutputSchemas
@@ -275,6 +276,8 @@ class LlamaServerAdapter(EngineAdapter):
             decoder = ForcedCallFilter(decoder, request, self._call_marker, build_call)
         if stop_sequences:
             decoder = StopFilter(decoder, stop_sequences)
+        if not self._has_json_arguments:
+            decoder = add_argument_filter(decoder, request.get("tools", []))
         return body, schemas.add_checker(decoder, _get_prefill(request))
 
     def _build_call(

@@ -9,6 +9,7 @@ from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.generic import (
     StreamDecoder,
     create_refusal,
+    normalize_arguments,
     normalize_seed,
     take_stop_sequences,
 )
@@ -106,7 +107,7 @@ def _translate_message(message: JsonObject, tool_names: dict[str | None, str]) -
     for call in message.get("tool_calls", ()):
         function = call["function"]
         tool_names[call.get("id")] = function["name"]
-        arguments = _decode_arguments(function["arguments"])
+        arguments = _decode_arguments(normalize_arguments(function["arguments"]))
         function = function | {"arguments": _quote_large_integers(arguments)}
         translated.setdefault("tool_calls", []).append({"id": call.get("id"), "function": function})
     if role == "tool":
@@ -132,7 +133,7 @@ def _decode_arguments(arguments: str | JsonObject) -> JsonObject:
     if not isinstance(arguments, str):
         return arguments
     try:
-        return msgspec.json.decode(arguments or "{}", type=JsonObject)
+        return msgspec.json.decode(arguments, type=JsonObject)
     except (ValueError, RecursionError) as error:
         raise create_refusal(f"a tool call's `arguments` is no JSON object: {error}") from error
 

@@ -19,6 +19,7 @@ from hearthline.node.kinds.generic import ChunkFilter, StreamDecoder, create_ref
 from hearthline.node.kinds.grammar_alternatives import GrammarAlternatives
 from hearthline.node.kinds.grammar_schemas import SchemaRewriter
 from hearthline.node.kinds.json_schema import UNVERIFIABLE, SchemaChecker, SchemaError
+from hearthline.node.kinds.long_integers import LongIntegers
 from hearthline.protocol.messages import StopReason
 
 _MAX_FORMAT_GRAMMAR_BYTES = 1_000_000
@@ -27,6 +28,7 @@ _BUILT_IN_RULE_BYTES = 4096
 _FORMAT_NAME = "`response_format`"
 _OPENING_FENCE = re.compile(r"\A\s*```(json)?")
 _JSON_STRING = re.compile(r'"((?:[^"\\]++|\\.)*+)"(\s*+:)?')
+_STRING_OR_DIGITS = re.compile(r'"(?:[^"\\]++|\\.)*+"?|[0-9]++')
 _ASCII_ESCAPE = re.compile(r"\\u00[2-7]")
 
 
@@ -42,6 +44,9 @@ class OutputSchemas:
             if function.get("strict") and request.get("tool_choice") != "none"
         }
         self._has_stop = bool(request.get("stop"))
+        has_schema = self._tools or request.get("response_format")
+        self._long_integers = LongIntegers(request.get("messages", []) if has_schema else [])
+        self._truncated_integers: frozenset[str] = frozenset()
         self.format_schema: JsonObject | None = None
         self._is_format_enforced = True
         self._is_format_strict = False
@@ -76,8 +81,13 @@ class OutputSchemas:
                 self._is_format_enforced = False  # OpenAI's default for `strict` is false.
             return self._rewrite_format_schema()
 
+    def _create_rewriter(self, max_grammar_bytes: int) -> SchemaRewriter:
+        """For a schema that the engine compiles."""
+        self._truncated_integers = self._long_integers.truncated_forms
+        return SchemaRewriter(max_grammar_bytes, has_long_integers=self._long_integers.needs_bounds)
+
     def _rewrite_format_schema(self) -> tuple[JsonObject, int]:
-        rewriter = SchemaRewriter(_MAX_FORMAT_GRAMMAR_BYTES)
+        rewriter = self._create_rewriter(_MAX_FORMAT_GRAMMAR_BYTES)
         schema = rewriter.rewrite_schema(
             self.format_schema or {}, is_enforced=self._is_format_enforced, is_tool=False
         )
@@ -91,7 +101,7 @@ class OutputSchemas:
 
     def rewrite_tools(self) -> list[JsonObject]:
         """Return `tools` for an engine that compiles them into a grammar."""
-        rewriter = SchemaRewriter(_MAX_TOOL_GRAMMAR_BYTES)
+        rewriter = self._create_rewriter(_MAX_TOOL_GRAMMAR_BYTES)
         tools = []
         for tool in self._tools:
             function = dict(tool["function"])
@@ -129,9 +139,10 @@ class OutputSchemas:
             fallback_checker = self._format_alternatives.create_checker(
                 format_schema or {}, trusts_patterns=not self._is_format_strict
             )
-        if format_schema is None and not (self._strict_schemas or fallback_checker):
+        has_other_check = self._strict_schemas or fallback_checker or self._truncated_integers
+        if format_schema is None and not has_other_check:
             return decoder
-        is_provisional = not self._is_grammar_exact or bool(prefill)
+        is_provisional = not self._is_grammar_exact or bool(prefill or self._truncated_integers)
         # An exact grammar follows only alternatives that the answer satisfies.
         trusts_patterns = self._is_grammar_exact
         format_checker = None
@@ -154,6 +165,8 @@ class OutputSchemas:
             self._has_stop,
             prefill,
             is_provisional,
+            self._truncated_integers,
+            has_json_content=bool(self.format_schema),
         )
 
 
@@ -169,6 +182,8 @@ class AnswerChecker(ChunkFilter):
         has_stop: bool,
         prefill: str,
         is_provisional: bool,
+        truncated_integers: frozenset[str],
+        has_json_content: bool,
     ) -> None:
         """`fallback_checker` applies if `decoder` finds that the engine has used no grammar."""
         super().__init__(decoder)
@@ -176,6 +191,8 @@ class AnswerChecker(ChunkFilter):
         self._format_checker = format_checker
         self._tool_checkers = tool_checkers
         self._has_stop = has_stop
+        self._truncated_integers = truncated_integers
+        self._has_json_content = has_json_content
         self._is_provisional = is_provisional
         # The grammar allows reasoning and a code fence before the JSON.
         self._json_prefix = _OPENING_FENCE.sub("", _remove_reasoning(prefill))
@@ -221,7 +238,18 @@ class AnswerChecker(ChunkFilter):
                             self._names[index] += str(function.get("name") or "")
                             self._arguments[index].append(str(function.get("arguments") or ""))
 
+    def _check_integers(self) -> None:
+        for fragments in (*self._arguments.values(), self._texts if self._has_json_content else []):
+            for match in _STRING_OR_DIGITS.finditer("".join(fragments)):
+                if match[0] in self._truncated_integers:
+                    raise create_refusal(
+                        "the engine's grammar has truncated an integer of more than 64 bits; "
+                        "give it the type `string`"
+                    )
+
     def _check_answer(self) -> None:
+        if self._truncated_integers:
+            self._check_integers()
         for index, name in self._names.items():
             if checker := self._tool_checkers.get(name):
                 self._check_text("".join(self._arguments[index]) or "{}", checker, _name_tool(name))

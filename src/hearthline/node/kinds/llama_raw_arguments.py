@@ -1,0 +1,99 @@
+"""Arguments that a template writes as raw text, as in XML-style calls.
+
+llama-server takes each one whose schema allows a string for a string, even the text `null`.
+"""
+
+import contextlib
+from collections.abc import Iterator
+
+import msgspec
+
+from hearthline.node.interfaces import JsonObject
+from hearthline.node.kinds.generic import ChunkFilter, StreamDecoder
+from hearthline.node.output import OutputTooLargeError
+from hearthline.protocol.events import MAX_OUTPUT_BYTES
+
+_TYPES: dict[str, type] = {"null": type(None), "boolean": bool, "array": list, "object": dict}
+"""Digits stay a string, which is as likely to be meant as a number."""
+
+
+def add_argument_filter(decoder: StreamDecoder, tools: list[JsonObject]) -> StreamDecoder:
+    """`tools` are from `SchemaRewriter`."""
+    types: dict[str, dict[str, set[type]]] = {}
+    for function in (tool["function"] for tool in tools):
+        root = function.get("parameters") or {}
+        reference_types: dict[str, set[type]] = {}
+        for name, schema in root.get("properties", {}).items():
+            allowed = _collect_types(schema, root, reference_types)
+            if str in allowed and (others := allowed.intersection(_TYPES.values())):
+                types.setdefault(function["name"], {})[name] = others
+    return _ArgumentFilter(decoder, types) if types else decoder
+
+
+def _collect_types(schema: JsonObject, root: JsonObject, cache: dict[str, set[type]]) -> set[type]:
+    if reference := schema.get("$ref"):
+        if reference not in cache:
+            cache[reference] = _collect_types(
+                root["$defs"][reference.rpartition("/")[2]], root, cache
+            )
+        return cache[reference]
+    names = schema.get("type", ())
+    names = [names] if isinstance(names, str) else names
+    types = {str if name == "string" else _TYPES.get(name, float) for name in names}
+    values = [schema["const"]] if "const" in schema else schema.get("enum", ())
+    types.update(map(type, values))
+    return types.union(*(_collect_types(one, root, cache) for one in schema.get("anyOf", ())))
+
+
+class _ArgumentFilter(ChunkFilter):
+    """Withholds the arguments of each call of a tool in `types` until they are complete."""
+
+    def __init__(self, decoder: StreamDecoder, types: dict[str, dict[str, set[type]]]) -> None:
+        super().__init__(decoder)
+        self._types = types
+        self._index, self._name = 0, ""
+        self._arguments = bytearray()
+
+    def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
+        match chunk:
+            case {"choices": [{"delta": dict(delta)} as choice]}:
+                fragments = [
+                    new
+                    for old in delta.pop("tool_calls", None) or ()
+                    for new in self._filter_fragment(old)
+                ]
+                if choice.get("finish_reason"):
+                    fragments += self._release_arguments()
+                if fragments:
+                    delta["tool_calls"] = fragments
+            case {"error": _} if fragments := self._release_arguments():
+                yield {"choices": [{"index": 0, "delta": {"tool_calls": fragments}}]}
+        yield chunk
+
+    def _filter_fragment(self, fragment: JsonObject) -> Iterator[JsonObject]:
+        match fragment:
+            case {"index": int(index), "function": dict(function)}:
+                if index != self._index:
+                    yield from self._release_arguments()
+                    self._index, self._name = index, ""
+                self._name += str(function.get("name") or "")
+                if self._name in self._types:
+                    self._arguments += str(function.get("arguments") or "").encode()
+                    function["arguments"] = ""
+                    if len(self._arguments) > MAX_OUTPUT_BYTES:
+                        raise OutputTooLargeError(f"a call exceeds {MAX_OUTPUT_BYTES} bytes")
+                    if not (function.get("name") or fragment.get("id")):
+                        return
+        yield fragment
+
+    def _release_arguments(self) -> list[JsonObject]:
+        text, self._arguments = self._arguments.decode(), bytearray()
+        with contextlib.suppress(ValueError, RecursionError):  # The call may be truncated.
+            arguments = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
+            for name, types in self._types[self._name].items():
+                with contextlib.suppress(ValueError, KeyError):
+                    value = msgspec.json.decode(arguments[name], type=str)
+                    if type(msgspec.json.decode(value)) in types:
+                        arguments[name] = msgspec.Raw(value)
+            text = msgspec.json.encode(arguments).decode()
+        return [{"index": self._index, "function": {"arguments": text}}] if text else []

@@ -1,0 +1,56 @@
+"""An integer of more than 16 digits that the model copies is delivered whole, or not at all."""
+
+import json
+
+import pytest
+
+from hearthline.node.chunks import EngineError
+from hearthline.node.kinds.json_schema import resolve_reference
+from tests.node.test_structured_output import build_tool
+from tests.support.engine_calls import adapt_request
+from tests.support.scripted_ollama import build_end, build_line
+
+PROMPT = "Cancel order 1234567890123456789."
+JSON_MODE = {"type": "json_object"}
+BOUNDS = {"minimum": 2 - 2**63, "maximum": 2**63 - 2}
+
+
+def rewrite_argument(schema, prompt=PROMPT):
+    tools = [build_tool({"properties": {"a": schema}})]
+    body, _ = adapt_request("llama-server", content=prompt, tools=tools)
+    return body["tools"][0]["function"]["parameters"]["properties"]["a"]
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"), [("integer", "integer"), ("number", ["number", "integer"])]
+)
+def test_grammar_has_64_bits_only_for_a_prompt_with_a_long_integer(name, expected):
+    assert rewrite_argument({"type": name}) == {"type": expected} | BOUNDS
+    for prompt in ("1234567890123456", "0.12345678901234567890", "fe12345678901234567890"):
+        assert rewrite_argument({"type": name}, prompt) == {"type": name}
+
+
+def test_json_mode_has_64_bits_at_any_depth_and_is_streamed():
+    body, decoder = adapt_request("ollama", content=PROMPT, response_format=JSON_MODE)
+    root = body["format"]
+    reference = resolve_reference(root, root["anyOf"][0]["$ref"])["additionalProperties"]
+    schema = resolve_reference(root, reference["$ref"])
+    assert (
+        schema.items() >= (BOUNDS | {"items": reference, "additionalProperties": reference}).items()
+    )
+    assert not decoder.is_provisional()
+
+
+@pytest.mark.parametrize("value", [1234567890123456789, "1234567890123456789", 1234])
+def test_truncated_integer_of_more_than_64_bits_fails_the_answer(value):
+    _, decoder = adapt_request(
+        "ollama", content="1234567890123456789012", response_format=JSON_MODE
+    )
+    lines = [build_line(json.dumps({"a": value})), build_end()]
+    chunks = decoder.decode_chunks("".join(f"{json.dumps(line)}\n" for line in lines).encode())
+    assert decoder.is_provisional()
+    if value == 1234567890123456789:
+        with pytest.raises(EngineError, match="truncated an integer"):
+            list(chunks)
+    else:
+        assert list(chunks)[-1] is None
