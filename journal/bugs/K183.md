@@ -10,11 +10,11 @@ That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 **Cause:** The share was checked only at admission, when the outputs did not exist yet.
 
 **Fix:** A tenant's queued flex work waits while its outcomes exceed its share. Its prompts do not count there, because only running them
-frees them. Each flex request that a router starts also reserves 16 bytes for each token of its GPU's context, or 4 MiB with `logprobs`, until it ends or waits again.
+frees them. Each flex request that a router starts also reserves space for its longest output ([K391](K391.md)) until it ends or waits again.
 
 **Test:** `tests/simulator/test_journal_shares.py`.
 
-**Cost:** Flex work that waits past its deadline for space fails with `no_capacity`. A small journal limits a tenant's concurrent flex requests: with a context of
+**Cost:** Flex work that waits past its deadline for space fails with `no_capacity`. A small journal limits a tenant's concurrent flex requests: without a token limit, and with a context of
 32,768 tokens, to about 1,300 for each GiB of quota, or 160 with `logprobs`.
 
 **Failed attempts:** None was run for interactive requests. They cannot wait, so the same reservation would refuse them on a journal that has room for their actual outputs.

@@ -8,12 +8,12 @@
 
 **Cause:** The estimate of [K131](K131.md) left out reasoning in every role's message, counted no tools, and split text only at spaces and digits.
 
-**Fix:** Reasoning is left out only in the assistant's messages. The descriptions of tools and of their parameters count, and a piece has at most 24 characters, or 128 of one symbol.
+**Fix:** Reasoning is left out only in the assistant's messages. A piece has at most 24 characters, or 128 of one symbol.
 
-Still open: text that some templates drop is not counted, namely the assistant's before `</think>`, earlier tool calls and the nested parts of a schema. Counting it could bill a cancelled request more than a completed one. Only the model's template and tokenizer could be exact.
+Still open: text that some templates drop is not counted, namely the assistant's before `</think>`, messages with tool calls, and tools. Counting it could bill a cancelled request more than a completed one. Only the model's template and tokenizer could be exact.
 
 **Test:** `tests/router/test_billed_estimates.py`. The open part is in `tests/known_issues/test_partial_fixes.py`.
 
 **Cost:** None.
 
-**Failed attempts:** None.
+**Failed attempts:** Counting the tools' descriptions over-billed ([K405](K405.md)).

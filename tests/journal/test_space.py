@@ -6,7 +6,9 @@ import pytest
 
 from hearthline.journal.store import StoreFullError, StoreStatus, Transaction
 from tests.support.records import (
+    RECORD,
     batch_usage,
+    build_ending,
     build_id,
     build_work,
     create_journal,
@@ -77,3 +79,21 @@ async def test_deletes_through_another_router_leave_the_share_beside_other_data(
             journal.space.record_freed_bytes(deleter.space.take_freed_bytes())
             await update_limit(journal, store)
             assert journal.space.has_space("acme")
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+async def test_delivered_unstored_text_counts_until_its_erasure(journal, store, is_deleted):
+    rng = random.Random(0)
+    for index in range(19):
+        work = build_work(f"r{index}", api_context=rng.randbytes(150_000), is_stored=False)
+        current = await journal.create_request(work, RECORD, b"")
+        finalized = await journal.finalize_request(current, *build_ending(work), is_delivered=False)
+        await journal.record_delivery(finalized.outcome, 300.0)
+        if is_deleted:
+            await journal.erase_outcome(finalized.outcome)
+    status = StoreStatus(19 * 150_000, QUOTA_BYTES)
+    journal.space.update_limit(status, router_count=1)
+    assert (journal.space.has_space("acme"), journal.space.has_space("other")) == (is_deleted, True)
+    journal.state.time_s += 70
+    journal.space.update_limit(status, router_count=1)
+    assert journal.space.has_space("acme")

@@ -22,6 +22,7 @@ from tests.operations.test_registry_merges import (
     replicate_caches,
 )
 from tests.router.test_billed_estimates import estimate_request
+from tests.simulator.test_journal_shares import run_logprob_batch
 from tests.simulator.test_registry_staleness import (
     KEY_HASH,
     check_key,
@@ -98,3 +99,14 @@ def test_running_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch):
 @expect_failure("K280: a template may drop this text, so the estimate omits it")
 def test_cancelled_prompt_with_1000_words_before_a_reasoning_tag_costs_over_100_tokens():
     assert estimate_request("word " * 1000 + "</think>", role="assistant") > 100
+
+
+@expect_failure("K280: a template may drop the tools, so the estimate omits them")
+def test_cancelled_prompt_with_1000_words_in_a_tool_costs_over_100_tokens():
+    function = {"name": "f", "description": "word " * 1000}
+    assert estimate_request(tools=[{"type": "function", "function": function}]) > 100
+
+
+@expect_failure("K391: the estimate of a flex request's wait ignores the journal's reservations")
+def test_flex_batch_that_its_reservations_delay_is_refused_or_completes(monkeypatch):
+    assert set(run_logprob_batch(monkeypatch, max_tokens=8000)) == {"completed"}

@@ -9,6 +9,7 @@ from hearthline.journal.records import Mode, Receipt, Record, RequestInfo, Work
 from hearthline.protocol.messages import Events
 from hearthline.router import failures
 from hearthline.router.placement.prompts import build_prompt
+from hearthline.router.requests import prompt_tokens
 from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.outcomes import Progress, settle_request
 from hearthline.router.requests.prompt_tokens import estimate_billed_tokens
@@ -70,19 +71,28 @@ def estimate_request(content="Hi", role="user", **fields):
     return estimate_billed_tokens(build_prompt("tenant", request, msgspec.json.encode(request)))
 
 
-@pytest.mark.parametrize("is_in_tool", [False, True])
-def test_cancelled_prompt_of_1000_words_costs_over_100_tokens(is_in_tool):
-    function = {"name": "f", "description": "word " * 1000 * is_in_tool}
+def test_cancelled_prompt_of_1000_words_costs_over_100_tokens():
+    assert estimate_request("word," * 1000) > 100
+
+
+def test_text_that_a_template_may_drop_in_a_tool_turn_is_not_counted():
+    function = {"name": "f", "description": "word " * 50}
+    call = {"id": "a", "type": "function", "function": {"name": "f", "arguments": "{}"}}
+    messages = [
+        {"role": "user", "content": "Hi"},
+        {"role": "assistant", "content": "word " * 50, "tool_calls": [call]},
+        {"role": "tool", "content": "result", "tool_call_id": "a"},
+    ]
     tools = [{"type": "function", "function": function}]
-    assert estimate_request("Hi" if is_in_tool else "word," * 1000, tools=tools) > 100
+    assert estimate_request(messages=messages, tools=tools) == 2
 
 
-@pytest.mark.parametrize(("tool_choice", "expected_count"), [("auto", 51), ("none", 1)])
-def test_only_descriptions_that_reach_the_model_are_counted(tool_choice, expected_count):
-    properties = {"a": {"description": "word " * 50}, "b": True, "c": {"description": 7}}
-    parameters = {"properties": properties, "$defs": {"unused": {"description": "word " * 50}}}
-    tools = [{"type": "function", "function": {"name": "f", "parameters": parameters}}]
-    assert estimate_request(tools=tools, tool_choice=tool_choice) == expected_count
+def test_pattern_reads_a_bounded_part_of_a_large_prompt(monkeypatch):
+    pattern = Mock(wraps=prompt_tokens._PIECE_PATTERN)
+    monkeypatch.setattr(prompt_tokens, "_PIECE_PATTERN", pattern)
+    messages = [{"role": "assistant", "content": "word \u00a0 слово\n\n" * 500}] * 100
+    assert estimate_request(messages=messages) == 100_000
+    assert sum(len(call.args[0]) for call in pattern.findall.call_args_list) < 50_000
 
 
 def test_horizontal_rule_is_one_token():

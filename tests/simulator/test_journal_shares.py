@@ -2,10 +2,13 @@
 
 import asyncio
 
+import msgspec
+import pytest
 from msgspec.structs import replace
 
 from hearthline.journal.space import ADMISSION_QUOTA_FRACTION
 from hearthline.journal.store import Transaction
+from hearthline.router.service import RouterService
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import GpuClass, Journal, Metro
@@ -127,3 +130,71 @@ def test_deletes_through_another_router_lower_the_writers_count(monkeypatch):
             )
 
     run_script(cluster, submit_and_delete)
+
+
+def run_logprob_batch(monkeypatch, max_tokens):
+    """Return the results of those of 48 flex requests of 2 s that an idle fleet accepts."""
+    submit = RouterService.submit
+
+    def submit_with_logprobs(self, submission):
+        fields = {"logprobs": True, "max_tokens": max_tokens}
+        body = msgspec.json.encode(msgspec.json.decode(submission.prompt.body) | fields)
+        prompt = replace(submission.prompt, body=body)
+        return submit(self, replace(submission, prompt=prompt, deadline_ms=30_000))
+
+    monkeypatch.setattr(RouterService, "submit", submit_with_logprobs)
+    cluster = create_cluster(
+        gpu_classes=(GpuClass("slow", 1, 32, 8000, 30, 0.0, 50, 4),),
+        metros=(Metro(METRO, nodes=2, routers=1),),
+        journal=Journal(quota_bytes=QUOTA_BYTES),
+    )
+    (router_id,), request = cluster.routers, create_request(output_tokens=60, prompt_tokens=10)
+    request = replace(request, is_flex=True)
+
+    async def submit_batch():
+        await cluster.wait_until_ready()
+        calls = [submit_background(cluster, router_id, request) for _ in range(48)]
+        request_ids = [record.request_id for record in await asyncio.gather(*calls)]
+        await asyncio.sleep(40)
+        return [await fetch_result(cluster, router_id, each) for each in request_ids if each]
+
+    return cluster.scheduler.run(submit_batch())
+
+
+def test_flex_reservation_follows_the_token_limit(monkeypatch):
+    assert run_logprob_batch(monkeypatch, max_tokens=60) == ["completed"] * 48
+
+
+@pytest.mark.parametrize("is_adopted", [False, True])
+def test_queued_prompts_count_until_their_requests_end(is_adopted):
+    cluster = create_cluster(
+        gpu_classes=(GpuClass("slow", 1, 2, 8000, 10, 0.0, 50, 40),),
+        metros=(Metro(METRO, nodes=2, routers=1),),
+        journal=Journal(quota_bytes=QUOTA_BYTES, retention_s=3600 if is_adopted else 10),
+    )
+    (router_id,), request_ids = cluster.routers, []
+
+    async def submit_until_refused():
+        while True:
+            request = replace(create_request(len(request_ids), 0, 4000, 20_000), is_flex=True)
+            record = await submit_background(cluster, router_id, request)
+            if not record.request_id:
+                assert record.calls[0].error_code == "journal_unavailable"
+                return len(request_ids)
+            request_ids.append(record.request_id)
+
+    async def check_share():
+        first_count = await submit_until_refused()
+        if is_adopted:
+            cluster.routers[router_id].kill()
+            cluster.routers[router_id].start()
+        await asyncio.sleep(60)
+        assert await submit_until_refused() <= first_count + 1
+        for request_id in request_ids:
+            await call_router(
+                cluster, router_id, lambda r, each=request_id: r.service.cancel("tenant", each)
+            )
+        await asyncio.sleep(20)
+        assert await submit_until_refused() >= 1.9 * first_count
+
+    run_script(cluster, check_share)

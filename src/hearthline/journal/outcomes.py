@@ -307,10 +307,10 @@ class OutcomeStore:
     def _count_rewrite(
         self, before: Outcome, after: Outcome, stored_bytes: int, write: Transaction
     ) -> None:
-        """The text of a `store: false` request stops counting with its delivery."""
+        """The text of a `store: false` request moves to `delivered_texts` with its delivery."""
         if before.is_deleted:
             return
-        info, outcomes = before.info, self.space.outcomes
+        info, outcomes, texts = before.info, self.space.outcomes, self.space.delivered_texts
         if after.is_deleted:
             self.space.rewrites.add_bytes(info.tenant, sum(len(value) for _, value in write.puts))
         is_counted = info.is_stored or before.adjustment is not None
@@ -318,6 +318,11 @@ class OutcomeStore:
             freed_bytes = stored_bytes - len(encode_value(_build_tombstone(after))) * info.is_stored
             decay = outcomes.compute_decay(info.created_journal_s or 0.0)
             self.space.free_outcome(before.writer_id, info.tenant, round(decay * freed_bytes))
+            if not after.is_deleted:
+                texts.add_bytes(info.tenant, freed_bytes)
+        elif after.is_deleted:
+            decay = texts.compute_decay(info.created_journal_s or 0.0)
+            texts.add_bytes(info.tenant, -decay * stored_bytes)
 
 
 def _find_pending_values(result: Result, request_id: str) -> PendingValues:

@@ -81,7 +81,7 @@ class VersionedRecord(msgspec.Struct, frozen=True):
     record: Record
     revision: int
     work_bytes: int = 0
-    """The size of the `Work`, if this router counted it in `JournalSpace`."""
+    """After a creation or a claim: the stored size of the `Work`."""
     receipt: Receipt | None = None
     """After a claim: what an earlier owner gave to `store_receipt`."""
 
@@ -193,11 +193,10 @@ class RequestJournal(OutcomeStore):
         current = replace(orphan, record=replace(orphan.record, owner=session_id))
         if orphan.record is not _CORRUPT_RECORD:
             current = await self.update_record(orphan, current.record, is_forced=is_forced)
-            if work and not is_restored:
+            if entry and work and not is_restored:
                 stored = result.find_entry(receipt_key)
-                return replace(
-                    current, receipt=decode_entry(stored, Receipt) if stored else None
-                ), work
+                receipt = decode_entry(stored, Receipt) if stored else None
+                return replace(current, work_bytes=len(entry.value), receipt=receipt), work
         request_id = orphan.request_id.encode(errors="replace").decode()
         info = work.info if work else build_unknown_info(request_id, "")
         outcome, status = build_corrupt_outcome(info, wall_time), "internal_error"
@@ -304,7 +303,7 @@ class RequestJournal(OutcomeStore):
             )
             if result.is_applied or result.find_entry(record_key):
                 revision = _get_own_revision(result, value)
-                self.space.prompts.add_bytes(info.tenant, len(work_value))
+                self.space.record_prompt_write(len(work_value))
                 return VersionedRecord(info.request_id, record, revision, len(work_value))
             if key_hash:
                 expected |= self._check_key(result, key_hash, reads)
@@ -351,12 +350,12 @@ class RequestJournal(OutcomeStore):
             if not stored or not is_later_version(decode_entry(stored, Outcome), outcome):
                 raise OwnershipLostError
             revision = stored.revision
-        decay = self.space.prompts.compute_decay(info.created_journal_s or 0.0)
-        self.space.prompts.add_bytes(info.tenant, -decay * current.work_bytes)
         size_bytes = 0
         for key, value in write.puts:
-            if outcome.adjustment or not key.startswith(keys.TEXT):  # A delivered text goes soon.
+            if outcome.adjustment or not key.startswith(keys.TEXT):
                 size_bytes += len(value)
+            else:
+                self.space.delivered_texts.add_bytes(info.tenant, len(value))
         self.space.outcomes.add_bytes(info.tenant, size_bytes)
         return Finalized(outcome, revision)
 

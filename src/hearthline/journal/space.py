@@ -29,6 +29,8 @@ _RESERVE_STATUS_COUNT = 3
 _DECAY_STEP_COUNT = 20
 """The counts decay this many times in one lifetime."""
 _MIN_COUNTED_BYTES = 256
+_DELIVERED_TEXT_LIFETIME_S = 80.0
+"""`TEXT_RETENTION_S`, and the delay of the erasure."""
 _HISTORY_LIFETIME_S = 120.0
 """The longest time between two compactions."""
 _MIN_REWRITE_QUOTA_FRACTION = 0.02
@@ -69,12 +71,17 @@ class _Ledger:
 
 class JournalSpace:
     def __init__(self, state: JournalState, retention_s: float) -> None:
-        self.prompts = _Ledger(retention_s)
         self.outcomes = _Ledger(retention_s)
+        self.delivered_texts = _Ledger(_DELIVERED_TEXT_LIFETIME_S)
+        """Of `store: false` requests. They have left `outcomes`, and await their erasure."""
         self.rewrites = _Ledger(_HISTORY_LIFETIME_S)
         """Copies of packs, which etcd keeps until its next compaction."""
         self.receipts = _Ledger(_HISTORY_LIFETIME_S)
         """The same for receipts, which a tenant's deletes must not delay."""
+        self._prompt_bytes: dict[str, int] = {}
+        """By tenant, of the unfinished requests that this router owns."""
+        self._added_prompt_bytes = 0
+        """Since the last status."""
         self._state = state
         self._unsent_freed_bytes: dict[tuple[str, str], int] = {}
         self._free_bytes = self._max_free_bytes = self._rewrite_limit_bytes = math.inf
@@ -83,14 +90,25 @@ class JournalSpace:
 
     def _compute_limit_bytes(self, reserved_bytes: int = 0) -> float:
         """A burst must not outrun the status, so the writes since then count too."""
-        added_bytes = self.prompts.added_bytes + self.outcomes.added_bytes + reserved_bytes
+        added_bytes = self._added_prompt_bytes + self.outcomes.added_bytes + reserved_bytes
         return max(
             FREE_SPACE_MULTIPLE * (self._free_bytes - added_bytes),
             _RESERVE_MULTIPLE * (self._max_free_bytes - added_bytes),
         )
 
+    def _get_outcome_bytes(self, tenant: str) -> float:
+        return self.outcomes.get_bytes(tenant) + self.delivered_texts.get_bytes(tenant)
+
+    def record_prompt_write(self, size_bytes: int) -> None:
+        self._added_prompt_bytes += size_bytes
+
+    def add_prompt_bytes(self, tenant: str, size_bytes: int) -> None:
+        """`size_bytes` is negative when this router stops owning the request."""
+        if total_bytes := self._prompt_bytes.pop(tenant, 0) + size_bytes:
+            self._prompt_bytes[tenant] = total_bytes
+
     def has_space(self, tenant: str) -> bool:
-        held_bytes = self.prompts.get_bytes(tenant) + self.outcomes.get_bytes(tenant)
+        held_bytes = self._prompt_bytes.get(tenant, 0) + self._get_outcome_bytes(tenant)
         return held_bytes < self._compute_limit_bytes()
 
     def has_outcome_space(self, tenant: str, reserved_bytes: int) -> bool:
@@ -99,7 +117,7 @@ class JournalSpace:
         `reserved_bytes`, for the outputs of the tenant's running work, count as written.
         """
         limit_bytes = self._compute_limit_bytes(reserved_bytes)
-        return self.outcomes.get_bytes(tenant) + reserved_bytes < limit_bytes
+        return self._get_outcome_bytes(tenant) + reserved_bytes < limit_bytes
 
     def free_outcome(self, writer_id: str, tenant: str, size_bytes: int) -> None:
         if writer_id in ("", self._state.router_id):
@@ -130,9 +148,9 @@ class JournalSpace:
         max_free_bytes = _MAX_QUOTA_FRACTION * status.quota_bytes - min(self._recent_used_bytes)
         self._free_bytes = free_bytes / max(1, router_count)
         self._max_free_bytes = max_free_bytes / max(1, router_count)
-        self.prompts.added_bytes = self.outcomes.added_bytes = 0.0
+        self._added_prompt_bytes = self.outcomes.added_bytes = 0
         rewrite_bytes = max(free_bytes, _MIN_REWRITE_QUOTA_FRACTION * status.quota_bytes)
         self._rewrite_limit_bytes = rewrite_bytes / max(1, router_count)
         # Another router's report of a delete can be lost, but it shows in the space in use.
-        for ledger in (self.prompts, self.outcomes, self.rewrites, self.receipts):
+        for ledger in (self.outcomes, self.delivered_texts, self.rewrites, self.receipts):
             ledger.apply_decay(self._state.time_s, max_bytes=status.used_bytes)

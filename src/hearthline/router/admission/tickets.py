@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from hearthline.protocol import parameters
+from hearthline.protocol.engine_request import decode_output_limits, estimate_logprob_token_bytes
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
 from hearthline.protocol.messages import Priority
 from hearthline.router.admission.budget import SharedBudget
@@ -39,9 +40,10 @@ def _indicates_full_metro(demand: Demand, now: float) -> bool:
 
 
 def _estimate_max_output_bytes(demand: Demand, offer: Reservation) -> int:
-    if b'"logprobs":true' in demand.prompt.body:
-        return MAX_OUTPUT_BYTES
-    return min(MAX_OUTPUT_BYTES, _OUTPUT_BYTES_PER_TOKEN * offer.gpu.info.context_tokens)
+    limits, token_bytes = decode_output_limits(demand.prompt.body), _OUTPUT_BYTES_PER_TOKEN
+    if limits.logprobs:
+        token_bytes = estimate_logprob_token_bytes(limits.top_logprobs or 0)
+    return min(MAX_OUTPUT_BYTES, token_bytes * limits.limit_tokens(offer.gpu.info.context_tokens))
 
 
 class Holdings:

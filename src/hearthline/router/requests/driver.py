@@ -176,6 +176,12 @@ class OwnedRequest:
             raise OwnershipLostError
         self.handle_event(events.ClientSeen())
 
+    def set_work_bytes(self, size_bytes: int) -> None:
+        """Count the stored prompt in its tenant's share of the journal, until this owner closes."""
+        space = self._dependencies.journal.space
+        space.add_prompt_bytes(self.info.tenant, size_bytes - self._work_bytes)
+        self._work_bytes = size_bytes
+
     def record_receipt(self, receipt: Receipt) -> bool:
         """Return False if the outcome is already decided, and so needs `receipt` in the journal.
 
@@ -514,8 +520,8 @@ class OwnedRequest:
             if self._dependencies.runtime.get_time() > self.state.timeout_at:
                 self._report_overdue_grant()
         if not self.state.revision:
+            self.set_work_bytes(current.work_bytes)
             self._ticket.record_commit()
-            self._work_bytes = current.work_bytes
 
     def _report_overdue_grant(self) -> None:
         loop_lag, now = self._dependencies.fleet.loop_lag, self._dependencies.runtime.get_time()
@@ -549,7 +555,7 @@ class OwnedRequest:
         self._usage = bill.total if bill else settlement.deferred_usage or settlement.usage
         send = functools.partial(
             dependencies.journal.finalize_request,
-            VersionedRecord(self.info.request_id, state.record, state.revision, self._work_bytes),
+            VersionedRecord(self.info.request_id, state.record, state.revision),
             outcome,
             settlement.usage,
             deferred_usage=settlement.deferred_usage,
@@ -631,6 +637,7 @@ class OwnedRequest:
 
     def _close_request(self, effect: events.Close, now: float) -> None:
         del self._table[self.info.request_id]
+        self.set_work_bytes(0)
         if self.state.revision and not self._outcome:
             self.early_receipt.forward_receipt()
         if self.readers.waiters:

@@ -20,6 +20,7 @@ from hearthline.journal.records import (
     UsageRecord,
     Work,
 )
+from hearthline.protocol.engine_request import decode_output_limits
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import MAX_OUTPUT_BYTES, Event, TokenCounts, encode_usage
 from hearthline.router import failures
@@ -55,14 +56,6 @@ class Settlement(msgspec.Struct, frozen=True, gc=False):
     """Billed with the outcome."""
     deferred_usage: UsageRecord | None = None
     """A completion's total, up to which later receipts raise the bill."""
-
-
-class _Limits(msgspec.Struct, gc=False):
-    max_tokens: int | None = None
-    max_completion_tokens: int | None = None
-
-
-_decode_limits = msgspec.json.Decoder(_Limits).decode
 
 
 def was_refused(outcome: Outcome) -> bool:
@@ -188,9 +181,7 @@ def _correct_counts(claimed: TokenCounts, prompt: Prompt, progress: Progress) ->
 
 
 def _limit_output(token_count: int, prompt: Prompt) -> int:
-    limits = _decode_limits(prompt.body)
-    max_tokens = max(limits.max_tokens or 0, limits.max_completion_tokens or 0)
-    return min(token_count, max_tokens) if max_tokens > 0 else token_count
+    return decode_output_limits(prompt.body).limit_tokens(token_count)
 
 
 def _count_media(body: bytes) -> int:

@@ -1,8 +1,8 @@
 """A prompt's token count for a bill, where the engine has reported none. It errs low.
 
 Tokenizers split text at white space and after at most three digits, and never merge across those
-points. The template, media and replayed reasoning are not counted. Of the tools, only the
-descriptions that every template renders are.
+points. The template and media are not counted, nor what a template may drop: tools, messages with
+tool calls, and replayed reasoning.
 """
 
 import re
@@ -23,44 +23,43 @@ _PIECE_PATTERN = re.compile(
     rf"[0-9]{{1,3}}|{UNSPACED_PIECE_PATTERN}|([-=*#/_.~+%])\1{{23,127}}"
     rf"|[^\s0-9{UNSPACED_CHARACTERS}]{{1,24}}"
 )
+_MAX_MATCHED_CHARACTERS = 32 << 10
+"""The pattern takes up to 2 ms of the event loop for these. Beyond them, only words are counted."""
+_SYMBOL_LEAD_BYTES = b"\xc2\xe2\xe3"
+"""In UTF-8, these also start the spaces outside ASCII, so they start no word."""
+_BYTE_CLASSES = b"".join(
+    b" " if byte <= ord(" ") else b"-" if byte in _SYMBOL_LEAD_BYTES else b"x"
+    for byte in range(256)
+)
 
 
 class _Message(msgspec.Struct, gc=False):
     role: str
     content: str | list[dict[str, Any]] | None = None
+    tool_calls: Any = None
 
 
 class _Request(msgspec.Struct, gc=False):
     messages: list[_Message]
-    tools: list[Any] | None = None
-    tool_choice: Any = None
 
 
 _decode_request = msgspec.json.Decoder(_Request).decode
 
 
 def estimate_billed_tokens(prompt: Prompt) -> int:
-    texts = _list_rendered_texts(_decode_request(prompt.body))
-    token_count = sum(len(_PIECE_PATTERN.findall(text)) for text in texts)
+    text = " ".join(_list_rendered_texts(_decode_request(prompt.body)))
+    token_count = len(_PIECE_PATTERN.findall(text[:_MAX_MATCHED_CHARACTERS]))
+    token_count += text[_MAX_MATCHED_CHARACTERS:].encode().translate(_BYTE_CLASSES).count(b" x")
     return max(1, min(token_count, prompt.token_count))
 
 
 def _list_rendered_texts(request: _Request) -> Iterator[str]:
     for message in request.messages:
+        if message.tool_calls:
+            continue
         content = message.content or ""
         if isinstance(content, list):
             content = " ".join(part["text"] for part in content if part["type"] == "text")
         if message.role == "assistant":  # A template may drop the reasoning at its start.
             content = content.rpartition("</think>")[2]
         yield content
-    if request.tool_choice == "none":  # An engine may then leave out the tools.
-        return
-    for tool in request.tools or ():
-        described = [tool["function"]]
-        match tool["function"]:
-            case {"parameters": {"properties": dict(properties)}}:
-                described += properties.values()
-        for member in described:
-            match member:
-                case {"description": str(description)}:
-                    yield description

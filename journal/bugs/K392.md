@@ -1,0 +1,17 @@
+# K392: Queued prompts left their tenant's share of the journal
+
+**Status:** fixed
+
+**Found by:** an independent model-run test
+
+**Symptom:** One tenant's flex prompts that waited for longer than `retention_s` filled the journal to 90%, and every other tenant got 503.
+
+**Cause:** The count of prompts decayed over `retention_s`, although a prompt stays until its request ends. Adopted prompts were never counted.
+
+**Fix:** The count is exact. A router adds a prompt when it creates or adopts the request, and removes it when it stops owning the request.
+
+**Test:** `tests/simulator/test_journal_shares.py::test_queued_prompts_count_until_their_requests_end`
+
+**Cost:** A router that has adopted a large backlog refuses its tenant sooner. A restarted router still forgets the outcomes that it wrote.
+
+**Failed attempts:** None.
