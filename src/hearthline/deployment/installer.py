@@ -178,7 +178,10 @@ class Installer:
         is_ready = partial(self._is_ready, unit)
         may_stop = partial(self._is_journal_ready, is_before_restart=True)
         if unit == bundle.JOURNAL_UNIT and not _wait_until(may_stop, _READY_TIMEOUT_S):
-            raise ConfigError(f"{unit} was not restarted, because `journal status` fails")
+            raise ConfigError(
+                f"{unit} was not restarted, because `journal status` fails; if most replicas are "
+                "new, push to those first"
+            )
         _run_command("systemctl", "restart", unit)
         if not _wait_until(is_ready, _READY_TIMEOUT_S):
             raise ConfigError(f"{unit} is not ready {_READY_TIMEOUT_S:g} s after its restart")

@@ -106,6 +106,39 @@ async def test_status_excludes_a_replacement_only_until_it_has_joined(start_grou
     assert [await check_status("d"), await check_status("a", "d")] == [False, False]
 
 
+@pytest.mark.parametrize("new_names", ["d", "de"])
+async def test_status_excludes_replacements_after_a_forced_recovery(start_group, new_names):
+    """A restarted replica needs a majority of the supervisors, so `d` and `e` must start first."""
+    group, load = await start_group()
+    await load.close()
+    assert await load.count_lost_writes(group) == {}
+    group.kill("b", "c")
+    await operations.force_recovery(group.get_config("a"))
+    old_names = group.names[: -len(new_names)]
+    group.start(*old_names[1:])
+    for name in old_names:
+        await group.wait_for_phase(name, Phase.VOTER)
+    replicas = [*read_replicas(group)[: len(old_names)], *map(group.describe_replica, new_names)]
+    group.update_config("a", replicas=replicas)
+
+    async def check_status():
+        flags = [f"--exclude={name}" for name in new_names]
+        return not (await group.run_command("a", "status", *flags)).returncode
+
+    if len(old_names) == 1:
+        assert not await check_status()
+    else:
+        await wait_for_result(check_status)
+    group.names.extend(new_names)
+    group.config_paths |= dict.fromkeys(new_names, group.config_paths["a"])
+    group.config = load_config(group.config_paths["a"], SupervisorConfig)
+    group.start(*new_names)
+    await wait_for_result(check_status)
+    load.resume(await group.open_store(router_id="router"))
+    await restart_with_replicas(group, replicas, *old_names)
+    await assert_recovered(group, load)
+
+
 async def test_status_fails_until_voters_that_the_file_lacks_are_removed(start_group):
     group, load = await start_group(5)
     replicas = read_replicas(group)[:3]

@@ -64,11 +64,15 @@ def describe_mismatch(members: Sequence[_Member], config: SupervisorConfig) -> s
 
 
 def list_pending_replacements(members: Sequence[_Member], config: SupervisorConfig) -> set[str]:
-    """Return the replicas that are no voters yet, if etcd still has a voter that they replace."""
+    """Return the replicas that are no voters yet, if etcd still has a voter that they replace.
+
+    Otherwise return those without any member, as after a restore. The others are rejoining.
+    """
+    names = {replica.name for replica in config.replicas}
     if all(member.retirement_number for member in _list_unlisted_voters(members, config)):
-        return set()
+        return names.difference(*((each.name, each.get_replica_name(config)) for each in members))
     voter_names = {member.get_replica_name(config) for member in members if not member.is_learner}
-    return {replica.name for replica in config.replicas} - voter_names
+    return names - voter_names
 
 
 async def remove_unlisted_voter(voter: Endpoint, config: SupervisorConfig) -> None:

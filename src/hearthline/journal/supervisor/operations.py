@@ -13,6 +13,7 @@ from hearthline.journal.supervisor import membership
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.consistency import ComparisonError, find_inconsistency
 from hearthline.journal.supervisor.group import Group
+from hearthline.journal.supervisor.rules import count_majority
 from hearthline.journal.supervisor.state import create_first_epoch
 from hearthline.journal.supervisor.supervisor import draw_entropy
 from hearthline.journal.witness.messages import Phase, SupervisorStatus
@@ -43,8 +44,12 @@ class GroupStatus:
     def do_others_vote(self, excluded_names: Collection[str], own_name: str) -> bool:
         """Of `excluded_names`, only `own_name` and the pending replacements need not vote.
 
-        The leader may be among them, so this does not need to find it.
+        The leader may be among them, so this does not need to find it. A majority of the
+        supervisors must run, because a restarted replica waits for those.
         """
+        running_names = {own_name, *(name for name, item in self.statuses.items() if item)}
+        if len(running_names) < count_majority(len(self.statuses)):
+            return False
         skipped_names = {own_name, *self.replacement_names}.intersection(excluded_names)
         others = (item for name, item in self.statuses.items() if name not in skipped_names)
         return all(item and item.phase is Phase.VOTER for item in others)
