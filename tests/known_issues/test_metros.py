@@ -15,7 +15,7 @@ from tests.simulator.test_forwarding import (
     create_requests,
     submit_keyed,
 )
-from tests.simulator.test_metro_changes import repeat_keys_of_west
+from tests.simulator.test_metro_changes import repeat_keys_after_late_restore, repeat_keys_of_west
 
 
 async def start_keyed_requests(cluster, requests):
@@ -87,3 +87,11 @@ def test_repeat_attaches_in_an_overload():
         return await submit_keyed(cluster, [request])
 
     assert cluster.scheduler.run(repeat_request())[0].calls[0].http_status == 200
+
+
+@expect_failure("K419: before its first settlement, an emptied metro resembles a new one")
+def test_metro_that_has_never_settled_keeps_its_keys_through_a_late_restore():
+    first_ids, repeat_ids = repeat_keys_after_late_restore(
+        is_empty=True, is_restarted=True, has_table=False
+    )
+    assert set(repeat_ids) <= {None, *first_ids}

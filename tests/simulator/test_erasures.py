@@ -208,3 +208,22 @@ def test_usage_is_batched_while_deletes_are_repeated(monkeypatch):
         assert request_id in billed_ids
 
     run_script(cluster, run_steps)
+
+
+def test_delete_on_an_empty_journal_holds_after_the_restore():
+    cluster = create_cluster()
+    database, router_id = cluster.journals[METRO].database, next(iter(cluster.routers))
+
+    async def run_steps():
+        request_ids = [(await submit_request(cluster, router_id)).request_id for _ in range(2)]
+        backup = dict(database.entries)
+        restore_database(database, {})
+        await asyncio.sleep(10)
+        assert await delete_request(cluster, router_id, request_ids[0]) == "request_expired"
+        await asyncio.sleep(10)
+        restore_database(database, backup)
+        await asyncio.sleep(10)
+        results = [await fetch_result(cluster, router_id, each) for each in request_ids]
+        assert results == ["request_deleted", "completed"]
+
+    run_script(cluster, run_steps)

@@ -1,6 +1,7 @@
 """Metros enter and leave the forwarding table without blocking idempotency keys."""
 
 import asyncio
+import inspect
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -11,7 +12,7 @@ from hearthline.cli import forwarding
 from hearthline.cli._admin import AdminError
 from hearthline.journal.registry import Registry
 from hearthline.journal.requests import RequestJournal
-from hearthline.journal.routing import ForwardingTable
+from hearthline.journal.routing import ForwardingTable, Route, Routing
 from hearthline.router.cluster.forwarding.table import TableReplica
 from hearthline.testbed.scenario import Journal, Metro
 from tests.simulator.test_forwarding import (
@@ -21,6 +22,7 @@ from tests.simulator.test_forwarding import (
     set_weights,
     submit_keyed,
 )
+from tests.support.journal_simulation import restore_database
 from tests.support.simulator import create_cluster
 
 
@@ -156,3 +158,93 @@ def test_routers_of_a_settled_metro_of_weight_0_are_learned():
         assert metros.list_addresses("east") == addresses
 
     cluster.scheduler.run(run_script())
+
+
+def repeat_keys_after_late_restore(*, is_empty, is_restarted, has_table=True):
+    """Return the IDs from west, and those of the repeats after a wrong journal and the backup."""
+    metros = (Metro("east", nodes=2, routers=1), Metro("west", nodes=2, routers=1))
+    cluster, requests = create_cluster(metros=metros), create_requests(2, output_tokens=2)
+    database = cluster.journals["west"].database
+
+    async def repeat_requests():
+        await cluster.wait_until_ready()
+        if has_table:
+            set_weights(cluster, "east-router-0", 1, east=0.0, west=1.0)
+        await asyncio.sleep(10)
+        older_backup = dict(database.entries)
+        first = await submit_keyed(cluster, requests, "west-router-0")
+        set_weights(cluster, "west-router-0", 2, east=1.0, west=0.0)
+        await asyncio.sleep(5)
+        backup = dict(database.entries)
+        restore_database(database, {} if is_empty else older_backup)
+        if is_restarted:
+            await cluster.restart("router", "west-router-0", "intact")
+        await asyncio.sleep(30)
+        restore_database(database, backup)
+        await asyncio.sleep(15)
+        return first, await submit_keyed(cluster, requests, "east-router-0")
+
+    records = cluster.scheduler.run(repeat_requests())
+    return [[record.request_id for record in each] for each in records]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_metro_does_not_settle_on_the_journal_that_precedes_its_restore(is_empty, is_restarted):
+    first_ids, repeat_ids = repeat_keys_after_late_restore(
+        is_empty=is_empty, is_restarted=is_restarted
+    )
+    assert repeat_ids == first_ids != [None] * 2
+
+
+def test_restored_metro_settles_after_the_lifetime_of_a_key():
+    cluster = create_fleet()
+    database = cluster.journals["west"].database
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        await asyncio.sleep(5)
+        replica = cluster.routers["west-router-0"].router.forwarding
+        replica._key_lifetime_s = 40
+        restore_database(database, dict(database.entries))
+        set_weights(cluster, ENTRY_ROUTER, 2, east=1.0, west=0.0)
+        await asyncio.sleep(35)
+        assert not replica.is_unused("west")
+        await asyncio.sleep(25)
+        assert replica.is_unused("west")
+
+    cluster.scheduler.run(run_script())
+
+
+def test_idle_router_without_homes_is_ready_if_it_can_forward():
+    names = ("east", "north", "west", "south")  # Adjacent metros share homes.
+    metros = tuple(Metro(name, nodes=1, routers=1) for name in names)
+    cluster = create_cluster(metros=metros, forwarding=True)
+
+    async def run_script():
+        await cluster.wait_until_ready()
+        for node_id in cluster.homes:
+            if not node_id.startswith("east"):
+                await cluster.kill("node", node_id)
+        await asyncio.sleep(20)
+        service = cluster.routers["west-router-0"].router.service
+        assert not service.is_locally_ready
+        assert service.is_ready
+
+    cluster.scheduler.run(run_script())
+
+
+def test_metro_that_only_an_earlier_seed_names_is_shown_and_can_be_lost(monkeypatch, capsys):
+    metros, first = [SimpleNamespace(name="east")], Routing(1, {"east": 1.0})
+    seed = ForwardingTable.from_seed({"east": 1.0, "north": 0.0})
+    table = seed.merge(ForwardingTable({first.compute_id(): first}))
+    settled_ids = {"east": table.current_id}
+    assert table.list_earlier_owners("acme", Route(), settled_ids) == ["north"]
+    states = {"east": SimpleNamespace(table=table, settled_ids=settled_ids)}
+    with click.Context(forwarding.command) as context:
+        context.params["names"] = ()
+        built = forwarding._build_table(metros, {"north": "0"}, {}, ("north",), states)
+    assert built.list_earlier_owners("acme", Route(), settled_ids) == []
+    monkeypatch.setattr(forwarding, "_read_states", lambda _: states)
+    inspect.unwrap(forwarding.show_routing.callback)(metros)
+    assert "north" in capsys.readouterr().out

@@ -83,6 +83,8 @@ def _build_table(
     names = {metro.name for metro in metros}
     is_whole_fleet = not click.get_current_context().params["names"]
     known_weights = dict.fromkeys(names, 0.0) | (current.weights if current else {})
+    if table:  # A seed that never applied can name a metro that no later routing has.
+        known_weights |= {name: 0.0 for name in table.list_metros() if name in lost_metros}
     if unknown := sorted(changed_weights.keys() - known_weights.keys()):
         raise ConfigError(f"the metros {unknown} are unknown, expected some of {[*known_weights]}")
     fixed_metros = (current.tenant_metros if current else {}) | tenant_metros
@@ -138,7 +140,8 @@ def show_routing(metros: list[MetroClient]) -> None:
         return
     routing = table.current
     rows = [("METRO", "WEIGHT", "SHARE", "STATE", "FIXED TENANTS")]
-    for metro, weight in sorted(routing.weights.items()):
+    weights = dict.fromkeys(table.list_unsettled_metros(settled_ids), 0.0) | routing.weights
+    for metro, weight in sorted(weights.items()):
         share = f"{weight / sum(routing.weights.values()):.1%}"
         tenants = " ".join(name for name, fixed in routing.tenant_metros.items() if fixed == metro)
         state = _describe_state(metro, table, settled_ids, states.get(metro))

@@ -7,11 +7,19 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from hearthline.journal.erasure_log import MAX_REMEMBERED_ERASURES, Erasure, ErasureLog
-from hearthline.journal.local_database import open_database
+from hearthline.journal.local_database import (
+    append_checksum,
+    is_damage_error,
+    open_database,
+    read_intact_rows,
+)
 from hearthline.protocol.files import sync_directory
 
 _FILE_ERRORS = (OSError, ValueError, TypeError, sqlite3.Error)
-_SCHEMA = "CREATE TABLE IF NOT EXISTS erasures (request_id TEXT UNIQUE, tenant TEXT, cluster TEXT)"
+_SCHEMA = (
+    "CREATE TABLE IF NOT EXISTS erasures "
+    "(request_id TEXT UNIQUE, tenant TEXT, cluster TEXT, checksum INTEGER)"
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -28,9 +36,10 @@ class FileErasureLog(ErasureLog):
         self._is_damaged = False
         try:
             with open_database(path, _SCHEMA) as database:
-                rows = database.execute("SELECT * FROM erasures ORDER BY rowid")
+                rows = read_intact_rows(database, "erasures", ("request_id", "tenant", "cluster"))
                 for request_id, tenant, cluster_id in rows:
-                    self.add_entries([Erasure(request_id, tenant, int(cluster_id))])
+                    erasure = Erasure(request_id.decode(), tenant.decode(), int(cluster_id))
+                    self.add_entries([erasure])
         except _FILE_ERRORS as error:
             self._record_error(error)
 
@@ -63,8 +72,7 @@ class FileErasureLog(ErasureLog):
         return True
 
     def _record_error(self, error: Exception) -> None:
-        # A lock, a full disk and a failed system call leave the content intact.
-        self._is_damaged |= not isinstance(error, OSError | sqlite3.OperationalError)
+        self._is_damaged |= is_damage_error(error)
         extra = {"path": str(self._path), "error": str(error)}
         _logger.warning("erasure log is unusable", extra=extra)
 
@@ -81,9 +89,13 @@ def _write_erasures(path: Path, erasures: Sequence[Erasure]) -> None:
     """A `cluster_id` is stored as text, because it can exceed SQLite's signed 64 bits."""
     with open_database(path, _SCHEMA) as database:
         database.executemany(
-            "INSERT INTO erasures VALUES (?, ?, ?) "
-            "ON CONFLICT (request_id) DO UPDATE SET cluster = excluded.cluster",
-            [(each.request_id, each.tenant, str(each.cluster_id)) for each in erasures],
+            "INSERT INTO erasures VALUES (?, ?, ?, ?) ON CONFLICT (request_id) DO UPDATE "
+            "SET tenant = excluded.tenant, cluster = excluded.cluster, "
+            "checksum = excluded.checksum",
+            [
+                append_checksum(each.request_id, each.tenant, str(each.cluster_id))
+                for each in erasures
+            ],
         )
         database.execute(
             "DELETE FROM erasures WHERE rowid <= (SELECT max(rowid) FROM erasures) - ?",

@@ -125,7 +125,10 @@ class Registry(msgspec.Struct, omit_defaults=True):
     settled_metros: dict[str, str] = {}
     """By metro: the ID of the lowest routing of which it may hold an idempotency key."""
     routing_times: dict[str, float] = {}
-    """By routing ID: a journal time by which this metro had committed it."""
+    """By routing ID: a journal time by which this metro had committed it.
+
+    By `cluster-ID`: the journal time by which the keys of the journals before it have expired.
+    """
 
     def count_grants(self) -> int:
         return sum(len(getattr(self, kind)) for kind in GRANT_KINDS)

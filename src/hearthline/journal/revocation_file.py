@@ -8,11 +8,19 @@ from pathlib import Path
 
 import msgspec
 
-from hearthline.journal.local_database import open_database
+from hearthline.journal.local_database import (
+    append_checksum,
+    is_damage_error,
+    open_database,
+    read_intact_rows,
+)
 from hearthline.journal.registry_entries import RegistryEntry
 from hearthline.journal.revocation_log import RevocationLog
 
-_SCHEMA = "CREATE TABLE IF NOT EXISTS revocations (entry_id TEXT PRIMARY KEY, entry BLOB)"
+_SCHEMA = (
+    "CREATE TABLE IF NOT EXISTS revocations "
+    "(entry_id TEXT PRIMARY KEY, entry BLOB, checksum INTEGER)"
+)
 
 
 class FileRevocationLog(RevocationLog):
@@ -24,17 +32,16 @@ class FileRevocationLog(RevocationLog):
     def read_entries(self) -> list[RegistryEntry]:
         decode_entry = msgspec.msgpack.Decoder(RegistryEntry).decode
         with self._open_file() as database:
-            return [
-                decode_entry(row[0]) for row in database.execute("SELECT entry FROM revocations")
-            ]
+            rows = read_intact_rows(database, "revocations", ("entry_id", "entry"))
+            return [decode_entry(entry) for _, entry in rows]
 
     async def write_entries(self, entries: Sequence[RegistryEntry]) -> None:
-        rows = [(each.entry_id, msgspec.msgpack.encode(each)) for each in entries]
+        rows = [append_checksum(each.entry_id, msgspec.msgpack.encode(each)) for each in entries]
         await asyncio.to_thread(self._write_rows, rows)
 
-    def _write_rows(self, rows: list[tuple[str, bytes]]) -> None:
+    def _write_rows(self, rows: Sequence[Sequence[object]]) -> None:
         with self._open_file() as database:
-            database.executemany("INSERT OR IGNORE INTO revocations VALUES (?, ?)", rows)
+            database.executemany("INSERT OR REPLACE INTO revocations VALUES (?, ?, ?)", rows)
 
     @contextlib.contextmanager
     def _open_file(self) -> Iterator[sqlite3.Connection]:
@@ -42,7 +49,6 @@ class FileRevocationLog(RevocationLog):
             with open_database(self._path, _SCHEMA) as database:
                 yield database
         except (sqlite3.Error, ValueError, TypeError) as error:
-            # A lock, a full disk and a failed system call leave the content intact.
-            if not isinstance(error, sqlite3.OperationalError):
+            if is_damage_error(error):
                 self._path.unlink(missing_ok=True)
             raise OSError(f"{self._path}: {error}") from error

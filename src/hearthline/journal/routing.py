@@ -125,6 +125,13 @@ class ForwardingTable(Stored, frozen=True):
     def list_metros(self) -> list[str]:
         return sorted({metro for routing in self.routings.values() for metro in routing.weights})
 
+    def list_unsettled_metros(self, settled_ids: Mapping[str, str]) -> set[str]:
+        """Return the metros, of any routing, that may hold keys from before the first table."""
+        metros = set[str]()
+        for routing in () if self.oldest_id else self.routings.values():
+            metros |= routing.weights.keys() - settled_ids.keys()
+        return metros
+
     def list_earlier_owners(
         self, tenant: str, route: Route, settled_ids: Mapping[str, str]
     ) -> list[str]:
@@ -136,8 +143,7 @@ class ForwardingTable(Stored, frozen=True):
             if routing_id != current_id
             and settled_ids.get(owner := routing.rank_metros(tenant, route)[0], "") <= routing_id
         }
-        for routing in () if self.oldest_id else self.routings.values():
-            owners |= routing.weights.keys() - settled_ids.keys()
+        owners |= self.list_unsettled_metros(settled_ids)
         # A metro that joined later may hold keys from before it had this table.
         lowest_id = min(self.routings)
         owners.update(m for m in self.current.weights if settled_ids.get(m, "") < lowest_id)

@@ -196,6 +196,7 @@ class Router:
             self._metros,
             rate_grants,
         )
+        self._metros.needs_forwarding = self.service.needs_forwarding
         self._replication = RegistryReplication(
             self.registry, self.forwarding, membership, self.peers, self._metros, runtime
         )

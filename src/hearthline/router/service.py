@@ -68,9 +68,13 @@ class RouterService:
 
     @property
     def is_ready(self) -> bool:
-        can_forward = self.forwarder.is_ready and not self._readiness.is_withdrawn
-        can_forward = can_forward and self._tenants.is_verified()
-        return self.is_locally_ready or (can_forward and not self._readiness.is_starting)
+        return self.is_locally_ready or (self.forwarder.is_ready and self.needs_forwarding())
+
+    def needs_forwarding(self) -> bool:
+        """Return whether this router may accept requests, but only for other metros."""
+        if self._readiness.is_withdrawn or self._readiness.is_starting:
+            return False
+        return not self.is_locally_ready and self._tenants.is_verified()
 
     @property
     def is_locally_ready(self) -> bool:

@@ -53,6 +53,13 @@ class ErasureReplication:
             erasure = Erasure(outcome.info.request_id, outcome.info.tenant, cluster_id=0)
             self._runtime.spawn_task(self._replicate_erasure(erasure))
             raise
+        await self._confirm_erasure(erasure)
+
+    async def erase_missing_request(self, request_id: str, tenant: str) -> None:
+        """Log the delete of a request that the journal lacks, but a later restore may return."""
+        await self._confirm_erasure(Erasure(request_id, tenant, self._journal.state.cluster_id))
+
+    async def _confirm_erasure(self, erasure: Erasure) -> None:
         timeout_at = self._runtime.get_time() + _TIMEOUT_S
         while (is_durable := await self._replicate_erasure(erasure)) is None:
             if self._runtime.get_time() >= timeout_at:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -76,6 +76,8 @@ class RemoteMetros:
         """By metro and address."""
         self.used_at = -math.inf
         """When this router last got a client's request, or queried another metro."""
+        self.needs_forwarding: Callable[[], bool] = lambda: False
+        """Whether this router's readiness depends on polls, which no request would then start."""
 
     @property
     def has_ready_router(self) -> bool:
@@ -220,7 +222,9 @@ class RemoteMetros:
     def _is_forwarding(self) -> bool:
         routing = self._replica.routing
         is_used = self._runtime.get_time() - self.used_at < _IDLE_TIMEOUT_S
-        return routing is not None and (is_used or not routing.weights.get(self._metro))
+        return routing is not None and (
+            is_used or not routing.weights.get(self._metro) or self.needs_forwarding()
+        )
 
     def _should_poll(self, router: RemoteRouter) -> bool:
         """A router of an unused metro, such as another entry, is polled only after a failure."""

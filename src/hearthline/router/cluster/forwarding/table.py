@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import hashlib
 import logging
+import math
 from collections.abc import Mapping
 
 import msgspec
@@ -22,6 +23,8 @@ from hearthline.journal.store import StoreUnavailableError
 _SYNC_INTERVAL_S = 0.5
 _CLAIM_CHECK_INTERVAL_S = 10.0
 """While the metro is not settled. etcd counts every key in the range that the check reads."""
+_CLUSTER_PREFIX = "cluster-"
+"""In `Registry.routing_times`. It sorts above every routing ID, so no release prunes the entry."""
 
 _logger = logging.getLogger(__name__)
 
@@ -89,11 +92,38 @@ class TableReplica:
             if self.table and self._membership.is_journal_available:
                 with contextlib.suppress(StoreUnavailableError, RegistryError):
                     await self.commit_table()
-                    await self._settle_routing(self.table.current_id)
+                    routing_id = self.table.current_id
+                    cluster_id = self._membership.journal_state.cluster_id
+                    if await self._check_journal_age(self.table):
+                        await self._settle_routing(routing_id, cluster_id)
                     if self.settled_ids != self._registry.current.settled_metros:
                         await self._registry.update(self._store_table)
 
-    async def _settle_routing(self, routing_id: str) -> None:
+    async def _check_journal_age(self, table: ForwardingTable) -> bool:
+        """Return whether the keys of every journal that this one has replaced have expired.
+
+        Until then a restore can bring them back, and a settlement cannot be withdrawn.
+        """
+        if not (self._may_seed and self._membership.is_session_certain):
+            return False  # Only other metros can tell an empty journal that it is not the first.
+        state = self._membership.journal_state
+        name, time_s = f"{_CLUSTER_PREFIX}{state.cluster_id}", state.time_s
+
+        def store_time(registry: Registry) -> None:
+            times = registry.routing_times
+            if name not in times:
+                earlier_names = [each for each in times if each.startswith(_CLUSTER_PREFIX)]
+                is_replacement = earlier_names or self._metro in self.settled_ids
+                times[name] = time_s + self._key_lifetime_s if is_replacement else 0.0
+                for earlier_name in earlier_names:
+                    del times[earlier_name]
+
+        if (expiry_s := self._registry.current.routing_times.get(name)) is None:
+            await self._registry.update(store_time)
+            expiry_s = self._registry.current.routing_times.get(name, math.inf)
+        return time_s >= expiry_s or table.is_retired(self._metro, self.settled_ids)
+
+    async def _settle_routing(self, routing_id: str, cluster_id: int) -> None:
         """`routing_id` must be committed, so that no key of an earlier routing can appear."""
         if self.settled_ids.get(self._metro, "") >= routing_id:
             return
@@ -113,7 +143,9 @@ class TableReplica:
                 return
         self._checked_s = time_s
         if not await self._journal.has_claims():
-            self.record_settlements({self._metro: routing_id})
+            await self._registry.refresh()  # Another journal may have answered.
+            if self._registry.cluster_id == cluster_id:
+                self.record_settlements({self._metro: routing_id})
         elif committed_s is None and self._membership.is_session_certain:
             await self._registry.update(store_time)
 

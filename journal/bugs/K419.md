@@ -1,0 +1,22 @@
+# K419: A metro settled on the empty journal that preceded its restore
+
+**Status:** partly fixed
+
+**Found by:** an independent model-run test.
+
+**Symptom:** A key ran in boston, and the weights moved to austin. Boston lost its SQLite file, its router restarted, and the restore came 10 s later. The key's repeat ran and was billed again in austin.
+A delete in that interval got 410, and the restore returned its text.
+
+**Cause:** A metro settled as soon as its journal had no claim, and a settlement never falls. An older backup had the same effect, as did a commit time that was compared with another journal's clock. A delete was logged only if the journal had the request.
+
+**Fix:** The registry records, by cluster ID, when the keys of earlier journals have expired, and the metro does not settle before. A journal has a predecessor if the registry names another cluster, or if the metro has settled before.
+A delete that finds nothing is logged if its ID is older than the router's session, and younger than a key's lifetime.
+
+**Open:** Routers that all restart on an empty journal cannot tell it from a new metro's if the metro has never settled, or if they reach no other. Until the restore, a repeat finds no key and runs, as after any loss of a journal.
+
+**Test:** `tests/simulator/test_metro_changes.py::test_metro_does_not_settle_on_the_journal_that_precedes_its_restore`,
+`tests/simulator/test_erasures.py::test_delete_on_an_empty_journal_holds_after_the_restore`, and the expected failure in `tests/known_issues/test_metros.py`
+
+**Cost:** For twice the sum of an hour and `retention_s` after a restore, a forced recovery or the upgrade from 0.7.0, a metro that has had a weight does not settle on a new table. A delete of a missing recent request can get 503.
+
+**Failed attempts:** None. Withdrawing a settlement was rejected: routers of 0.7.0 merge settlements by maximum, and `forwarding set` has pruned routings by them.
