@@ -11,6 +11,7 @@ from hearthline.protocol.request_ids import parse_metro
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro
 from tests.simulator.test_forwarding import ENTRY_ROUTER, create_fleet, create_requests, submit_once
+from tests.support.journal_simulation import call_router
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 
 
@@ -61,22 +62,25 @@ def test_fetch_avoids_a_router_without_its_journal(delay_s):
 
 def test_new_call_does_not_wait_for_a_metro_whose_dials_time_out():
     cluster = create_fleet()
-    service, get_time = cluster.routers[ENTRY_ROUTER].router.service, cluster.runtime.get_time
+    get_time = cluster.runtime.get_time
 
     async def set_partition(is_partitioned):
         for router_id in cluster.plan.metros["east"].router_ids:
             cluster.hosts[router_id].is_partitioned = is_partitioned
         await asyncio.sleep(5)
 
-    async def poll_through_partition():
-        record = await complete_in_east(cluster)
-        await set_partition(True)
+    async def check_polls(service, record):
         started_at = get_time()
         for _ in range(20):
             with pytest.raises(RequestError) as raised:
                 await service.fetch(record.tenant, record.request_id, 0, "key hash")
             assert raised.value.failure.code == "metro_unavailable"
         assert get_time() - started_at < 0.1
+
+    async def poll_through_partition():
+        record = await complete_in_east(cluster)
+        await set_partition(True)
+        await call_router(cluster, ENTRY_ROUTER, lambda router: check_polls(router.service, record))
         await set_partition(False)
         return await fetch_repeatedly(cluster, record)
 
