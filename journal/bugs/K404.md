@@ -10,7 +10,7 @@
 
 **Fix:** A managed engine that was suspended with charged calls is killed instead of continued, and restarted.
 
-Still open: an owner's engine is continued. A kill would end its owner's own work, and nothing may restart it. Withholding the stop would delay the request for the whole cut.
+Still open: an owner's engine is continued, so the scenario `homes` can fail, as it did with seed 2. A kill would end its owner's own work, and nothing may restart it. Withholding the stop would delay the request for the whole cut.
 
 **Test:** `test_managed_engine_never_continues_calls_that_have_moved` in `tests/node/test_watchdog.py`. The open part is in `tests/known_issues/test_homes.py`.
 

@@ -34,7 +34,7 @@ def build_stream_response(*frames):
     return web.Response(text=text, content_type="text/event-stream", headers=headers)
 
 
-async def run_client(responses, requests, **options):
+async def run_client(responses, requests, parameters=(), **options):
     """Return the events of one stream, with each chunk as its text. Fills `requests`."""
     remaining = iter(responses)
 
@@ -46,7 +46,7 @@ async def run_client(responses, requests, **options):
         with Client(base_urls, API_KEY, **options) as client:
             return [
                 event if isinstance(event, Restart | Reconnect) else event.choices[0].delta.content
-                for event in client.stream_chat(model=MODEL, messages=MESSAGES)
+                for event in client.stream_chat(model=MODEL, messages=MESSAGES, **dict(parameters))
             ]
 
     async with RawTestServer(handle_request) as server:
@@ -128,3 +128,14 @@ async def test_transient_error_is_raised_after_the_recovery_timeout():
 def test_base_urls_must_be_a_list(base_urls):
     with pytest.raises(ValueError, match="base_urls"):
         Client(base_urls, API_KEY)
+
+
+async def test_restart_keeps_the_extra_headers_and_query():
+    responses = [
+        build_stream_response({"error": render_error(ABANDONED)}),
+        build_stream_response(build_frame(2, 0, "stop")),
+    ]
+    parameters = {"extra_headers": {"Authorization": "Bearer other"}, "extra_query": {"a": "b"}}
+    requests = []
+    assert await run_client(responses, requests, parameters | {"timeout": 30}) == ["2.0"]
+    assert (requests[1].headers["Authorization"], requests[1].query["a"]) == ("Bearer other", "b")

@@ -3,6 +3,7 @@
 import os
 import subprocess
 from asyncio import sleep
+from pathlib import Path
 from signal import SIGCONT
 from unittest.mock import Mock
 
@@ -16,7 +17,9 @@ from hearthline.node.watchdog.processes import ExternalEngine
 from hearthline.protocol.messages import Pull
 from hearthline.runtime import Runtime, read_lease_clock
 from tests.node.test_engine_lifecycle import stop_watchdog_beside_orphaned_call
+from tests.node.test_image_sizes import is_refused
 from tests.node.test_learning import serve_short_requests
+from tests.node.test_ollama_models import start_paused_agent
 from tests.node.test_unseen_work import create_calls, with_idle_home
 from tests.node.test_watchdog import with_busy_home
 from tests.support.node import (
@@ -116,3 +119,16 @@ def test_engine_of_another_user_runs_if_the_agent_exits_last(tmp_path):
             assert not watched.is_stopped()
         finally:
             process.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K409: it is kept loaded")
+@with_home()
+async def test_paused_home_loads_no_managed_model(home, monkeypatch):
+    *_, load_model = await start_paused_agent(home.runtime, monkeypatch, model_path=Path("model"))
+    assert not load_model.called
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K417: its header is not read")
+@with_home()
+async def test_image_of_a_rare_format_with_many_pixels_is_refused(home):
+    assert await is_refused(home.runtime, [b"P5 18000 18000 255 "])

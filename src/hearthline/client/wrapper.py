@@ -74,7 +74,9 @@ class Client:
         while True:
             has_output = False
             try:
-                with self._open_attempt(request_id, attempt) if attempt else stream as stream:
+                if attempt:
+                    stream = self._open_attempt(request_id, attempt, parameters)
+                with stream:
                     reconnections = stream.response.extensions[RECONNECTIONS_EXTENSION]
                     for chunk in stream:
                         while reconnections:
@@ -89,11 +91,20 @@ class Client:
             if has_output:
                 yield Restart(request_id, attempt)
 
-    def _open_attempt(self, request_id: str, attempt: int) -> openai.Stream[ChatCompletionChunk]:
+    def _open_attempt(
+        self, request_id: str, attempt: int, parameters: dict[str, Any]
+    ) -> openai.Stream[ChatCompletionChunk]:
+        position = {"stream": "true", "attempt": attempt, "starting_after": -1}
+        options: openai.RequestOptions = {
+            "params": {**(parameters.get("extra_query") or {}), **position},
+            "headers": parameters.get("extra_headers") or {},
+        }
+        if "timeout" in parameters:
+            options["timeout"] = parameters["timeout"]
         return self._sdk.get(
             f"/chat/completions/{request_id}",
             cast_to=ChatCompletionChunk,
-            options={"params": {"stream": "true", "attempt": attempt, "starting_after": -1}},
+            options=options,
             stream=True,
             stream_cls=openai.Stream[ChatCompletionChunk],
         )

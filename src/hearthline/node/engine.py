@@ -12,6 +12,7 @@ from hearthline.node.engine_record import EngineRecord
 from hearthline.node.health import HealthMonitor
 from hearthline.node.interfaces import EngineCall, EngineListener, HealthHandler, JsonObject
 from hearthline.node.kinds.generic import OpenAiStreamDecoder, StreamDecoder, create_refusal
+from hearthline.node.kinds.image_sizes import check_image_sizes
 from hearthline.node.time_budget import HIDDEN_WORK_TIMEOUT_S, STOP_TIMEOUT_S
 from hearthline.protocol.engine_request import compute_logprob_token_limit, decode_granted_request
 from hearthline.protocol.errors import RequestError
@@ -371,6 +372,7 @@ class HttpEngine:
         asyncio.get_running_loop().call_soon(call.connection.abort, error)
 
     def _encode_request(self, request: JsonObject) -> tuple[bytes, StreamDecoder]:
+        check_image_sizes(request)
         body, decoder = self.health.adapter.adapt_request(request)
         return self.health.adapter.encode_request(body), decoder
 

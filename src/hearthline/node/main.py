@@ -121,6 +121,8 @@ def _create_agent(
     def has_power(gpu_index: int) -> bool:
         if records[gpu_index].process_error:
             return False  # The watchdog could not stop the load.
+        if agent.pause_reason and not config.engines[gpu_index].is_managed:
+            return False
         now = runtime.get_time()
         counts = [
             max(record.charged_count, record.has_hidden_work(now), index == gpu_index)

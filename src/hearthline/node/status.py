@@ -14,6 +14,7 @@ from hearthline.config import ConfigError
 from hearthline.node.agent import Agent
 from hearthline.node.config import NodeConfig
 from hearthline.node.gpu import Gpu
+from hearthline.node.kinds.ollama import UNLOADED_MODEL_ERROR
 from hearthline.node.power import compute_draw_watts
 from hearthline.node.state_files import AGENT_PID_FILE, is_locked, open_state_file
 from hearthline.node.tracked_engine import TrackedEngine
@@ -112,6 +113,12 @@ def format_status(status: NodeStatus) -> str:
     return "\n".join(f"{label:<10}{text}" for label, text in rows)
 
 
+def _has_engine_failed(engine: TrackedEngine, *, is_paused: bool) -> bool:
+    """A paused agent does not load a model that the engine's owner has unloaded."""
+    failure = engine.get_failure()
+    return failure is not None and not (is_paused and failure.endswith(UNLOADED_MODEL_ERROR))
+
+
 def _describe_blocking_calls(gpu: Gpu, now: float) -> str | None:
     if gpu.is_available(now):
         return None
@@ -133,7 +140,7 @@ def _build_status(agent: Agent, engines: Sequence[TrackedEngine], runtime: Runti
             state.prefill_tokens_per_s,
             state.decode_tokens_per_s,
             engine.get_unavailable_reason() or _describe_blocking_calls(gpu, now),
-            has_failed=engine.get_failure() is not None
+            has_failed=_has_engine_failed(engine, is_paused=bool(agent.pause_reason))
             or (gpu.is_healthy and _describe_blocking_calls(gpu, now) == _FAILING_CALLS),
             cache_tokens=state.cache_tokens,
         )

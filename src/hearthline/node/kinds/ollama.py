@@ -8,6 +8,7 @@ one slot, whose cached prompt the agent overwrites between two tenants.
 
 import contextlib
 import re
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -37,6 +38,7 @@ from hearthline.node.kinds.ollama_tools import translate_tools
 from hearthline.node.kinds.structured_output import OutputSchemas
 
 MISSING_TEMPLATE_ERROR = "Ollama has no chat template"
+UNLOADED_MODEL_ERROR = "is not loaded"
 
 _MIN_VERSION = (0, 13)
 """Much older releases ignore `truncate` and `shift`."""
@@ -137,7 +139,7 @@ class OllamaAdapter(EngineAdapter):
         name = self._config.model.lower()
         loaded = msgspec.json.decode(body, type=_LoadedModels)
         if not any(model.name.lower() in (name, f"{name}:latest") for model in loaded.models):
-            raise ValueError(f"the model {self._config.model!r} is not loaded")
+            raise ValueError(f"the model {self._config.model!r} {UNLOADED_MODEL_ERROR}")
 
     def check_import(self, process_id: int) -> None:
         """Until the subshell of `_SERVE_SCRIPT` ends, the model's name may be an earlier file's."""
@@ -253,6 +255,20 @@ class OllamaAdapter(EngineAdapter):
             "shift": False,
         }
         return body | extra_fields | fixed_fields
+
+
+def needs_separate_store(engine: EngineConfig, earlier_engines: Sequence[EngineConfig]) -> bool:
+    """Return whether the import of a managed `engine` would replace another one's model."""
+
+    def get_name(config: EngineConfig) -> str:
+        return config.model.lower().removesuffix(":latest")
+
+    return any(
+        other.kind == engine.kind == "ollama"
+        and get_name(other) == get_name(engine)
+        and other.model_path not in (None, engine.model_path)
+        for other in earlier_engines
+    )
 
 
 def _is_import_shell(process: psutil.Process) -> bool:

@@ -15,6 +15,7 @@ import psutil
 
 from hearthline.config import ConfigError
 from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.node.kinds.ollama import needs_separate_store
 from hearthline.node.watchdog.kernel import DeathSignal, confine_child
 from hearthline.node.watchdog.processes import EngineProcess
 from hearthline.runtime import Runtime
@@ -38,10 +39,15 @@ class ManagedEngine(EngineProcess):
         command = self._adapter.build_command()
         self._arguments = [*command.arguments, *config.arguments]
         environment = {key: os.environ[key] for key in _INHERITED_VARIABLES if key in os.environ}
+        index = node.engines.index(config)
         if len(node.engines) > 1:
-            environment["CUDA_VISIBLE_DEVICES"] = str(node.engines.index(config))
+            environment["CUDA_VISIBLE_DEVICES"] = str(index)
         environment |= {"HOME": user.pw_dir, "USER": user.pw_name}
-        self._environment = environment | command.environment | config.environment
+        environment |= command.environment | config.environment
+        if needs_separate_store(config, node.engines[:index]):
+            store = environment.get("OLLAMA_MODELS", f"{environment['HOME']}/.ollama/models")
+            environment["OLLAMA_MODELS"] = f"{store}/engine-{index}"
+        self._environment = environment
         self._child: _Child | None = None
         self._absence_reason = WAITING_FOR_POWER
         self._restart_delay_s = self._restart_at = self._started_at = 0.0

@@ -1,0 +1,19 @@
+# K417: Valid images crash an engine or take gigabytes of its memory
+
+**Status:** partly fixed
+
+**Found by:** an independent model-run test on real engines
+
+**Symptom:** A run-length BMP of 80 bytes crashed Ollama's runner. A PNG of 39 KB with 18,000 pixels a side took 2.7 GiB.
+
+**Cause:** The container check passed any BMP, and nothing bounded the pixels.
+
+**Fix:** The check reads a BMP's header. The agent refuses a request whose PNG, JPEG, GIF, BMP and WebP images have over 67,108,864 pixels together.
+
+Still open: other formats that an engine decodes, such as TGA, PNM and TIFF, are not counted, nor is a JPEG whose frame follows 16,384 segments or padding bytes.
+
+**Test:** `tests/node/test_image_sizes.py`. The open part is in `tests/known_issues/test_homes.py`.
+
+**Cost:** Larger images get 400. The agent decodes each image's base64 once more.
+
+**Failed attempts:** None.

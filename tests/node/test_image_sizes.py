@@ -1,0 +1,62 @@
+"""Images that would crash an engine or exhaust its memory are refused."""
+
+import base64
+import json
+import struct
+from asyncio import sleep
+from unittest.mock import Mock
+
+import pytest
+
+from hearthline.node.engine import HttpEngine
+from hearthline.node.engine_record import EngineRecord
+from hearthline.node.kinds.image_containers import has_intact_container
+from tests.node.test_ollama_images import PNG, encode_image
+from tests.support.node import build_engine_config, with_home
+
+
+async def is_refused(runtime, images, suffix=""):
+    urls = [f"data:image/png;base64,{base64.b64encode(each).decode()}{suffix}" for each in images]
+    parts = [{"type": "image_url", "image_url": {"url": url}} for url in urls]
+    body = {"model": "m", "messages": [{"role": "user", "content": parts}]}
+    engine, listener = HttpEngine(build_engine_config(), EngineRecord(), runtime), Mock()
+    engine._open_connection = Mock()
+    engine.start_call(json.dumps(body).encode(), listener)
+    await sleep(0.01)
+    return (
+        not engine._open_connection.called and "pixels" in listener.handle_failure.call_args[0][1]
+    )
+
+
+@pytest.mark.parametrize("suffix", ["", "A", "!é"])
+@with_home()
+async def test_small_file_with_many_pixels_is_refused(home, suffix):
+    image = PNG[:16] + struct.pack(">II", 18_000, 18_000) + PNG[24:]
+    assert await is_refused(home.runtime, [image], suffix)
+    assert not await is_refused(home.runtime, [PNG, PNG[:18], b"BM", b"\xff\xd8"], suffix)
+
+
+@pytest.mark.parametrize(
+    ("image_format", "options"),
+    [
+        *((name, {}) for name in ("PNG", "JPEG", "GIF", "BMP", "WEBP")),
+        ("JPEG", {"progressive": True}),
+        ("WEBP", {"lossless": True}),
+        ("WEBP", {"xmp": b"metadata"}),
+    ],
+)
+@with_home()
+async def test_pixels_of_all_images_are_added(home, monkeypatch, image_format, options):
+    monkeypatch.setattr("hearthline.node.kinds.image_sizes.MAX_PIXEL_COUNT", 10 * 64)
+    image = encode_image(image_format, **options)
+    assert not await is_refused(home.runtime, [image] * 10)
+    assert await is_refused(home.runtime, [image] * 11)
+
+
+@pytest.mark.parametrize("mode", ["1", "P", "RGB", "RGBA"])
+def test_only_an_uncompressed_bmp_is_intact(mode):
+    image = encode_image("BMP", mode)
+    assert has_intact_container(image)
+    assert not has_intact_container(image[:20])
+    for compression in (1, 2, 4, 5):
+        assert not has_intact_container(image[:30] + bytes([compression]) + image[31:])

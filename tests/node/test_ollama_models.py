@@ -1,0 +1,63 @@
+"""Which store a managed Ollama uses, and when the agent has an Ollama load its model."""
+
+import os
+import pwd
+from asyncio import sleep
+from pathlib import Path
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from hearthline.node.engine import HttpEngine
+from hearthline.node.engine_record import EngineRecord
+from hearthline.node.main import _create_agent
+from hearthline.node.status import _build_status
+from hearthline.node.watchdog.managed_engine import ManagedEngine
+from hearthline.runtime import Runtime
+from tests.support.node import FULL_WATTS, build_engine_config, build_node_config, with_home
+
+
+@pytest.mark.parametrize(
+    ("model", "file_name", "store_count"),
+    [("m", "b", 2), ("M:latest", "b", 2), ("m", "a", 1), ("other", "b", 1)],
+)
+def test_one_name_for_two_files_needs_two_stores(tmp_path, model, file_name, store_count):
+    engines = tuple(
+        build_engine_config(
+            kind="ollama", model=name, model_path=Path(path), url=f"http://h:{port}"
+        )
+        for port, name, path in ((1, "m", "a"), (2, model, file_name))
+    )
+    user_name = pwd.getpwuid(os.geteuid()).pw_name
+    config = build_node_config(state_directory=tmp_path, engines=engines, engine_user=user_name)
+    environments = [ManagedEngine(config, engine, Runtime())._environment for engine in engines]
+    assert len({environment.get("OLLAMA_MODELS") for environment in environments}) == store_count
+
+
+async def start_paused_agent(runtime, monkeypatch, **engine_keys):
+    """Return the agent, its engines, and the mock of the load for an Ollama without a model."""
+    engine = build_engine_config(kind="ollama", **engine_keys)
+    config, record = build_node_config(watchdog="off", engines=(engine,)), EngineRecord()
+    client = HttpEngine(engine, record, runtime)
+    agent, engines = _create_agent(config, [record], [client], runtime, Mock())
+    adapter = client.health.adapter
+    adapter.check_import = Mock()
+    adapter.fetch_limits, adapter.load_model = AsyncMock(return_value=(1, 1)), AsyncMock()
+    monkeypatch.setattr(
+        "hearthline.node.health.fetch_body", AsyncMock(return_value=b'{"models":[]}')
+    )
+    monkeypatch.setattr(type(agent.lease), "get_newest_watts", lambda *_: FULL_WATTS)
+    agent.set_pause_reason("paused")
+    runtime.spawn_task(client.watch_health(Mock()))
+    await sleep(60)
+    return agent, engines, adapter.load_model
+
+
+@with_home()
+async def test_paused_home_leaves_the_owners_model_unloaded(home, monkeypatch):
+    agent, engines, load_model = await start_paused_agent(home.runtime, monkeypatch)
+    assert not load_model.called
+    assert not _build_status(agent, engines, home.runtime).gpus[0].has_failed
+    agent.set_pause_reason(None)
+    await sleep(5)
+    assert load_model.called
