@@ -132,7 +132,7 @@ def test_base_urls_must_be_a_list(base_urls):
 
 async def test_restart_keeps_the_extra_headers_and_query():
     responses = [
-        build_stream_response({"error": render_error(ABANDONED)}),
+        build_stream_response(build_frame(1, 0), {"error": render_error(ABANDONED)}),
         build_stream_response(build_frame(2, 0, "stop")),
     ]
     parameters = {"extra_headers": {"Authorization": "Bearer other"}, "extra_query": {"a": "b"}}
