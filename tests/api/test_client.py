@@ -137,5 +137,6 @@ async def test_restart_keeps_the_extra_headers_and_query():
     ]
     parameters = {"extra_headers": {"Authorization": "Bearer other"}, "extra_query": {"a": "b"}}
     requests = []
-    assert await run_client(responses, requests, parameters | {"timeout": 30}) == ["2.0"]
+    events = await run_client(responses, requests, parameters | {"timeout": 30})
+    assert events == ["1.0", Restart(REQUEST_ID, 2), "2.0"]
     assert (requests[1].headers["Authorization"], requests[1].query["a"]) == ("Bearer other", "b")
