@@ -97,3 +97,14 @@ async def test_delivered_unstored_text_counts_until_its_erasure(journal, store, 
     journal.state.time_s += 70
     journal.space.update_limit(status, router_count=1)
     assert journal.space.has_space("acme")
+
+
+async def test_bursts_of_several_tenants_stop_at_90_percent(journal):
+    space, used_bytes, prompt_bytes = journal.space, 0, 20_000
+    for tenant in "abcdefgh":
+        space.update_limit(StoreStatus(used_bytes, QUOTA_BYTES), router_count=1)
+        while space.has_space(tenant):
+            space.record_prompt_write(prompt_bytes)
+            space.add_prompt_bytes(tenant, prompt_bytes)
+            used_bytes += prompt_bytes
+    assert 0.85 * QUOTA_BYTES < used_bytes <= 0.9 * QUOTA_BYTES + prompt_bytes

@@ -198,3 +198,50 @@ def test_queued_prompts_count_until_their_requests_end(is_adopted):
         assert await submit_until_refused() >= 1.9 * first_count
 
     run_script(cluster, check_share)
+
+
+@pytest.mark.parametrize(("prompt_tokens", "output_tokens"), [(5000, 2), (1000, 1000)])
+def test_queued_work_runs_above_90_percent_only_if_that_frees_space(
+    monkeypatch, prompt_tokens, output_tokens
+):
+    monkeypatch.setattr("hearthline.journal.records._MIN_COMPRESSED_BYTES", 1 << 30)
+    cluster = create_cluster(
+        gpu_classes=(GpuClass("fast", 1, 2, 8000, 1000, 0.0, 50, 40),),
+        metros=(Metro(METRO, nodes=2, routers=1),),
+        journal=Journal(quota_bytes=QUOTA_BYTES),
+    )
+    (router_id,), database = cluster.routers, cluster.journals[METRO].database
+    request = replace(create_request(0, 0, output_tokens, prompt_tokens), is_flex=True)
+
+    async def set_budgets(watts):
+        for home in cluster.homes.values():
+            home.panel.set_budget(watts)
+        await asyncio.sleep(5)
+
+    async def run_batch():
+        await set_budgets(0)
+        for _ in range(15):
+            assert (await submit_background(cluster, router_id, request)).request_id
+        other_bytes = round(0.92 * QUOTA_BYTES) - database.get_status().used_bytes
+        database.apply_transaction(Transaction(puts=[(b"other", bytes(other_bytes))]))
+        await asyncio.sleep(5)
+        await set_budgets(1000)
+        await asyncio.sleep(60)
+        queued_count = sum(key.startswith(b"record/") for key in database.entries)
+        assert queued_count == (0 if output_tokens == 2 else 14)
+
+    run_script(cluster, run_batch)
+
+
+def test_flex_submissions_are_refused_while_a_full_journal_blocks_every_commit_turn():
+    cluster = create_cluster(journal=Journal(quota_bytes=QUOTA_BYTES))
+    request, database = replace(create_request(), is_flex=True), cluster.journals[METRO].database
+
+    async def submit_batch():
+        database.apply_transaction(Transaction(puts=[(b"other", bytes(QUOTA_BYTES))]))
+        calls = [submit_background(cluster, f"{METRO}-router-0", request) for _ in range(12)]
+        async with asyncio.timeout(10):
+            records = await asyncio.gather(*calls)
+        assert {record.calls[0].error_code for record in records} == {"journal_unavailable"}
+
+    run_script(cluster, submit_batch)

@@ -357,6 +357,9 @@ class RequestJournal(OutcomeStore):
             else:
                 self.space.delivered_texts.add_bytes(info.tenant, len(value))
         self.space.outcomes.add_bytes(info.tenant, size_bytes)
+        if info.is_flex:
+            written_bytes = sum(len(value) for _, value in write.puts)
+            self.space.record_flex_outcome(info.tenant, written_bytes - current.work_bytes)
         return Finalized(outcome, revision)
 
 

@@ -26,6 +26,8 @@ A large tenant can overrun its limit, with later outcomes and with history that 
 """
 _RESERVE_STATUS_COUNT = 3
 """The lowest of these statuses counts for the reserve, since etcd's size has brief peaks."""
+_MAX_GROWTH_FRACTION = 1 / 16
+"""Of its queued prompts: what a tenant's flex work may add to the journal beyond its share."""
 _DECAY_STEP_COUNT = 20
 """The counts decay this many times in one lifetime."""
 _MIN_COUNTED_BYTES = 256
@@ -78,6 +80,8 @@ class JournalSpace:
         """Copies of packs, which etcd keeps until its next compaction."""
         self.receipts = _Ledger(_HISTORY_LIFETIME_S)
         """The same for receipts, which a tenant's deletes must not delay."""
+        self._flex_growth = _Ledger(retention_s)
+        """Outcomes less prompts, of the flex requests that have ended beyond the tenant's share."""
         self._prompt_bytes: dict[str, int] = {}
         """By tenant, of the unfinished requests that this router owns."""
         self._added_prompt_bytes = 0
@@ -86,7 +90,8 @@ class JournalSpace:
         self._unsent_freed_bytes: dict[tuple[str, str], int] = {}
         self._free_bytes = self._max_free_bytes = self._rewrite_limit_bytes = math.inf
         """This router's parts, at the last status."""
-        self._recent_used_bytes = deque[int](maxlen=_RESERVE_STATUS_COUNT)
+        self._recent_used_bytes = deque[float](maxlen=_RESERVE_STATUS_COUNT)
+        """Each with the writes up to the last status, as if every router wrote like this one."""
 
     def _compute_limit_bytes(self, reserved_bytes: int = 0) -> float:
         """A burst must not outrun the status, so the writes since then count too."""
@@ -115,7 +120,21 @@ class JournalSpace:
         """Return whether queued work may start. Its prompts do not count, since that frees them.
 
         `reserved_bytes`, for the outputs of the tenant's running work, count as written.
+        Beyond the share, one request at a time may run while that frees space.
         """
+        max_growth_bytes = _MAX_GROWTH_FRACTION * self._prompt_bytes.get(tenant, 0)
+        if not reserved_bytes and self._flex_growth.get_bytes(tenant) < max_growth_bytes:
+            return True
+        return self._is_within_outcome_share(tenant, reserved_bytes)
+
+    def record_flex_outcome(self, tenant: str, growth_bytes: int) -> None:
+        """`growth_bytes` is the size of the outcome less that of the prompt that it replaces."""
+        if self._is_within_outcome_share(tenant):
+            self._flex_growth.add_bytes(tenant, -self._flex_growth.get_bytes(tenant))
+        else:
+            self._flex_growth.add_bytes(tenant, growth_bytes)
+
+    def _is_within_outcome_share(self, tenant: str, reserved_bytes: int = 0) -> bool:
         limit_bytes = self._compute_limit_bytes(reserved_bytes)
         return self._get_outcome_bytes(tenant) + reserved_bytes < limit_bytes
 
@@ -144,6 +163,9 @@ class JournalSpace:
 
     def update_limit(self, status: StoreStatus, router_count: int) -> None:
         free_bytes = ADMISSION_QUOTA_FRACTION * status.quota_bytes - status.used_bytes
+        added_bytes = self._added_prompt_bytes + self.outcomes.added_bytes
+        for index in range(len(self._recent_used_bytes)):
+            self._recent_used_bytes[index] += added_bytes * max(1, router_count)
         self._recent_used_bytes.append(status.used_bytes)
         max_free_bytes = _MAX_QUOTA_FRACTION * status.quota_bytes - min(self._recent_used_bytes)
         self._free_bytes = free_bytes / max(1, router_count)

@@ -269,11 +269,13 @@ class OwnedRequest:
         if not self.early_receipt.is_stored:
             self.early_receipt.store_receipt()
         if self.state.phase is Phase.PLACING and self.info.is_flex:
-            # It waits for a commit turn, which no write ends during an outage.
+            # It waits for a commit turn, which no write ends during an outage or in a full journal.
             refusal = self._dependencies.readiness.find_refusal(now)
             is_overdue = now - self._ticket.demand.started_at > _CREATION_TIMEOUT_S
             if is_overdue and refusal is failures.JOURNAL_UNAVAILABLE:
                 self.handle_event(events.Failed(refusal))
+            elif is_overdue and not self._dependencies.journal.space.has_space(self.info.tenant):
+                self.handle_event(events.Failed(failures.JOURNAL_FULL))
         has_refusal = self.state.phase is Phase.WAITING and self.state.timeout_at < math.inf
         blame = self._dependencies.blame
         if has_refusal and blame.has_other_node(self.build_demand(), must_be_usable=True):
@@ -555,7 +557,7 @@ class OwnedRequest:
         self._usage = bill.total if bill else settlement.deferred_usage or settlement.usage
         send = functools.partial(
             dependencies.journal.finalize_request,
-            VersionedRecord(self.info.request_id, state.record, state.revision),
+            VersionedRecord(self.info.request_id, state.record, state.revision, self._work_bytes),
             outcome,
             settlement.usage,
             deferred_usage=settlement.deferred_usage,
