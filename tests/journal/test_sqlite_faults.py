@@ -13,7 +13,12 @@ import pytest
 from hearthline.config import ConfigError
 from hearthline.journal.records import encode_value
 from hearthline.journal.sqlite_store import SqliteStore
-from hearthline.journal.store import StoreUnavailableError, Transaction, select_prefix
+from hearthline.journal.store import (
+    StoreFullError,
+    StoreUnavailableError,
+    Transaction,
+    select_prefix,
+)
 from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
 
 PAGE_BYTES = 4096
@@ -184,3 +189,26 @@ def test_journal_that_fills_its_disk_can_still_delete(tmp_path):
 
 def test_sqlite_journal_deletes_on_a_disk_that_another_program_has_filled(tmp_path):
     assert run_on_small_disk(tmp_path, SHARED_DISK_SCRIPT) == ""
+
+
+@pytest.mark.parametrize("free_bytes", [1 << 20, 20 << 20])
+async def test_small_updates_get_a_bounded_part_of_the_reserved_space(
+    tmp_path, monkeypatch, free_bytes
+):
+    async def count_writes(*, is_quota_exempt):
+        for count in range(1000):
+            puts = [(os.urandom(8), bytes(1000))]
+            try:
+                await store.transact(Transaction(puts=puts, is_quota_exempt=is_quota_exempt))
+            except StoreFullError:
+                return count
+        pytest.fail("the database grows without a limit")
+
+    usage = shutil.disk_usage(tmp_path)._replace(total=QUOTA_BYTES, free=free_bytes)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+    store = await SqliteStore.open(tmp_path / "journal.db", QUOTA_BYTES)
+    try:
+        assert await count_writes(is_quota_exempt=False) < 10
+        assert (await count_writes(is_quota_exempt=True) > 50) == (free_bytes > 8 << 20)
+    finally:
+        await store.close()

@@ -16,6 +16,8 @@ from hearthline.protocol.files import sync_directory
 ENTRY_COLUMNS = "(key BLOB PRIMARY KEY, revision INTEGER NOT NULL, value BLOB NOT NULL)"
 
 _MAX_RESERVED_BYTES = 64 << 20
+_UPDATE_PAGE_COUNT = 32
+"""Of the reserved space, for small updates. A queued request needs one to free its prompt."""
 _SETUP_TIMEOUT_S = 10.0
 _SETUP_SCRIPT = f"""
 PRAGMA journal_mode = WAL;
@@ -33,6 +35,8 @@ class SqliteFile:
 
     def __init__(self, path: Path, *, may_create: bool) -> None:
         self.path = path = path.resolve()
+        self._last_max_pages = 0
+        """The size at which the database stops growing, except for small updates."""
         with _lock_setup(path):
             if may_create and not path.exists():
                 _remove_files(path)
@@ -75,7 +79,7 @@ class SqliteFile:
     def read_pragma(self, name: str) -> int:
         return int(self.connection.execute(f"PRAGMA {name}").fetchone()[0])
 
-    def compute_max_pages(self) -> int:
+    def compute_max_pages(self, *, is_small_update: bool = False) -> int:
         """Return the size to which the disk lets the database grow.
 
         A delete writes to the log, which is reused only after a checkpoint has copied all of it
@@ -83,9 +87,15 @@ class SqliteFile:
         """
         database_bytes, log_bytes, _ = (path.stat().st_size for path in self._inodes)
         missing_bytes = self._reserved_bytes - log_bytes - self.reserve.allocate_file()
-        free_bytes = shutil.disk_usage(self.path).free - max(0, missing_bytes)
-        max_pages = (database_bytes + free_bytes) // self.page_bytes
-        return max(max_pages, self.read_pragma("page_count"))
+        free_bytes, page_count = shutil.disk_usage(self.path).free, self.read_pragma("page_count")
+        max_pages = (database_bytes + free_bytes - max(0, missing_bytes)) // self.page_bytes
+        max_pages = max(max_pages, page_count)
+        if max_pages > page_count or not self._last_max_pages:
+            self._last_max_pages = max_pages
+        self._last_max_pages = min(self._last_max_pages, max_pages)
+        if is_small_update and free_bytes > self._reserved_bytes // 8:
+            return max(max_pages, self._last_max_pages + _UPDATE_PAGE_COUNT)
+        return max_pages
 
 
 def replace_journal(new_path: Path, path: Path) -> None:

@@ -157,8 +157,13 @@ class SqliteStore:
             revision, self._cluster_id = connection.execute(query).fetchone()
             if has_writes:
                 revision += 1
+                put_bytes = sum(len(value) for each in batch for _, value in each.puts)
+                is_small_update = put_bytes < self._file.page_bytes and not any(
+                    transaction.needs_quota for transaction in batch
+                )
+                max_pages = self._file.compute_max_pages(is_small_update=is_small_update)
                 # Deleting a row can split a page of the index.
-                max_pages = self._file.compute_max_pages() + (0 if has_puts else _DELETE_PAGE_COUNT)
+                max_pages += 0 if has_puts else _DELETE_PAGE_COUNT
                 connection.execute(f"PRAGMA max_page_count = {max_pages}")
                 connection.execute("UPDATE counter SET revision = ?", (revision,))
             is_full = has_writes and self._read_used_bytes() >= self._quota_bytes
