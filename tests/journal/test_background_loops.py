@@ -1,9 +1,11 @@
 """An unexpected error does not end the journal client's background loops for good."""
 
+import asyncio
 import socket
 
 import pytest
 
+from hearthline.journal.etcd.background_loops import restart_on_error
 from hearthline.journal.etcd.store import EtcdStore
 from hearthline.journal.witness.client import Witness
 from hearthline.journal.witness.state_file import StateFile
@@ -40,3 +42,20 @@ async def test_loop_runs_again_after_an_error(monkeypatch, tmp_path, owner, meth
             await wait_for_result(lambda: len(calls) >= 2)
         finally:
             await store.close()
+
+
+async def test_cancellation_that_coincides_with_an_error_ends_the_loop():
+    calls = []
+
+    async def raise_first_error():
+        calls.append(None)
+        if len(calls) == 1:
+            asyncio.get_running_loop().call_soon(task.cancel)
+            raise RuntimeError("unexpected")
+
+    async def run_loops():
+        await asyncio.gather(raise_first_error(), asyncio.sleep(0.01))
+
+    task = asyncio.create_task(restart_on_error(run_loops))
+    await asyncio.wait([task])
+    assert task.cancelled()

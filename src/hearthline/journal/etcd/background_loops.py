@@ -16,4 +16,6 @@ async def restart_on_error(run_loop: Callable[[], Awaitable[None]]) -> None:
             return await run_loop()
         except Exception:
             _logger.exception("restarting a background loop of the journal client")
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise asyncio.CancelledError from None  # `gather` reports only the child's error.
             await asyncio.sleep(RESTART_DELAY_S)
