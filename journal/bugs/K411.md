@@ -8,10 +8,10 @@
 
 **Cause:** The old owner held its readers for the same 30 s after which the adopter cancels, and for ever while the request was queued.
 
-**Fix:** When the node reports a later owner and the write stalls, every reader gets 503 at once. An adopted flex request that is still queued has no reader timeout until its first reader.
+**Fix:** When the node reports a later owner and the write has stalled for 15 s, every reader gets 503. An adopted flex request that is still queued has no reader timeout until its first reader.
 
 **Test:** `tests/simulator/test_isolated_owner.py::test_blocking_call_ends_before_the_adopter_cancels_its_request` and `test_queued_flex_stream_completes_after_its_owner_regains_the_journal`
 
 **Cost:** Such a flex request runs, unbilled, even if its client has left. Its stream waits for the end of the partition.
 
-**Failed attempts:** None.
+**Failed attempts:** Releasing them at once caused [K427](K427.md).

@@ -1,10 +1,12 @@
 """A home can miss only the routers that it knows of."""
 
+import pytest
+
 from tests.known_issues.test_core_finds import expect_failure
 from tests.simulator.test_overlap import measure_overlap_with_late_adopter
 
 
 @expect_failure("K390: a home takes a partition from an unknown router for a journal outage")
-def test_attempt_stops_if_its_home_does_not_know_of_the_adopter(monkeypatch):
-    monkeypatch.setattr("hearthline.node.links._ROUTER_COUNT_RETENTION_S", 1.0)
-    assert measure_overlap_with_late_adopter(monkeypatch, "kill") == 0
+@pytest.mark.parametrize("stop_method", ["kill", "drain"])
+def test_attempt_stops_if_its_home_does_not_know_of_the_adopter(monkeypatch, stop_method):
+    assert measure_overlap_with_late_adopter(monkeypatch, stop_method) == 0

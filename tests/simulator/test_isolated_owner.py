@@ -45,6 +45,22 @@ def test_blocking_call_ends_before_the_adopter_cancels_its_request(monkeypatch):
     assert cluster.scheduler.run(fetch_after_error()).result == "completed"
 
 
+def test_blocking_call_survives_a_short_loss_of_the_journal(monkeypatch):
+    cluster = create_slow_cluster()
+    owner_id, _ = cluster.routers
+
+    async def isolate_owner():
+        await cluster.wait_until_ready()
+        call = asyncio.create_task(submit_once(cluster, create_blocking_request(), owner_id))
+        await asyncio.sleep(2)
+        with monkeypatch.context() as patch:
+            cut_journal_routes(patch, [cluster.hosts[owner_id]])
+            await asyncio.sleep(6)
+        return (await call).calls[0]
+
+    assert cluster.scheduler.run(isolate_owner()).result == "completed"
+
+
 def test_queued_flex_stream_completes_after_its_owner_regains_the_journal(monkeypatch):
     cluster = create_slow_cluster()
     owner_id, adopter_id = cluster.routers

@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from hearthline.journal import keys
 from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
 from hearthline.testbed.scenario import Metro
@@ -83,9 +81,19 @@ def measure_overlap_with_late_adopter(monkeypatch, stop_method):
     return cluster.scheduler.run(partition_network())
 
 
-@pytest.mark.parametrize("stop_method", ["kill", "drain"])
-def test_attempt_stops_if_its_adopter_was_down_when_the_partition_began(monkeypatch, stop_method):
-    assert measure_overlap_with_late_adopter(monkeypatch, stop_method) == 0
+def test_slow_journal_stops_no_attempt_after_a_router_has_left():
+    cluster = create_cluster()
+    owner_id, _, stopped_id = cluster.routers
+
+    async def delay_journal():
+        await start_long_request(cluster, owner_id)
+        await cluster.drain("router", stopped_id)
+        await asyncio.sleep(10)
+        cluster.journals[METRO].reply_delay_s_by_host.update(dict.fromkeys(cluster.routers, 2.5))
+        await asyncio.sleep(30)
+
+    cluster.scheduler.run(delay_journal())
+    assert [run.is_cancelled for run in cluster.collect_history(0, [], []).engine_runs] == [False]
 
 
 def test_journal_outage_stops_no_attempt_while_every_router_reaches_the_home(monkeypatch):

@@ -30,8 +30,6 @@ _MAX_CONCURRENT_DIALS = 8
 """For the own metro, and again for all neighbours. Unbounded handshakes all time out together."""
 _STABLE_LINK_S = 3.0
 """A link that closes sooner counts as a failed dial, as with a router that is stopping."""
-_ROUTER_COUNT_RETENTION_S = 86_400.0
-"""A router that has left counts for this long, since it may return behind a partition."""
 
 _logger = logging.getLogger(__name__)
 
@@ -90,8 +88,6 @@ class LinkManager:
         self._local_dials = asyncio.Semaphore(_MAX_CONCURRENT_DIALS)
         self._neighbour_dials = asyncio.Semaphore(_MAX_CONCURRENT_DIALS)
         self._directories: dict[str, Directory] = {}
-        self._router_counts: dict[tuple[str, int], float] = {}
-        """When each metro last had each number of routers."""
         self._addresses: dict[str, asyncio.Semaphore] = {}
         self._dial_tasks: dict[str, asyncio.Task[None]] = {}
         self._backoff_reset = asyncio.Event()
@@ -129,11 +125,8 @@ class LinkManager:
             (each.last_heard_at for key, each in self.connections.items() if key[0] == metro),
             reverse=True,
         )
-        self._record_router_count(metro)
-        expired_at = self._runtime.get_time() - _ROUTER_COUNT_RETENTION_S
-        router_count = max(
-            key[1] for key, at in self._router_counts.items() if key[0] == metro and at > expired_at
-        )
+        directory = self._directories.get(metro)
+        router_count = max(1, len(directory.groups) if directory else 0)
         return heard_times[router_count - 1] if len(heard_times) >= router_count else -math.inf
 
     def close_silent_links(self, now: float) -> None:
@@ -162,23 +155,14 @@ class LinkManager:
     def remove_connection(self, connection: Connection) -> None:
         peer = connection.link.peer
         if self.connections.get((peer.metro, peer.name)) is connection:
-            self._record_router_count(peer.metro)
             del self.connections[peer.metro, peer.name]
             self._listener.handle_link_close(connection.link, connection.last_heard_at)
-
-    def _record_router_count(self, metro: str) -> None:
-        """Call this before the number of routers in `metro`'s directory or links can fall."""
-        directory = self._directories.get(metro)
-        link_count = sum(key[0] == metro for key in self.connections)
-        router_count = max(1, link_count, len(directory.groups) if directory else 0)
-        self._router_counts[metro, router_count] = self._runtime.get_time()
 
     def _is_served(self, metro: str) -> bool:
         neighbours = self._directories[self._config.metro].neighbours
         return metro == self._config.metro or neighbours is None or metro in neighbours
 
     def _apply_directory(self, metro: str, directory: Directory) -> None:
-        self._record_router_count(metro)
         self._directories[metro] = directory
         own = self._directories[self._config.metro]
         neighbours = own.neighbours or {}
