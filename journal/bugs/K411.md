@@ -8,7 +8,7 @@
 
 **Cause:** The old owner held its readers for the same 30 s after which the adopter cancels, and for ever while the request was queued.
 
-**Fix:** When the node reports a later owner and the write has stalled for 15 s, every reader gets 503. An adopted flex request that is still queued has no reader timeout until its first reader.
+**Fix:** When the node reports a later owner and the write has stalled for 15 s, every reader gets 503. An adopted flex request that is still queued has no reader timeout ([K436](K436.md)).
 
 **Test:** `tests/simulator/test_isolated_owner.py::test_blocking_call_ends_before_the_adopter_cancels_its_request` and `test_queued_flex_stream_completes_after_its_owner_regains_the_journal`
 

@@ -19,7 +19,7 @@ def service():
 
 
 @pytest.fixture
-async def client(api_server, http, service, tmp_path):
+async def client(api_server, http, service, tmp_path, request):
     """Return a blocking TLS socket whose fetch waits for `service.is_finished`."""
     await (await http.post(CHAT, json=REQUEST)).read()
     await wait_for_handlers(api_server)
@@ -41,7 +41,8 @@ async def client(api_server, http, service, tmp_path):
         client.settimeout(20)
         client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
         await asyncio.to_thread(client.connect, address)
-        head = f"GET {CHAT}/{REQUEST_ID} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {API_KEY}"
+        target = f"{CHAT}/{REQUEST_ID}{getattr(request, 'param', '')}"
+        head = f"GET {target} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {API_KEY}"
         client.sendall(f"{head}\r\n\r\n".encode())
         await service.is_waiting.wait()
         yield client
@@ -68,3 +69,19 @@ async def test_reply_to_a_client_that_closed_during_a_stall_is_no_delivery(
     service.is_finished.set()
     await wait_for_handlers(api_server)
     assert not service.receipts
+
+
+@pytest.mark.parametrize("client", ["?stream=true"], indirect=True)
+async def test_unread_stream_counts_only_its_bounded_buffers(api_server, client, service):
+    (stream,) = service.sinks
+    stream.write_events(1, 2, build_text_events(*["a" * 100] * 2000))
+    await asyncio.sleep(0.3)
+    assert 0 < stream.written_token_count < 1000
+
+
+async def test_half_closed_call_without_a_delivery_gets_its_reply(port):
+    with socket.create_connection(("127.0.0.1", port), timeout=20) as client:
+        head = f"GET /v1/models HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {API_KEY}\r\n\r\n"
+        client.sendall(head.encode())
+        client.shutdown(socket.SHUT_WR)
+        assert await asyncio.to_thread(client.recv, 12) == b"HTTP/1.1 200"

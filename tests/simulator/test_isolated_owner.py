@@ -72,7 +72,10 @@ def test_queued_flex_stream_completes_after_its_owner_regains_the_journal(monkey
         await asyncio.sleep(2)
         with monkeypatch.context() as patch:
             cut_journal_routes(patch, [cluster.hosts[owner_id]])
-            await asyncio.sleep(40)
+            await asyncio.sleep(8)
+            adopted = cluster.routers[adopter_id].router.requests.by_id.values()
+            next(each for each in adopted if each.info.is_flex).register_client()  # A poll.
+            await asyncio.sleep(32)
         return (await call).calls[0]
 
     assert cluster.scheduler.run(isolate_owner()).result == "completed"

@@ -308,8 +308,8 @@ class AddKey(_Change, frozen=True):
         if self.revokes_others:
             registry.key_rotations[self.tenant] = KeyRotation(created_at, self.key_hash)
         for key_hash, key in other_keys.items():
-            # Only a repeated command can meet a key that is newer by more than the clocks' skew.
-            if (key.created_at or 0.0) <= created_at + 2 * _MAX_COMMAND_SKEW_S:
+            # A repeated command spares the keys from between its first run and now.
+            if not created_at + 2 * _MAX_COMMAND_SKEW_S < (key.created_at or 0.0) <= now:
                 registry.api_keys[key_hash] = replace(key, is_revoked=True)
 
     def _is_valid(self, key: ApiKey) -> bool:

@@ -73,17 +73,19 @@ class ResponseWriter:
         headers, body = response.headers, response.body
         if body:
             headers |= {"Content-Type": "application/json", "Content-Length": str(len(body))}
-        await self.finish_response(self._encode_response(response.status, headers, body))
+        data = self._encode_response(response.status, headers, body)
+        await self.finish_response(data, is_delivery=response.delivery is not None)
 
     def start_stream(self, headers: dict[str, str]) -> None:
         """Send the head of a 200 of unknown length. The caller frames the body in chunks."""
         headers["Transfer-Encoding"] = "chunked"
+        self.transport.set_write_buffer_limits(high=WRITE_BUFFER_BYTES)  # TLS starts with 512 KiB.
         self._write(self._encode_response(200, headers, b""))
 
-    async def finish_response(self, data: bytes) -> None:
+    async def finish_response(self, data: bytes, *, is_delivery: bool = True) -> None:
         """Write the last bytes, and wait until the transport has passed them on."""
         # A TLS transport reports a FIN without `close_notify` only some iterations later.
-        if not self.transport.is_closing() and has_peer_closed(self.transport):
+        if is_delivery and not self.transport.is_closing() and has_peer_closed(self.transport):
             raise ConnectionResetError("the client closed the connection")
         if len(data) > WRITE_BUFFER_BYTES:
             await self._write_slices(data)

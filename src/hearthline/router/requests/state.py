@@ -143,7 +143,7 @@ def _resume_request(state: RequestState, event: events.Adopted, now: float) -> E
     state.reader_seen_at, state.retries = now, RetryHistory(state.record)
     if state.record.node_id is None:
         if state.is_flex:  # No node tells a previous owner, where its client may still wait.
-            state.reader_seen_at = math.inf
+            state.needs_reader = False
         return _stop_previous_attempt(state, now)
     state.is_adopted = not state.is_flex
     return [events.SendAdopt(), *_run_attempt(state, now)]

@@ -1,0 +1,17 @@
+# K438: A half-closed `GET /v1/models` got no reply
+
+**Status:** fixed
+
+**Found by:** an independent model-run test. The fix of [K423](K423.md) caused it.
+
+**Symptom:** 40 of 40 such calls got no reply.
+
+**Cause:** The check of the socket's state applied to every response.
+
+**Fix:** It applies only to deliveries.
+
+**Test:** `tests/api/test_tls_deliveries.py::test_half_closed_call_without_a_delivery_gets_its_reply`
+
+**Cost:** None.
+
+**Failed attempts:** None.
