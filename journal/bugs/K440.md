@@ -1,0 +1,17 @@
+# K440: Delivered `store: false` text stays if its receipt dies with the router
+
+**Status:** open
+
+**Found by:** the scenario `stalls` of `scripts/check-promises`, seed 1
+
+**Symptom:** A router was killed within 10 ms of a reply. The text could still be fetched 114 s later.
+
+**Cause:** The receipt starts the erasure, and is committed after the write to the client.
+
+**Fix:** None is known. The survivors see the same journal whether the router died just before or just after the write, and erasing in both cases would lose an unread completion, as in [K130](K130.md).
+
+**Test:** The expected failure in `tests/known_issues/test_lost_receipt.py`
+
+**Cost:** None.
+
+**Failed attempts:** None.
