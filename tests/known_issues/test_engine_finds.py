@@ -3,19 +3,21 @@
 import pytest
 
 from hearthline.node.chunks import EngineError
+from tests.node.test_call_arguments import decode_raw_calls
 from tests.node.test_llama_forced_calls import CALL, TEXT, run_forced_request
 from tests.node.test_llama_templates import inspect_template
-from tests.node.test_long_integers import rewrite_argument
+from tests.node.test_long_integers import rewrite_argument, rewrite_format
 from tests.node.test_ollama_images import adapt_image, create_vision_adapter, encode_image
 from tests.node.test_ollama_reasoning import (
     CONVERSATION,
     PATTERN_FORMAT,
     generate_without_reasoning,
 )
+from tests.node.test_ollama_tools import fetch_answer
 from tests.node.test_schema_alternatives import find_refusal
 from tests.node.test_structured_output import build_tool
 from tests.support.engine_calls import adapt_request, build_request, read_recording
-from tests.support.scripted_ollama import serve_ollama
+from tests.support.scripted_ollama import build_line, serve_ollama
 
 
 @pytest.mark.xfail(
@@ -108,4 +110,21 @@ def test_logprobs_have_the_tokens_of_a_calls_syntax():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K415: only the prompt is searched")
 def test_computed_integer_can_have_more_than_16_digits():
-    assert "maximum" in rewrite_argument({"type": "integer"}, "What is 2 to the power of 60?")
+    assert "maximum" in rewrite_format({"type": "integer"}, "What is 2 to the power of 60?")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K415: tools get no 64-bit bounds")
+def test_call_can_copy_an_integer_of_more_than_16_digits():
+    assert "maximum" in rewrite_argument({"type": "integer"})
+
+
+@pytest.mark.xfail(strict=True, raises=EngineError, reason="K416: digits stay a string")
+async def test_raw_argument_is_a_number_if_the_string_is_invalid():
+    schema = {"anyOf": [{"type": "integer"}, {"enum": ["auto"]}]}
+    assert await decode_raw_calls(schema, '{"a":"5"}') == ['{"a":5}']
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K396: `logprobs` lacks the bytes")
+async def test_text_after_a_character_of_several_tokens_is_restored():
+    content, _ = await fetch_answer([build_line("<tool_call> \ufffd\ufffd ok", content="")])
+    assert content.endswith(" ok")

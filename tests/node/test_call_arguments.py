@@ -38,11 +38,26 @@ async def decode_raw_calls(schema, *texts, finish_reason="tool_calls"):
         (STRING, "null", "null"),
         ({"anyOf": [{"$ref": "#/$defs/Unit"}, {"type": "null"}]}, "null", None),
         ({"anyOf": [STRING, {"type": "array"}]}, '["x"]', ["x"]),
+        ({"anyOf": [STRING, {"items": {"$ref": "#/$defs/Unit"}}]}, '["celsius"]', ["celsius"]),
     ],
 )
 async def test_raw_argument_gets_the_type_that_its_schema_allows(schema, text, expected):
     delivered = await decode_raw_calls(schema, *[json.dumps({"a": text})] * 2)
     assert list(map(json.loads, delivered)) == [{"a": expected}] * 2
+
+
+@pytest.mark.parametrize(
+    ("alternative", "text"),
+    [
+        ({"type": "array", "items": STRING}, "[1]"),
+        ({"type": "array", "prefixItems": [{}, {}], "minItems": 2}, "[1]"),
+        ({"type": "object", "required": ["url"]}, '{"a": 1}'),
+        ({"const": False}, "true"),
+    ],
+)
+async def test_raw_argument_stays_a_string_if_its_json_violates_the_schema(alternative, text):
+    (delivered,) = await decode_raw_calls({"anyOf": [STRING, alternative]}, json.dumps({"a": text}))
+    assert json.loads(delivered) == {"a": text}
 
 
 async def test_truncated_raw_call_is_delivered():

@@ -21,13 +21,46 @@ def rewrite_argument(schema, prompt=PROMPT):
     return body["tools"][0]["function"]["parameters"]["properties"]["a"]
 
 
+def rewrite_format(schema, prompt=PROMPT):
+    response_format = {"type": "json_schema", "json_schema": {"schema": schema}}
+    body, _ = adapt_request("llama-server", content=prompt, response_format=response_format)
+    root = body["response_format"]["json_schema"]["schema"]
+    return resolve_reference(root, root["anyOf"][0]["$ref"])
+
+
 @pytest.mark.parametrize(
     ("name", "expected"), [("integer", "integer"), ("number", ["number", "integer"])]
 )
 def test_grammar_has_64_bits_only_for_a_prompt_with_a_long_integer(name, expected):
-    assert rewrite_argument({"type": name}) == {"type": expected} | BOUNDS
-    for prompt in ("1234567890123456", "0.12345678901234567890", "fe12345678901234567890"):
-        assert rewrite_argument({"type": name}, prompt) == {"type": name}
+    assert rewrite_format({"type": name}) == {"type": expected} | BOUNDS
+    for prompt in ("1234567890123456", "0.12345678901234567890", "0.0012345678901234567890"):
+        assert rewrite_format({"type": name}, prompt) == {"type": name}
+
+
+@pytest.mark.parametrize("template", [r"id\n{}", "{}L", "ID{}", "00{}"])
+def test_long_integer_is_found_beside_other_characters(template):
+    prompt = template.format(1234567890123456789)
+    assert rewrite_format({"type": "integer"}, prompt) == {"type": "integer"} | BOUNDS
+
+
+@pytest.mark.parametrize("name", ["integer", "number", "object"])
+def test_long_integer_does_not_change_the_tools_in_the_prompt(name):
+    assert rewrite_argument({"type": name}) == {"type": name}
+
+
+@pytest.mark.parametrize("prompt", [PROMPT, "1234567890123456789012"])
+@pytest.mark.parametrize("value", [1234567890123456, "1234567890123456", 1234])
+def test_call_is_streamed_and_fails_only_with_a_truncated_integer(prompt, value):
+    _, decoder = adapt_request("llama-server", content=prompt, tools=[build_tool({})])
+    call = {"index": 0, "function": {"name": "f", "arguments": json.dumps({"a": value})}}
+    choice = {"delta": {"tool_calls": [call]}, "finish_reason": "tool_calls"}
+    chunks = decoder.decode_chunks(f"data: {json.dumps({'choices': [choice]})}\n\n".encode())
+    assert not decoder.is_provisional()
+    if value == 1234567890123456:
+        with pytest.raises(EngineError, match="truncated an integer"):
+            list(chunks)
+    else:
+        assert list(chunks)[-1]["choices"][0]["finish_reason"] == "tool_calls"
 
 
 def test_json_mode_has_64_bits_at_any_depth_and_is_streamed():
@@ -48,7 +81,7 @@ def test_truncated_integer_of_more_than_64_bits_fails_the_answer(value):
     )
     lines = [build_line(json.dumps({"a": value})), build_end()]
     chunks = decoder.decode_chunks("".join(f"{json.dumps(line)}\n" for line in lines).encode())
-    assert decoder.is_provisional()
+    assert not decoder.is_provisional()
     if value == 1234567890123456789:
         with pytest.raises(EngineError, match="truncated an integer"):
             list(chunks)

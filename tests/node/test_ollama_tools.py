@@ -123,6 +123,12 @@ async def test_text_that_is_no_call_is_content(text):
     assert await fetch_answer([build_line(f"A {text}", content="A ")]) == (f"A {text}", [])
 
 
+async def test_restored_text_ends_before_a_lost_character():
+    line = build_line("It is \ufffd\ufffd ok", content="")
+    assert await fetch_answer([line]) == ("It is ", [])
+    assert await fetch_answer([line, *build_call_lines("f", 1, 1)]) == ("It is ", [("f", 1)])
+
+
 async def test_stop_sequence_is_not_restored():
     assert await fetch_answer([build_line("Paris", content="Par")], stop="is the") == ("Par", [])
 

@@ -183,7 +183,7 @@ class SchemaRewriter:
 
     def _build_any_schema(self) -> JsonObject:
         """`{}` gives only objects. In a tool, the type `string` can make any value a string."""
-        if self._remaining_long_integers and not self._is_tool:
+        if self._remaining_long_integers:
             return self._rewrite_reference(_ANY_REFERENCE)
         return {} if self._is_tool else {"type": _ALL_TYPES}
 

@@ -10,6 +10,7 @@ import msgspec
 
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.generic import ChunkFilter, StreamDecoder
+from hearthline.node.kinds.json_schema import SchemaChecker, SchemaError
 from hearthline.node.output import OutputTooLargeError
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
 
@@ -17,17 +18,29 @@ _TYPES: dict[str, type] = {"null": type(None), "boolean": bool, "array": list, "
 """Digits stay a string, which is as likely to be meant as a number."""
 
 
-def add_argument_filter(decoder: StreamDecoder, tools: list[JsonObject]) -> StreamDecoder:
-    """`tools` are from `SchemaRewriter`."""
+def add_argument_filter(
+    decoder: StreamDecoder, tools: list[JsonObject], original_tools: list[JsonObject]
+) -> StreamDecoder:
+    """`tools` are the result of `SchemaRewriter` for `original_tools`."""
     types: dict[str, dict[str, set[type]]] = {}
-    for function in (tool["function"] for tool in tools):
+    checkers: dict[str, SchemaChecker] = {}
+    for tool, original_tool in zip(tools, original_tools, strict=True):
+        function = tool["function"]
         root = function.get("parameters") or {}
+        original = original_tool["function"].get("parameters") or {}
+        checkers[function["name"]] = _create_checker(original if "properties" in original else root)
         reference_types: dict[str, set[type]] = {}
         for name, schema in root.get("properties", {}).items():
             allowed = _collect_types(schema, root, reference_types)
             if str in allowed and (others := allowed.intersection(_TYPES.values())):
                 types.setdefault(function["name"], {})[name] = others
-    return _ArgumentFilter(decoder, types) if types else decoder
+    return _ArgumentFilter(decoder, types, checkers) if types else decoder
+
+
+def _create_checker(parameters: JsonObject) -> SchemaChecker:
+    """Return a checker for an object that has only some of the arguments."""
+    keys = parameters.keys() & {"properties", "$defs", "definitions"}
+    return SchemaChecker({key: parameters[key] for key in keys})
 
 
 def _collect_types(schema: JsonObject, root: JsonObject, cache: dict[str, set[type]]) -> set[type]:
@@ -48,9 +61,15 @@ def _collect_types(schema: JsonObject, root: JsonObject, cache: dict[str, set[ty
 class _ArgumentFilter(ChunkFilter):
     """Withholds the arguments of each call of a tool in `types` until they are complete."""
 
-    def __init__(self, decoder: StreamDecoder, types: dict[str, dict[str, set[type]]]) -> None:
+    def __init__(
+        self,
+        decoder: StreamDecoder,
+        types: dict[str, dict[str, set[type]]],
+        checkers: dict[str, SchemaChecker],
+    ) -> None:
         super().__init__(decoder)
         self._types = types
+        self._checkers = checkers
         self._index, self._name = 0, ""
         self._arguments = bytearray()
 
@@ -90,10 +109,15 @@ class _ArgumentFilter(ChunkFilter):
         text, self._arguments = self._arguments.decode(), bytearray()
         with contextlib.suppress(ValueError, RecursionError):  # The call may be truncated.
             arguments = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
+            checker = self._checkers[self._name]
             for name, types in self._types[self._name].items():
-                with contextlib.suppress(ValueError, KeyError):
-                    value = msgspec.json.decode(arguments[name], type=str)
-                    if type(msgspec.json.decode(value)) in types:
-                        arguments[name] = msgspec.Raw(value)
+                with contextlib.suppress(ValueError, KeyError, SchemaError):
+                    raw_text = msgspec.json.decode(arguments[name], type=str)
+                    value = msgspec.json.decode(raw_text)
+                    # As with an escaped key, no `pattern` is certain to hold without a grammar.
+                    if type(value) in types and not checker.find_violation(
+                        {name: value}, has_escaped_key=True
+                    ):
+                        arguments[name] = msgspec.Raw(raw_text)
             text = msgspec.json.encode(arguments).decode()
         return [{"index": self._index, "function": {"arguments": text}}] if text else []

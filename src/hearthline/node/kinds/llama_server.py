@@ -245,6 +245,7 @@ class LlamaServerAdapter(EngineAdapter):
         self._adapt_tools(request)
         if request.get("min_tokens"):
             raise create_refusal("llama-server does not support `min_tokens`")
+        original_tools = request.get("tools", [])
         schemas = _adapt_schemas(request, self._has_format_grammar)
         self._adapt_reasoning(request)
         normalize_messages(request)
@@ -277,7 +278,7 @@ class LlamaServerAdapter(EngineAdapter):
         if stop_sequences:
             decoder = StopFilter(decoder, stop_sequences)
         if not self._has_json_arguments:
-            decoder = add_argument_filter(decoder, request.get("tools", []))
+            decoder = add_argument_filter(decoder, request.get("tools", []), original_tools)
         return body, schemas.add_checker(decoder, _get_prefill(request))
 
     def _build_call(

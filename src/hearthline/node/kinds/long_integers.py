@@ -8,7 +8,7 @@ from hearthline.node.interfaces import JsonObject
 MAX_LONG_INTEGER = 2**63 - 2
 """The largest bound that the engine reads. Without bounds, its integers have at most 16 digits."""
 
-_LONG_INTEGER = re.compile(r"(?<![A-Za-z0-9])(?<![0-9]\.)[1-9][0-9]{15,}+(?![A-Za-z])")
+_LONG_INTEGER = re.compile(r"(?<![0-9])(?<![0-9]\.)0*+([1-9][0-9]{15,}+)")
 
 
 class LongIntegers:
@@ -19,6 +19,7 @@ class LongIntegers:
         prefixes = {text[:length] for text in too_large for length in range(16, 20)}
         self.truncated_forms = frozenset(prefixes - texts)
         """What the grammar leaves of the integers that even bounds do not allow."""
+        self.truncated_forms_without_bounds = frozenset({text[:16] for text in texts} - texts)
 
 
 def _list_texts(messages: list[JsonObject]) -> Iterator[str]:

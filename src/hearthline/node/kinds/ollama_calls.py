@@ -55,13 +55,15 @@ class CallRestorer:
                 prefix = _MARKER.sub("", text[: brace.start()])
                 if name in prefix:  # The template writes the name outside the object.
                     break
+                prefix = _truncate_at_lost_character(prefix)
                 # A template's own syntax can have a word, but no phrase.
                 return prefix if re.search(r"\w \w", prefix) else "", raw_name, arguments
         return "", name, arguments
 
     def take_dropped_text(self, may_have_stop_sequence: bool) -> str:
         """At the end of the answer, return the text that is no part of a call."""
-        text = self._buffer.decode().rstrip("\ufffd") if self._has_template_parser else ""
+        text = self._buffer.decode() if self._has_template_parser else ""
+        text = _truncate_at_lost_character(text)
         self._buffer.clear()
         # The last token can reach into the stop sequence.
         for sequence in self._stop_sequences if may_have_stop_sequence else ():
@@ -76,6 +78,11 @@ class CallRestorer:
         if not self._has_call:
             return text
         return _CLOSING_MARKERS.sub("", text) if re.search(r"\w", _MARKER.sub("", text)) else ""
+
+
+def _truncate_at_lost_character(text: str) -> str:
+    """In `logprobs`, each byte of a character that spans several tokens is U+FFFD."""
+    return text.partition("\ufffd")[0]
 
 
 def _split_call(value: JsonObject, name: str, arguments: JsonObject) -> tuple[str, JsonObject]:

@@ -81,13 +81,11 @@ class OutputSchemas:
                 self._is_format_enforced = False  # OpenAI's default for `strict` is false.
             return self._rewrite_format_schema()
 
-    def _create_rewriter(self, max_grammar_bytes: int) -> SchemaRewriter:
-        """For a schema that the engine compiles."""
-        self._truncated_integers = self._long_integers.truncated_forms
-        return SchemaRewriter(max_grammar_bytes, has_long_integers=self._long_integers.needs_bounds)
-
     def _rewrite_format_schema(self) -> tuple[JsonObject, int]:
-        rewriter = self._create_rewriter(_MAX_FORMAT_GRAMMAR_BYTES)
+        self._truncated_integers = self._long_integers.truncated_forms
+        rewriter = SchemaRewriter(
+            _MAX_FORMAT_GRAMMAR_BYTES, has_long_integers=self._long_integers.needs_bounds
+        )
         schema = rewriter.rewrite_schema(
             self.format_schema or {}, is_enforced=self._is_format_enforced, is_tool=False
         )
@@ -101,7 +99,10 @@ class OutputSchemas:
 
     def rewrite_tools(self) -> list[JsonObject]:
         """Return `tools` for an engine that compiles them into a grammar."""
-        rewriter = self._create_rewriter(_MAX_TOOL_GRAMMAR_BYTES)
+        # Tools get no 64-bit bounds, because the template would render them into the prompt.
+        rewriter = SchemaRewriter(_MAX_TOOL_GRAMMAR_BYTES)
+        if not self.format_schema:
+            self._truncated_integers = self._long_integers.truncated_forms_without_bounds
         tools = []
         for tool in self._tools:
             function = dict(tool["function"])
@@ -142,7 +143,8 @@ class OutputSchemas:
         has_other_check = self._strict_schemas or fallback_checker or self._truncated_integers
         if format_schema is None and not has_other_check:
             return decoder
-        is_provisional = not self._is_grammar_exact or bool(prefill or self._truncated_integers)
+        # `_truncated_integers` delays no stream: a match replaces the finish reason with an error.
+        is_provisional = not self._is_grammar_exact or bool(prefill)
         # An exact grammar follows only alternatives that the answer satisfies.
         trusts_patterns = self._is_grammar_exact
         format_checker = None
@@ -243,7 +245,7 @@ class AnswerChecker(ChunkFilter):
             for match in _STRING_OR_DIGITS.finditer("".join(fragments)):
                 if match[0] in self._truncated_integers:
                     raise create_refusal(
-                        "the engine's grammar has truncated an integer of more than 64 bits; "
+                        "the engine's grammar has truncated an integer from `messages`; "
                         "give it the type `string`"
                     )
 

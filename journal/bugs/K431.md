@@ -1,0 +1,17 @@
+# K431: a long ID in a message inflated every tool's prompt
+
+**Status:** fixed
+
+**Found by:** an independent model-run test on real engines
+
+**Symptom:** On llama-server, 430 prompt tokens became 1,018, the cached prefix was lost, and a prompt that had fitted got `context_length_exceeded`.
+
+**Cause:** The fix of K415 added 64-bit bounds to tools' schemas, which the template renders.
+
+**Fix:** Tools get no such bounds. A call with the first 16 digits of a message's longer integer is a violation.
+
+**Test:** `test_long_integer_does_not_change_the_tools_in_the_prompt` in `tests/node/test_long_integers.py`
+
+**Cost:** That part of K415 is open again, as an error instead of a wrong integer.
+
+**Failed attempts:** None.

@@ -1,0 +1,17 @@
+# K434: restored text was corrupt on Ollama
+
+**Status:** fixed
+
+**Found by:** an independent model-run test on real engines
+
+**Symptom:** After a call or an unparsed tag, Chinese characters were delivered as U+FFFD, with 200.
+
+**Cause:** The fix of K396 restores text from `logprobs`, where each byte of a character of several tokens is U+FFFD.
+
+**Fix:** Restored text ends before the first U+FFFD, also before a call.
+
+**Test:** `test_restored_text_ends_before_a_lost_character` in `tests/node/test_ollama_tools.py`
+
+**Cost:** The rest of that text is dropped, as before the fix of K396, which is partly open again.
+
+**Failed attempts:** None.
