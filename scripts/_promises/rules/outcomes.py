@@ -252,7 +252,12 @@ def check_restored_request(verdicts, evidence, request):
         label, rows = get_label(request), evidence.usage[request.get_id()]
         if any(call.status == 200 and call.replied_at < fault.start for call in calls):
             is_kept = all(call.error_code not in LOSS_CODES for call in request.list_calls())
-            verdicts.check_rule("P1 survives a restore", is_kept, label)
+            # A request that is unfinished in the backup must not run again. Its failure has a
+            # usage record, which a lost request lacks.
+            is_failed = [row["status"] for row in rows] == ["request_expired"] and not any(
+                call.outcome and call.end < fault.start for call in calls
+            )
+            verdicts.check_rule("P1 survives a restore", is_kept or is_failed, label)
         bill_count = sum(not row["is_adjustment"] for row in rows)
         verdicts.check_rule("billed at most once", bill_count <= 1, label, rows)
         return True
