@@ -221,7 +221,7 @@ def is_engine_resuming(evidence, home, time_s):
 def is_stale_call(evidence, generation):
     """A call that was cancelled during its engine's pause is logged after the next attempt."""
     is_resuming = is_engine_resuming(evidence, generation.home, generation.start)
-    return is_resuming and generation.was_cancelled_in_prefill
+    return is_resuming and (generation.was_cancelled_in_prefill or evidence.record.ignores_cancels)
 
 
 def check_moves(verdicts, evidence, request):
@@ -257,7 +257,16 @@ def check_restored_request(verdicts, evidence, request):
             is_failed = [row["status"] for row in rows] == ["request_expired"] and not any(
                 call.outcome and call.end < fault.start for call in calls
             )
+            is_failed &= all(
+                call.status != 404 and call.outcome in ("", "request_expired")
+                for call in request.list_calls()
+                if call.start > fault.end
+            )
             verdicts.check_rule("P1 survives a restore", is_kept or is_failed, label)
+            starts = [each.start for each in evidence.generations[request.prompt_tokens]]
+            verdicts.check_rule("no run after a restore", max(starts, default=0) < fault.end, label)
+            for check in (check_text, check_erasure, check_duplicates):
+                check(verdicts, evidence, request)
         bill_count = sum(not row["is_adjustment"] for row in rows)
         verdicts.check_rule("billed at most once", bill_count <= 1, label, rows)
         return True
