@@ -8,7 +8,7 @@
 
 **Cause:** The grant counted the request before readiness, journal space and admission had been checked.
 
-**Fix:** Admission counts the request, as with one router. The grant of a refused request is returned.
+**Fix:** Admission counts the request, as with one router, so one whose search fails still counts. The grant of a refused request is returned.
 
 **Test:** `tests/simulator/test_rate_limits.py::test_request_that_admission_refuses_does_not_count`
 

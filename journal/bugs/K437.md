@@ -1,6 +1,6 @@
 # K437: Over TLS, a stream was billed for up to 512 KiB that were still in memory
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** an independent model-run test
 
@@ -10,8 +10,10 @@
 
 **Fix:** A stream lowers it at its start.
 
-**Test:** `tests/api/test_tls_deliveries.py::test_unread_stream_counts_only_its_bounded_buffers`
+**Open:** About 150 KiB in the router's two buffers still count as written, against 64 KiB without TLS. The tester's streams still pay for over 18,600 tokens, against 14,700 without TLS.
+
+**Test:** `tests/api/test_tls_deliveries.py::test_unread_stream_counts_only_its_bounded_buffers`, and the expected failure in that file
 
 **Cost:** None.
 
-**Failed attempts:** None.
+**Failed attempts:** A limit of one byte did not lower those bills.

@@ -72,11 +72,27 @@ async def test_reply_to_a_client_that_closed_during_a_stall_is_no_delivery(
 
 
 @pytest.mark.parametrize("client", ["?stream=true"], indirect=True)
-async def test_unread_stream_counts_only_its_bounded_buffers(api_server, client, service):
+@pytest.mark.parametrize(
+    "max_token_count",
+    [
+        1000,
+        pytest.param(
+            250,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="K437: the router's buffers count as written",
+            ),
+        ),
+    ],
+)
+async def test_unread_stream_counts_only_its_bounded_buffers(
+    api_server, client, service, max_token_count
+):
     (stream,) = service.sinks
     stream.write_events(1, 2, build_text_events(*["a" * 100] * 2000))
     await asyncio.sleep(0.3)
-    assert 0 < stream.written_token_count < 1000
+    assert 0 < stream.written_token_count < max_token_count
 
 
 async def test_half_closed_call_without_a_delivery_gets_its_reply(port):

@@ -122,3 +122,22 @@ def test_stream_at_another_router_continues_at_the_adopter(monkeypatch, is_at_en
         return (await asyncio.gather(read_stream(), isolate_owner()))[0]
 
     assert cluster.scheduler.run(run_script()).result == "completed"
+
+
+def test_silent_journal_is_not_reported_as_a_stall_of_the_router():
+    cluster = create_slow_cluster()
+    router_id, _ = cluster.routers
+
+    async def collect_refusal_codes():
+        await cluster.wait_until_ready()
+        cluster.journals[METRO].reply_delay_s_by_host.update(dict.fromkeys(cluster.routers, 2.5))
+        readiness, codes = cluster.routers[router_id].router.readiness, set()
+        for _ in range(100):
+            await asyncio.sleep(0.1)
+            if failure := readiness.find_refusal(
+                cluster.routers[router_id].router.runtime.get_time()
+            ):
+                codes.add(failure.code)
+        return codes
+
+    assert cluster.scheduler.run(collect_refusal_codes()) == {"journal_unavailable"}

@@ -140,7 +140,8 @@ def test_seed_waits_for_the_table_of_the_other_metros(has_fleet_table):
     assert replica.table.list_metros() == (["east"] if has_fleet_table else list(seed_weights))
 
 
-def test_routers_of_a_settled_metro_of_weight_0_are_learned():
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_routers_of_a_settled_metro_of_weight_0_are_learned(is_pruned):
     cluster = create_fleet()
 
     async def run_script():
@@ -151,7 +152,10 @@ def test_routers_of_a_settled_metro_of_weight_0_are_learned():
         assert router.forwarding.is_unused("east")
         metros = router._metros
         addresses = metros.list_addresses("east")
-        metros._reported_addresses.clear()
+        metros._reported_addresses["east"] = addresses[:1] if is_pruned else []
+        if is_pruned:
+            table = router.forwarding.table
+            router.forwarding.merge_table(ForwardingTable(table.routings, table.current_id))
         metros.set_addresses({"east": addresses[:1], "west": metros.list_addresses("west")})
         assert metros.list_addresses("east") != addresses
         await asyncio.sleep(65)

@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.protocol.peer_messages import Method
 from hearthline.router.admission.rate_limits import RateLimits
@@ -13,6 +14,7 @@ from hearthline.router.failures import ROUTER_BUSY
 from hearthline.testbed.scenario import Metro
 from tests.simulator.test_blame_evidence import submit_background
 from tests.simulator.test_crash_isolation import GPU_CLASS
+from tests.simulator.test_forwarding import create_fleet, create_requests, set_weights, submit_once
 from tests.support.simulator import METRO, create_cluster, create_request, submit_request
 
 
@@ -144,3 +146,20 @@ def test_denied_grant_outlasts_a_wait_before_admission(monkeypatch):
     monkeypatch.setattr(Owner, "_commit_table", commit_slowly)
     codes = Counter(map(get_error_code, cluster.scheduler.run(send_burst())))
     assert codes == {None: 6, "rate_limit_exceeded": 30}
+
+
+@pytest.mark.parametrize("metro", ["east", "west"])
+def test_request_that_overflows_to_another_metro_counts_once(monkeypatch, metro):
+    monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 0.1)
+    cluster, router_id = create_fleet(), f"{metro}-router-0"
+
+    async def send_request():
+        await cluster.wait_until_ready()
+        set_weights(cluster, router_id, 2, **{"east": 1.0, "west": 1.0, metro: 1e6})
+        placer = cluster.routers[router_id].router.placer
+        monkeypatch.setattr(placer, "start_search", lambda _, handle_result: handle_result(None))
+        request = replace(create_requests(1)[0], deadline_ms=5000)
+        return [await submit_once(cluster, request, router_id) for _ in range(2)]
+
+    codes = list(map(get_error_code, cluster.scheduler.run(send_request())))
+    assert codes == [None, "rate_limit_exceeded"]

@@ -49,3 +49,12 @@ def test_turn_stays_in_a_metro_of_weight_0_if_no_other_has_its_model():
             cluster.routers[router_id].router.fleet.list_models = list
 
     assert select_metros_after(drain_west_and_partition_east) == ("west", "west", "west")
+
+
+def test_turn_stays_in_a_metro_of_weight_0_while_the_others_are_down():
+    def drain_west_and_partition_east(cluster):
+        set_weights(cluster, ENTRY_ROUTER, 2, east=1.0, west=0.0)
+        for router_id in ("east-router-0", "east-router-1"):
+            cluster.hosts[router_id].is_partitioned = True
+
+    assert select_metros_after(drain_west_and_partition_east) == ("west", "west", "west")

@@ -109,7 +109,9 @@ class Router:
             fleet, self.placer.shares_by_model, rate_limits, self._journal.space
         )
         commit_lag = CommitLag()
-        self.readiness = Readiness(runtime, membership, commit_lag)
+        self.readiness = Readiness(
+            runtime, membership, commit_lag, fleet.loop_lag.has_stalled_since
+        )
         holdings = Holdings(runtime.get_time)
         admission = AdmissionControl(
             fleet,

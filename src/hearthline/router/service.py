@@ -15,6 +15,7 @@ from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.cluster.forwarding.forwarder import Forwarder
 from hearthline.router.cluster.forwarding.metros import RemoteMetros
+from hearthline.router.cluster.forwarding.owner import CountedRefusalError
 from hearthline.router.cluster.forwarding.table import TableReplica
 from hearthline.router.cluster.queries import Answer, Operation, Query
 from hearthline.router.cluster.rate_grants import RateGrants
@@ -214,7 +215,8 @@ class RouterService:
             return await self.open_repeat(submission, found)
         if is_only_try:
             self._metrics.record_reply(found)
-        raise self._create_refusal(self._delay_retry(found), submission.tenant)
+        error = self._create_refusal(self._delay_retry(found), submission.tenant)
+        raise (CountedRefusalError if refused_id else RequestError)(error.failure)
 
     def _create_lookup(self, submission: Submission, idempotency_hash: bytes) -> KeyLookup:
         """A refusal's time includes the wait behind a stall, and the loop's lag until the reply."""

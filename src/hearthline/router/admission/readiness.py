@@ -1,6 +1,7 @@
 """Whether this router can take a new request at all, whatever its tenant and model."""
 
 import math
+from collections.abc import Callable
 
 from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S
 from hearthline.journal.sessions import Membership
@@ -16,7 +17,13 @@ _MAX_START_S = 5.0
 
 
 class Readiness:
-    def __init__(self, runtime: Runtime, membership: Membership, commit_lag: CommitLag) -> None:
+    def __init__(
+        self,
+        runtime: Runtime,
+        membership: Membership,
+        commit_lag: CommitLag,
+        has_stalled_since: Callable[[float, float], bool],
+    ) -> None:
         self.is_withdrawn = False
         """The router reports that it is not ready, so that balancers stop choosing it."""
         self.is_draining = False
@@ -28,6 +35,7 @@ class Readiness:
         self._get_time = runtime.get_time
         self._membership = membership
         self._commit_lag = commit_lag
+        self._has_stalled_since = has_stalled_since
         self._started_at = runtime.get_time()
         self._ready_at = self._started_at + _REDIAL_S
 
@@ -60,8 +68,9 @@ class Readiness:
         if self._commit_lag.is_stalled(TRANSACTION_TIMEOUT_S, now):
             return failures.JOURNAL_UNAVAILABLE
         if not membership.is_registry_current:
-            has_failed = math.isinf(membership.journal_state.registry_read_at)
-            return failures.JOURNAL_UNAVAILABLE if has_failed else failures.ROUTER_STALLED
+            read_at = membership.journal_state.registry_read_at
+            has_stalled = math.isfinite(read_at) and self._has_stalled_since(read_at, now)
+            return failures.ROUTER_STALLED if has_stalled else failures.JOURNAL_UNAVAILABLE
         return failures.NOT_READY if now < self._ready_at else None
 
     def classify_refusal(self, failure: Failure) -> Failure:

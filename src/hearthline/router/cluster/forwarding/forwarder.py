@@ -18,6 +18,7 @@ from hearthline.router.cluster.forwarding.metros import RemoteMetros, RemoteRout
 from hearthline.router.cluster.forwarding.owner import (
     ANSWER_TIMEOUT_S,
     MAX_CALL_COUNT,
+    CountedRefusalError,
     LocalService,
     Owner,
 )
@@ -103,11 +104,16 @@ class Forwarder:
             or not self._lacks_model(parent_metro, model)
             or (
                 self._replica.is_unused(parent_metro)
-                and all(self._lacks_model(each, model) for each in weighted_metros)
+                and not any(self._can_serve(each, model) for each in weighted_metros)
             )
         ):
             return routing.rank_metros(tenant, Route(metro=parent_metro))[0]
         return None
+
+    def _can_serve(self, metro: str, model: str) -> bool:
+        if metro == self._metro:
+            return bool(self._fleet.get_pool(model))
+        return self._metros.select_router(metro, model, ()) is not None
 
     def _lacks_model(self, metro: str, model: str) -> bool:
         if metro == self._metro:
@@ -136,6 +142,7 @@ class Forwarder:
                 return await self.owner.submit_request(submission)
             except RequestError as error:
                 failure = error.failure
+                is_counted = bool(router) or isinstance(error, CountedRefusalError)
                 if isinstance(error, _MayBeRunningError) and submission.idempotency_key is None:
                     unavailability = failure
                     break  # Another owner would compute it at the same time.
@@ -149,7 +156,7 @@ class Forwarder:
                 unavailability = failure
             if not self._may_try_again(submission, failure):
                 break
-            if router:
+            if is_counted:
                 submission = replace(submission, is_rate_counted=True)
             if router and failure.code in _ROUTER_FAILURE_CODES:
                 tried.append(router)

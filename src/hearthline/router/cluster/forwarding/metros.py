@@ -74,6 +74,8 @@ class RemoteMetros:
         self._reported_addresses: dict[str, Sequence[str]] = {}
         self._routers: dict[str, dict[str, RemoteRouter]] = {}
         """By metro and address."""
+        self.queried_metros: set[str] = set()
+        """The configured metros that a call by ID has named."""
         self.used_at = -math.inf
         """When this router last got a client's request, or queried another metro."""
         self.needs_forwarding: Callable[[], bool] = lambda: False
@@ -206,7 +208,8 @@ class RemoteMetros:
     def _needs_discovery(self, metro: str) -> bool:
         """A drained metro may still store responses. An entry has never had any."""
         if (table := self._replica.table) and self._replica.is_unused(metro):
-            return any(routing.weights.get(metro) for routing in table.routings.values())
+            has_served = metro in self.queried_metros or bool(self._reported_addresses.get(metro))
+            return has_served or any(each.weights.get(metro) for each in table.routings.values())
         return not self._is_forwarding()
 
     async def _fetch_addresses(self, metro: str, address: str) -> bool:

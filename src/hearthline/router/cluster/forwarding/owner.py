@@ -44,6 +44,10 @@ _decode_invocation = msgspec.msgpack.Decoder(Invocation).decode
 _encode_response = msgspec.msgpack.Encoder().encode
 
 
+class CountedRefusalError(RequestError):
+    """A refusal after admission has counted the request against its tenant's rate limit."""
+
+
 class LocalService(RequestService, Protocol):
     @property
     def is_locally_ready(self) -> bool: ...
