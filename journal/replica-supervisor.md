@@ -62,6 +62,7 @@ majorities in a row that share only the rolled-back disk, and it checks the foll
 The supervisor reads etcd's fsync histogram twice a second, which takes etcd 6 ms each time. Three samples above 30 ms, and a voter whose three
 samples are all three times faster, cause a transfer. From 220 ms the followers' election timeout acted first. We expected an election storm when every
 fsync takes 300 ms, against a timeout of 200 ms, and saw no election in 15 s. Probably a member that waits for its own disk counts no ticks.
+The storm does follow once that leader is lost: see [K439](bugs/K439.md).
 
 ## Known gaps
 

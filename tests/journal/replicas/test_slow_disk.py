@@ -51,3 +51,13 @@ async def test_leader_with_a_slow_disk_hands_over_unless_every_disk_is_slow(tmp_
         assert count_transfers() == transfer_count
         group.set_fsync_delay(0, *group.names)
         await assert_recovered(group, load)
+
+
+async def test_leader_is_elected_although_each_fsync_exceeds_the_election_timeout(tmp_path):
+    with contextlib.closing(ReplicaGroup(tmp_path, 3, election_timeout_ms=125)) as group:
+        group.enable_fsync_delays()
+        await group.bootstrap()
+        leader_name = await group.wait_for_leader()
+        group.set_fsync_delay(0.3, *group.names)
+        group.kill(leader_name)
+        assert await group.wait_for_leader() != leader_name

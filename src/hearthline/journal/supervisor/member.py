@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 import math
 from collections.abc import Awaitable, Callable, Sequence
@@ -17,7 +18,7 @@ from hearthline.journal.etcd.maintenance import (
     fetch_status,
 )
 from hearthline.journal.store import StoreFullError, StoreUnavailableError
-from hearthline.journal.supervisor import membership, rules
+from hearthline.journal.supervisor import election_timeout, membership, rules
 from hearthline.journal.supervisor.checksum_scan import CHECKSUM_MISMATCH_REASON, has_changed_value
 from hearthline.journal.supervisor.data_check import DataCheck, Verdict
 from hearthline.journal.supervisor.disk_monitor import parse_metrics
@@ -52,6 +53,7 @@ _DISPUTE_INTERVAL_S = 1.0
 _DISPUTE_REASON = "its data differ from another replica's, and no independent majority agrees yet"
 _CHANGED_VALUE_REASON = "the values in the leader's snapshot differ from those that it had stored"
 _BARRIER_INTERVAL_S = 0.15
+_ELECTION_CHECK_INTERVAL_S = 1.0
 _MEMBERSHIP_INTERVAL_S = 2.0
 _POLL_INTERVAL_S = 0.05
 _START_CHECK_INTERVAL_S = 1.0
@@ -68,6 +70,8 @@ class MemberRunner:
         self._runtime = Runtime()
         self._start_timeout_s = START_TIMEOUT_S
         self._snapshot_count = 0.0
+        self._election_timeout_ms: int | None = None
+        """Overrides the configured one."""
 
     @property
     def _endpoint(self) -> Endpoint:
@@ -94,6 +98,9 @@ class MemberRunner:
         await self._exchange.save_state()
         if replica.revocations:
             await replica.revocations.prepare_start()
+        if timeout_ms := self._election_timeout_ms:
+            override_flags = {**overrides.flags, "election-timeout": timeout_ms}
+            overrides = dataclasses.replace(overrides, flags=override_flags)
         replica.set_phase(Phase.LEARNER if state.is_learner else Phase.STARTING, "")
         async with (
             run_etcd(replica.config, replica.disk, state, flags, overrides) as process,
@@ -108,6 +115,7 @@ class MemberRunner:
                 spawn_task(self._apply_rules(state.epoch)),
                 spawn_task(self._detect_failed_start()),
                 spawn_task(self._follow_metrics()),
+                spawn_task(self._adapt_election_timeout()),
             ]
             if replica.is_private:
                 checks.append(spawn_task(self._check_data_once()))
@@ -187,6 +195,29 @@ class MemberRunner:
             self._exchange.state = replace(self._exchange.state, durable_index=index)
             self._record_snapshots(text)
             await asyncio.sleep(_BARRIER_INTERVAL_S)
+
+    async def _adapt_election_timeout(self) -> str:
+        replica, config = self._replica, self._replica.config
+        current_ms = self._election_timeout_ms or config.election_timeout_ms
+        monitor = election_timeout.ElectionMonitor(
+            config.election_timeout_ms, current_ms, config.replicas.index(config.own_replica)
+        )
+        timeout_ms = current_ms
+        while timeout_ms == current_ms:
+            await asyncio.sleep(_ELECTION_CHECK_INTERVAL_S)
+            text = await replica.group.fetch_metrics(config.name)
+            if values := parse_metrics(text, *election_timeout.METRIC_NAMES):
+                reports = self._exchange.get_reports().values()
+                samples_s = [replica.disk_monitor.samples_s, *(r.fsync_samples_s for r in reports)]
+                slowest_fsync_s = max(min(each, default=0.0) for each in samples_s)
+                voter_count = sum(report.is_voter for report in reports)
+                timeout_ms = monitor.choose_timeout_ms(
+                    election_timeout.Sample(slowest_fsync_s, *values),
+                    self._runtime.get_time(),
+                    is_spare=voter_count >= rules.count_majority(len(config.replicas)),
+                )
+        self._election_timeout_ms = timeout_ms
+        return f"restarting etcd with an election timeout of {timeout_ms} ms, to match the disks"
 
     def _record_snapshots(self, metrics_text: str) -> None:
         (snapshot_count,) = parse_metrics(metrics_text, _SNAPSHOT_COUNT_METRIC) or [0]

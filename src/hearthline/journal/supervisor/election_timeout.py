@@ -1,0 +1,57 @@
+"""When etcd needs another election timeout, which it reads only at its start. No I/O.
+
+A voter syncs its vote before it responds. If that takes longer than the candidate's timeout, no
+election ever succeeds, although a leader could commit on the same disks.
+"""
+
+import math
+from typing import NamedTuple
+
+METRIC_NAMES = (
+    "etcd_server_has_leader",
+    "etcd_server_proposals_committed_total",
+    "etcd_disk_wal_fsync_duration_seconds_count",
+)
+MAX_FAILED_ELECTIONS = 10
+MAX_TIMEOUT_MS = 10_000
+FAST_DISK_PERIOD_S = 15.0
+"""The nth replica lowers its timeout after n such periods, so that they restart in turn."""
+
+_FSYNC_MARGIN = 4
+
+
+class Sample(NamedTuple):
+    slowest_fsync_s: float
+    """Of all replicas. The other fields are the values of `METRIC_NAMES`."""
+    has_leader: float
+    commit_index: float
+    fsync_count: float
+
+
+class ElectionMonitor:
+    """Follows one run of etcd, whose election timeout is `current_ms`."""
+
+    def __init__(self, configured_ms: int, current_ms: int, replica_index: int) -> None:
+        self._configured_ms, self._current_ms = configured_ms, current_ms
+        self._fast_period_s = FAST_DISK_PERIOD_S * (1 + replica_index)
+        self._fast_since = math.inf
+        self._baseline: Sample | None = None
+        """The latest sample with a leader or a commit. Each later fsync stores a term or a vote."""
+        self._fsync_ms = 0.0
+        """The slowest since `_baseline`, because a replica that restarts etcd reports none."""
+
+    def choose_timeout_ms(self, sample: Sample, now: float, is_spare: bool) -> int:
+        """`is_spare` is whether a majority votes without this replica."""
+        baseline = self._baseline
+        if not baseline or sample.has_leader or sample.commit_index != baseline.commit_index:
+            baseline = self._baseline = sample
+            self._fsync_ms = 0.0
+        self._fsync_ms = max(self._fsync_ms, 1000 * sample.slowest_fsync_s)
+        is_slow = self._fsync_ms >= self._configured_ms
+        is_fast = sample.has_leader and not is_slow
+        self._fast_since = min(self._fast_since, now) if is_fast else math.inf
+        if is_slow and sample.fsync_count - baseline.fsync_count >= MAX_FAILED_ELECTIONS:
+            return max(self._current_ms, min(round(_FSYNC_MARGIN * self._fsync_ms), MAX_TIMEOUT_MS))
+        if is_spare and now - self._fast_since >= self._fast_period_s:
+            return self._configured_ms
+        return self._current_ms
