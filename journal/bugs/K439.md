@@ -22,3 +22,5 @@ Each restart loads the database twice, which can prolong an outage whose disks r
 The restarts that lower it are staggered but not locked, so two can coincide and stop writes until one has ended.
 
 **Failed attempts:** A timeout of 1,000 ms elected a leader in 3 to 11 s with fsyncs of 0.35 to 1.1 s. As the default, it would lengthen every failover on fast disks from 0.25 s to over 1 s, which is a call's timeout.
+
+An independent model-run test of the fix saw two things once each. The restart that lowers the timeout stopped writes for 4.3 s beside a paused etcd. With fsyncs of 2.5 s, the timeout was not raised within 98 s.
