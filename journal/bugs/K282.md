@@ -39,3 +39,6 @@ A replica that gets a snapshot in such a start reads its database once more. Fiv
 - Hashing in isolation, before the election. Without a leader etcd does not serve its client address, and replicas that have compacted to different revisions have no comparable hash.
 - Keeping an unchecked member from leading. After a power cut all are unchecked, and beside a lagging member only the damaged one can be elected.
 - Never evicting a replica for its hash. The two damaged replicas would still serve wrong data, and a single damaged one would no longer be repaired.
+
+`test_snapshot_from_a_leader_that_was_damaged_while_serving_is_refused` met the open case in 1 of 4 full runs. The leader restarted etcd in a new peer epoch without
+verifying its checksums, and both other replicas then had its damage. The test reports that outcome as an expected failure. A scan at that restart has not been tried.
