@@ -12,6 +12,6 @@
 
 **Test:** `tests/simulator/test_journal_shares.py::test_queued_prompts_count_until_their_requests_end`
 
-**Cost:** A router that has adopted a large backlog refuses its tenant sooner. A restarted router still forgets the outcomes that it wrote.
+**Cost:** The first version caused [K445](K445.md). A restarted router still forgets the outcomes that it wrote.
 
 **Failed attempts:** None.

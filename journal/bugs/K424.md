@@ -1,6 +1,6 @@
 # K424: Queued flex prompts blocked their own start
 
-**Status:** fixed, except for [K446](K446.md)
+**Status:** fixed, together with [K446](K446.md)
 
 **Found by:** an independent model-run test
 

@@ -3,7 +3,9 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
+from hearthline.journal.config import DEFAULT_RETENTION_S
 from hearthline.journal.store import StoreFullError, StoreStatus, Transaction
 from tests.support.records import (
     RECORD,
@@ -108,3 +110,38 @@ async def test_bursts_of_several_tenants_stop_at_90_percent(journal):
             space.add_prompt_bytes(tenant, prompt_bytes)
             used_bytes += prompt_bytes
     assert 0.85 * QUOTA_BYTES < used_bytes <= 0.9 * QUOTA_BYTES + prompt_bytes
+
+
+@pytest.mark.parametrize(("input_bytes", "output_bytes"), [(50, 100), (8000, 500)])
+async def test_stored_flex_responses_with_short_outputs_run_on_a_full_journal(
+    journal, input_bytes, output_bytes
+):
+    space, rng, requests = journal.space, random.Random(0), []
+    for index in range(40):
+        work = replace(
+            build_work(build_id(index), is_flex=True), history=rng.randbytes(input_bytes)
+        )
+        current = await journal.create_request(work, RECORD, b"")
+        space.add_prompt_bytes("acme", current.work_bytes)
+        requests.append((work, current))
+    space.update_limit(StoreStatus(QUOTA_BYTES, QUOTA_BYTES), router_count=1)
+    for work, current in requests:
+        assert space.has_outcome_space("acme", 0)
+        outcome, usage = build_ending(work)
+        outcome = replace(outcome, history=work.history + rng.randbytes(output_bytes))
+        await journal.finalize_request(current, outcome, usage)
+        space.add_prompt_bytes("acme", -current.work_bytes)
+
+
+async def test_flex_queue_resumes_on_a_full_journal_after_its_outcomes_expire(journal):
+    space, status = journal.space, StoreStatus(QUOTA_BYTES, QUOTA_BYTES)
+    current = await journal.create_request(work := build_work(is_flex=True), RECORD, b"")
+    space.add_prompt_bytes("acme", 100_000)
+    space.update_limit(status, router_count=1)
+    outcome, usage = build_ending(work)
+    outcome = replace(outcome, history=random.Random(0).randbytes(10_000))
+    await journal.finalize_request(current, outcome, usage)
+    assert not space.has_outcome_space("acme", 0)
+    journal.state.time_s += DEFAULT_RETENTION_S
+    space.update_limit(status, router_count=1)
+    assert space.has_outcome_space("acme", 0)

@@ -1,6 +1,7 @@
 """Accepted work of one tenant does not take the journal from the others."""
 
 import asyncio
+import random
 
 import msgspec
 import pytest
@@ -245,3 +246,74 @@ def test_flex_submissions_are_refused_while_a_full_journal_blocks_every_commit_t
         assert {record.calls[0].error_code for record in records} == {"journal_unavailable"}
 
     run_script(cluster, submit_batch)
+
+
+def create_backlog_cluster(monkeypatch):
+    """Each flex request stores 20 KB, as a prompt and in its outcome."""
+    submit, rng = RouterService.submit, random.Random(0)
+
+    def submit_with_history(service, submission):
+        history = rng.randbytes(20_000 * submission.is_flex)
+        return submit(service, replace(submission, history=history))
+
+    monkeypatch.setattr(RouterService, "submit", submit_with_history)
+    return create_cluster(
+        metros=(Metro(METRO, nodes=2, routers=3),), journal=Journal(quota_bytes=QUOTA_BYTES)
+    )
+
+
+async def submit_backlog(cluster):
+    request = replace(create_request(output_tokens=2, prompt_tokens=10), is_flex=True)
+    for router_id in list(cluster.routers) * 23:
+        await submit_background(cluster, router_id, request)
+        await asyncio.sleep(0.2)
+
+
+async def restart_routers(cluster):
+    for router in cluster.routers.values():
+        router.kill()
+        await asyncio.sleep(6)
+        router.start()
+        await asyncio.sleep(6)
+
+
+async def list_error_codes(cluster, tenant):
+    request = create_request(output_tokens=2, prompt_tokens=10)
+    request = replace(request, row=replace(request.row, tenant=tenant))
+    records = [await submit_background(cluster, each, request) for each in cluster.routers]
+    return [record.calls[0].error_code for record in records]
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_adopter_of_a_flex_backlog_admits_its_tenant(monkeypatch, is_finished):
+    cluster = create_backlog_cluster(monkeypatch)
+    database = cluster.journals[METRO].database
+
+    async def submit_after_restarts():
+        with monkeypatch.context() as patch:
+            patch.setattr("hearthline.router.placement.flex._accepts_flex", lambda *_: False)
+            await submit_backlog(cluster)
+            await restart_routers(cluster)
+            if is_finished:
+                patch.undo()
+                await asyncio.sleep(60)
+                assert not any(key.startswith(b"record/") for key in database.entries)
+            assert database.get_status().used_bytes > 0.57 * QUOTA_BYTES
+            assert await list_error_codes(cluster, "tenant") == [None] * 3
+
+    run_script(cluster, submit_after_restarts)
+
+
+def test_backlog_that_grows_after_each_rolling_restart_leaves_space_for_others(monkeypatch):
+    monkeypatch.setattr("hearthline.router.placement.flex._accepts_flex", lambda *_: False)
+    cluster = create_backlog_cluster(monkeypatch)
+
+    async def submit_after_restarts():
+        await submit_backlog(cluster)
+        for _ in range(3):
+            await restart_routers(cluster)
+            await submit_backlog(cluster)
+        assert await list_error_codes(cluster, "tenant") == ["journal_unavailable"] * 3
+        assert await list_error_codes(cluster, "other") == [None] * 3
+
+    run_script(cluster, submit_after_restarts)

@@ -252,3 +252,21 @@ def test_metro_that_only_an_earlier_seed_names_is_shown_and_can_be_lost(monkeypa
     monkeypatch.setattr(forwarding, "_read_states", lambda _: states)
     inspect.unwrap(forwarding.show_routing.callback)(metros)
     assert "north" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("tenant_metros", [{}, {"tenant": "west"}])
+def test_metro_of_weight_0_makes_an_entry_ready_only_with_a_fixed_tenant(tenant_metros):
+    cluster = create_fleet()
+
+    async def check_readiness():
+        await cluster.wait_until_ready()
+        router = cluster.routers[ENTRY_ROUTER].router
+        router.forwarding.is_unused = lambda metro: False  # West has not settled yet.
+        routing = Routing(2, router.forwarding.routing.weights | {"west": 0.0}, tenant_metros)
+        router.forwarding.merge_table(ForwardingTable({routing.compute_id(): routing}))
+        for router_id in ("east-router-0", "east-router-1"):
+            await cluster.kill("router", router_id)
+        await asyncio.sleep(10)
+        return router.service.is_ready
+
+    assert cluster.scheduler.run(check_readiness()) == bool(tenant_metros)

@@ -84,6 +84,8 @@ class VersionedRecord(msgspec.Struct, frozen=True):
     """After a creation or a claim: the stored size of the `Work`."""
     receipt: Receipt | None = None
     """After a claim: what an earlier owner gave to `store_receipt`."""
+    is_adopted: bool = False
+    """For `finalize_request`: the owner got the request by a claim."""
 
 
 class Finalized(msgspec.Struct, frozen=True):
@@ -356,10 +358,14 @@ class RequestJournal(OutcomeStore):
                 size_bytes += len(value)
             else:
                 self.space.delivered_texts.add_bytes(info.tenant, len(value))
-        self.space.outcomes.add_bytes(info.tenant, size_bytes)
+        self.space.record_outcome_write(info.tenant, size_bytes, is_adopted=current.is_adopted)
         if info.is_flex:
-            written_bytes = sum(len(value) for _, value in write.puts)
-            self.space.record_flex_outcome(info.tenant, written_bytes - current.work_bytes)
+            # Batching reduces the pending usage to less than the size of the work's key.
+            kept_bytes = sum(len(v) for k, v in write.puts if not k.startswith(keys.PENDING_USAGE))
+            record = keys.RECORD + _encode_id(current.request_id) + encode_value(current.record)
+            self.space.record_flex_outcome(
+                info.tenant, kept_bytes, current.work_bytes + len(record)
+            )
         return Finalized(outcome, revision)
 
 

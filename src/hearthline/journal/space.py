@@ -3,7 +3,7 @@
 A tenant may hold at most `FREE_SPACE_MULTIPLE` times the space that is still free. So one tenant
 can use most of an empty journal, and the smaller ones always find room. Each router applies this
 to its own writes and to an equal part of the free space. Routers exchange only what they delete of
-each other's writes.
+each other's writes. Adopted requests came from any router's part, so they count against all parts.
 """
 
 import math
@@ -27,7 +27,7 @@ A large tenant can overrun its limit, with later outcomes and with history that 
 _RESERVE_STATUS_COUNT = 3
 """The lowest of these statuses counts for the reserve, since etcd's size has brief peaks."""
 _MAX_GROWTH_FRACTION = 1 / 16
-"""Of its queued prompts: what a tenant's flex work may add to the journal beyond its share."""
+"""Of its prompts: what a tenant's flex work may add to the journal beyond its share."""
 _DECAY_STEP_COUNT = 20
 """The counts decay this many times in one lifetime."""
 _MIN_COUNTED_BYTES = 256
@@ -81,9 +81,11 @@ class JournalSpace:
         self.receipts = _Ledger(_HISTORY_LIFETIME_S)
         """The same for receipts, which a tenant's deletes must not delay."""
         self._flex_growth = _Ledger(retention_s)
-        """Outcomes less prompts, of the flex requests that have ended beyond the tenant's share."""
+        """Above `_MAX_GROWTH_FRACTION`, of the flex requests that have ended beyond the share."""
         self._prompt_bytes: dict[str, int] = {}
-        """By tenant, of the unfinished requests that this router owns."""
+        """By tenant, of the unfinished requests that this router has created and owns."""
+        self._adopted_prompt_bytes: dict[str, int] = {}
+        self._router_count = 1
         self._added_prompt_bytes = 0
         """Since the last status."""
         self._state = state
@@ -104,17 +106,27 @@ class JournalSpace:
     def _get_outcome_bytes(self, tenant: str) -> float:
         return self.outcomes.get_bytes(tenant) + self.delivered_texts.get_bytes(tenant)
 
+    def _get_owned_prompt_bytes(self, tenant: str) -> int:
+        return self._prompt_bytes.get(tenant, 0) + self._adopted_prompt_bytes.get(tenant, 0)
+
     def record_prompt_write(self, size_bytes: int) -> None:
         self._added_prompt_bytes += size_bytes
 
-    def add_prompt_bytes(self, tenant: str, size_bytes: int) -> None:
+    def record_outcome_write(self, tenant: str, size_bytes: int, *, is_adopted: bool) -> None:
+        counted_bytes = size_bytes / self._router_count if is_adopted else size_bytes
+        self.outcomes.add_bytes(tenant, counted_bytes)
+        self.outcomes.added_bytes += size_bytes - counted_bytes
+
+    def add_prompt_bytes(self, tenant: str, size_bytes: int, *, is_adopted: bool = False) -> None:
         """`size_bytes` is negative when this router stops owning the request."""
-        if total_bytes := self._prompt_bytes.pop(tenant, 0) + size_bytes:
-            self._prompt_bytes[tenant] = total_bytes
+        bytes_by_tenant = self._adopted_prompt_bytes if is_adopted else self._prompt_bytes
+        if total_bytes := bytes_by_tenant.pop(tenant, 0) + size_bytes:
+            bytes_by_tenant[tenant] = total_bytes
 
     def has_space(self, tenant: str) -> bool:
-        held_bytes = self._prompt_bytes.get(tenant, 0) + self._get_outcome_bytes(tenant)
-        return held_bytes < self._compute_limit_bytes()
+        min_mean_bytes = self._get_owned_prompt_bytes(tenant) / self._router_count
+        prompt_bytes = max(self._prompt_bytes.get(tenant, 0), min_mean_bytes)
+        return prompt_bytes + self._get_outcome_bytes(tenant) < self._compute_limit_bytes()
 
     def has_outcome_space(self, tenant: str, reserved_bytes: int) -> bool:
         """Return whether queued work may start. Its prompts do not count, since that frees them.
@@ -122,13 +134,13 @@ class JournalSpace:
         `reserved_bytes`, for the outputs of the tenant's running work, count as written.
         Beyond the share, one request at a time may run while that frees space.
         """
-        max_growth_bytes = _MAX_GROWTH_FRACTION * self._prompt_bytes.get(tenant, 0)
+        max_growth_bytes = _MAX_GROWTH_FRACTION * self._get_owned_prompt_bytes(tenant)
         if not reserved_bytes and self._flex_growth.get_bytes(tenant) < max_growth_bytes:
             return True
         return self._is_within_outcome_share(tenant, reserved_bytes)
 
-    def record_flex_outcome(self, tenant: str, growth_bytes: int) -> None:
-        """`growth_bytes` is the size of the outcome less that of the prompt that it replaces."""
+    def record_flex_outcome(self, tenant: str, outcome_bytes: int, replaced_bytes: int) -> None:
+        growth_bytes = outcome_bytes - (1 + _MAX_GROWTH_FRACTION) * replaced_bytes
         if self._is_within_outcome_share(tenant):
             self._flex_growth.add_bytes(tenant, -self._flex_growth.get_bytes(tenant))
         else:
@@ -162,17 +174,19 @@ class JournalSpace:
         return self.receipts.get_bytes(tenant) < self._rewrite_limit_bytes
 
     def update_limit(self, status: StoreStatus, router_count: int) -> None:
+        self._router_count = router_count = max(1, router_count)
         free_bytes = ADMISSION_QUOTA_FRACTION * status.quota_bytes - status.used_bytes
         added_bytes = self._added_prompt_bytes + self.outcomes.added_bytes
         for index in range(len(self._recent_used_bytes)):
-            self._recent_used_bytes[index] += added_bytes * max(1, router_count)
+            self._recent_used_bytes[index] += added_bytes * router_count
         self._recent_used_bytes.append(status.used_bytes)
         max_free_bytes = _MAX_QUOTA_FRACTION * status.quota_bytes - min(self._recent_used_bytes)
-        self._free_bytes = free_bytes / max(1, router_count)
-        self._max_free_bytes = max_free_bytes / max(1, router_count)
+        self._free_bytes = free_bytes / router_count
+        self._max_free_bytes = max_free_bytes / router_count
         self._added_prompt_bytes = self.outcomes.added_bytes = 0
         rewrite_bytes = max(free_bytes, _MIN_REWRITE_QUOTA_FRACTION * status.quota_bytes)
-        self._rewrite_limit_bytes = rewrite_bytes / max(1, router_count)
+        self._rewrite_limit_bytes = rewrite_bytes / router_count
         # Another router's report of a delete can be lost, but it shows in the space in use.
-        for ledger in (self.outcomes, self.delivered_texts, self.rewrites, self.receipts):
+        ledgers = self.outcomes, self.delivered_texts, self.rewrites, self.receipts
+        for ledger in (*ledgers, self._flex_growth):
             ledger.apply_decay(self._state.time_s, max_bytes=status.used_bytes)

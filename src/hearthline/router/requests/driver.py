@@ -110,6 +110,7 @@ class OwnedRequest:
         self._table = table
         self._work = work
         self._work_bytes = 0
+        self._was_claimed = bool(state.revision)
         self._ticket = ticket
         self._body_hash, self._canonical_hash = body_hash, canonical_hash
         self._conditions = conditions
@@ -178,8 +179,8 @@ class OwnedRequest:
 
     def set_work_bytes(self, size_bytes: int) -> None:
         """Count the stored prompt in its tenant's share of the journal, until this owner closes."""
-        space = self._dependencies.journal.space
-        space.add_prompt_bytes(self.info.tenant, size_bytes - self._work_bytes)
+        space, added_bytes = self._dependencies.journal.space, size_bytes - self._work_bytes
+        space.add_prompt_bytes(self.info.tenant, added_bytes, is_adopted=self._was_claimed)
         self._work_bytes = size_bytes
 
     def record_receipt(self, receipt: Receipt) -> bool:
@@ -557,7 +558,13 @@ class OwnedRequest:
         self._usage = bill.total if bill else settlement.deferred_usage or settlement.usage
         send = functools.partial(
             dependencies.journal.finalize_request,
-            VersionedRecord(self.info.request_id, state.record, state.revision, self._work_bytes),
+            VersionedRecord(
+                self.info.request_id,
+                state.record,
+                state.revision,
+                self._work_bytes,
+                is_adopted=self._was_claimed,
+            ),
             outcome,
             settlement.usage,
             deferred_usage=settlement.deferred_usage,

@@ -83,7 +83,12 @@ class RemoteMetros:
 
     @property
     def has_ready_router(self) -> bool:
-        routers = (router for each in self._routers.values() for router in each.values())
+        """Only a metro with a weight or a fixed tenant gets new conversations."""
+        if not (routing := self._replica.routing):
+            return False
+        metros = {metro for metro, weight in routing.weights.items() if weight}
+        metros.update(routing.tenant_metros.values())
+        routers = (router for each in metros for router in self._routers.get(each, {}).values())
         return any(router.is_ready and router.status for router in routers)
 
     def set_addresses(self, addresses_by_metro: Mapping[str, Sequence[str]]) -> None:
