@@ -1,6 +1,6 @@
 # K67: An hour of retention at full load is unverified
 
-**Status:** open; the manual claims no such run
+**Status:** partly fixed; the manual claims no such run
 
 **Found by:** the project's records
 
@@ -8,9 +8,9 @@
 
 **Cause:** The run needs many idle cores.
 
-**Fix:** None. docs/journal.md and docs/simulator.md state both gaps.
+**Fix:** Three seeds run until their outcomes expire, with a retention of 400 s. `scripts/soak` has still not run, as docs/journal.md says.
 
-**Test:** None: it is a statement in the manual.
+**Test:** `tests/simulator/test_expiry_after_faults.py`
 
 **Cost:** None.
 

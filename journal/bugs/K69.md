@@ -8,7 +8,13 @@
 
 **Cause:** [K23](K23.md), and busy cores.
 
-**Fix:** `crashes` passes with seed 11. [K76](K76.md) lists the other runs. `forwarding-random` was not among them, and no scenario was added.
+**Fix:** `crashes` passes with seed 11. No scenario was added. The latest run of all 27, with seed 1, had six failures:
+
+- `stalls`: [K440](K440.md).
+- `forwarding-random`: a 429 after 1.7 s, as in [K129](K129.md).
+- `forwarding-overload`: another tenant's request was refused in a flood, as in [K50](K50.md).
+- `overload`: the rule for floods counts a call that the scenario's own kill broke. The rule is unchanged.
+- `restores` and `ignored-cancels`: their rules were changed afterwards; see [K76](K76.md).
 
 **Test:** `scripts/check-promises crashes`
 

@@ -1,4 +1,4 @@
-"""An engine does not keep to an exact grammar, so an answer fails after it was streamed."""
+"""An answer fails its check after it was streamed."""
 
 import pytest
 
@@ -10,6 +10,7 @@ from tests.simulator.test_bills import (
     run_and_read_bills,
     submit,
 )
+from tests.support.engine_calls import adapt_request
 from tests.support.failed_answers import add_response_format, fail_answers
 from tests.support.simulator import METRO, create_cluster
 
@@ -25,3 +26,11 @@ def test_streamed_text_that_violates_its_schema_is_not_free(monkeypatch):
 
     bills, _ = run_and_read_bills(cluster, run_script)
     assert bills[records[0].request_id][1] == count_received_tokens(records[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K267: its check delays no stream")
+def test_answer_that_may_have_a_truncated_integer_is_provisional():
+    _, decoder = adapt_request(
+        "ollama", content="1234567890123456789012", response_format={"type": "json_object"}
+    )
+    assert decoder.is_provisional()

@@ -75,6 +75,8 @@ def test_unverifiable_answer_is_refused(schema, text, is_tool):
     schema, text = build_object(value=schema), f'{{"value": {text}}}'
     assert "has not enforced it" in find_refusal(schema, text, is_tool, strict=True)
     assert find_refusal(schema, text, is_tool) is None
+    anchored_schema = json.loads(json.dumps(schema).replace(NUMBERED["pattern"], DIGITS["pattern"]))
+    assert find_refusal(anchored_schema, text, is_tool, strict=True)
 
 
 @pytest.mark.parametrize("is_tool", [False, True])
@@ -109,6 +111,17 @@ def test_alternatives_that_the_grammar_separates_are_served(keyword, alternative
     schema["$defs"] = {"B": build_object(a={"const": 2}, b=DIGITS)}
     text = json.dumps({"value": value, "amount": 1})
     assert find_refusal(schema, text, is_tool, strict=True) is None
+
+
+def find_refusal_beside_date(keyword, is_tool):
+    alternatives = [{"format": "date"}, {"maxLength": 1}, {"enum": ["none"]}, DIGITS]
+    schema = build_object(value={keyword: alternatives}, amount=AMOUNT)
+    return find_refusal(schema, '{"value": "12", "amount": 1}', is_tool, strict=True)
+
+
+@pytest.mark.parametrize("keyword", ["anyOf", "oneOf"])
+def test_pattern_beside_a_date_is_served(keyword):
+    assert find_refusal_beside_date(keyword, is_tool=False) is None
 
 
 def test_exact_format_separates_alternatives():

@@ -154,15 +154,17 @@ def test_delete_of_a_request_that_is_unfinished_in_the_backup_is_repeated(monkey
     run_script(cluster, run_steps)
 
 
+@pytest.mark.parametrize("repeats_erasures", [True, False])
 @pytest.mark.parametrize(("rejoin_delay_s", "new_router_count"), [(0.0, 1), (1.5, 1), (0.8, 7)])
 def test_router_without_the_delete_serves_no_text_right_after_a_restore(
-    monkeypatch, rejoin_delay_s, new_router_count
+    monkeypatch, rejoin_delay_s, new_router_count, repeats_erasures
 ):
     """The calls skip authentication, like those that are under way or come from another metro."""
     cluster = create_cluster(metros=(Metro(METRO, nodes=4, routers=new_router_count + 2),))
     database, (*new_ids, _, router_id) = cluster.journals[METRO].database, cluster.routers
     send_heartbeat = Membership._send_heartbeat
-    monkeypatch.setattr(OutcomeStore, "repeat_erasures", AsyncMock())
+    if not repeats_erasures:
+        monkeypatch.setattr(OutcomeStore, "repeat_erasures", AsyncMock())
 
     async def delay_rejoin(membership):
         if all(membership is not cluster.routers[each].router.membership for each in new_ids):

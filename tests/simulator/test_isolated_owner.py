@@ -13,6 +13,7 @@ from tests.simulator.test_overlap import (
     LONG_OUTPUT_TOKENS,
     cut_journal_routes,
     list_busy_homes,
+    measure_overlap_s,
     start_long_request,
 )
 from tests.simulator.test_submitter_handles import start_fleet
@@ -96,8 +97,10 @@ def test_attempt_stops_if_its_client_leaves_just_after_a_partition(monkeypatch):
         assert call.cancel()
         await asyncio.sleep(0.2)
         with cut_routes(minority[0], majority), cut_routes(minority[1], majority):
+            overlap = asyncio.create_task(measure_overlap_s(cluster, 30))
             await asyncio.sleep(UNCLAIMED_TIMEOUT_S + 1)
             assert home not in list_busy_homes(cluster)
+            assert await overlap == 0
 
     cluster.scheduler.run(partition_network())
 

@@ -31,6 +31,7 @@ def build_run():
         refusal=refusal,
         usage=[bill],
         engine=[{"event": "start", "time_s": 10.1, "run": "x", "prompt_tokens": 10}],
+        other_engine=[],
         panel=[{"time_s": 0, "node_id": "home", "budget_watts": 350, "silent": False}],
     )
 
@@ -73,6 +74,35 @@ def resend_forwarded_request(run):
     append_copy(run.engine, run="y")
 
 
+def move_to_a_resuming_engine(run):
+    run.record["faults"] = [{"kind": "pause", "targets": ["other-engine"], "start": 9, "end": 10.5}]
+    run.record |= {"ignores_cancels": True, "homes": ["home", "other"]}
+    run.other_engine.append(run.engine[0] | {"time_s": 10.5})
+    run.engine[0]["run"] = "y"
+    append_copy(run.panel, node_id="other")
+
+
+def fail_request_in_a_restore(run):
+    run.record["faults"] = [
+        {"kind": kind, "targets": ["a-replica-0"], "start": 10.5, "end": 15}
+        for kind in ("data_loss", "kill")
+    ]
+    for call in run.record["requests"][0]["calls"]:
+        call.update(outcome="request_expired", error_code="request_expired", usage=None)
+    run.fetch.update(status=410, text="")
+    run.usage[0].update(status="request_expired", prompt_tokens=0, completion_tokens=0)
+
+
+def lose_request_in_a_restore(run):
+    fail_request_in_a_restore(run)
+    run.usage.clear()
+
+
+def generate_after_a_restore(run):
+    fail_request_in_a_restore(run)
+    append_copy(run.engine, run="y", time_s=16)
+
+
 VIOLATIONS = {
     "P1 one outcome": lambda run: run.fetch.update(outcome="request_cancelled"),
     "P1 not lost": lambda run: run.fetch.update(status=404, outcome=""),
@@ -101,20 +131,29 @@ VIOLATIONS_DURING_FAULTS = {
     "503 has a cause": refuse_call_beside_a_flood,
     "runs once per attempt": resend_forwarded_request,
     "refusal is not billed": bill_refused_repeat,
+    "move has a cause": move_to_a_resuming_engine,
+    "P1 survives a restore": lose_request_in_a_restore,
+    "no run after a restore": generate_after_a_restore,
 }
 
 
 @pytest.mark.parametrize(
     ("rule", "plant_violation"),
-    [(None, None), *VIOLATIONS.items(), *VIOLATIONS_DURING_FAULTS.items()],
+    [
+        (None, None),
+        (None, fail_request_in_a_restore),
+        *VIOLATIONS.items(),
+        *VIOLATIONS_DURING_FAULTS.items(),
+    ],
 )
 def test_only_a_planted_violation_fails_the_check(monkeypatch, tmp_path, rule, plant_violation):
     run, directory = build_run(), tmp_path / "random-1"
-    if rule:
+    if plant_violation:
         plant_violation(run)
     directory.mkdir()
     files = {"record.json": [run.record], "usage.jsonl": run.usage, "finished": []}
     files |= {"home-engine.jsonl": run.engine, "panel.jsonl": run.panel}
+    files["other-engine.jsonl"] = run.other_engine
     for name, rows in files.items():
         (directory / name).write_text("\n".join(map(json.dumps, rows)))
     monkeypatch.syspath_prepend(SCRIPT_PATH.parent)

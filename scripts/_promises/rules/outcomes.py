@@ -218,10 +218,12 @@ def is_engine_resuming(evidence, home, time_s):
     return bool(evidence.list_faults(f"{home}-engine", time_s - TRANSIT_S, time_s, ["pause"]))
 
 
-def is_stale_call(evidence, generation):
+def is_stale_call(evidence, request, generation):
     """A call that was cancelled during its engine's pause is logged after the next attempt."""
     is_resuming = is_engine_resuming(evidence, generation.home, generation.start)
-    return is_resuming and (generation.was_cancelled_in_prefill or evidence.record.ignores_cancels)
+    is_delivered = any(call.text.startswith(f"{generation.name}.") for call in request.list_calls())
+    may_be_cancelled = evidence.record.ignores_cancels and not is_delivered
+    return is_resuming and (generation.was_cancelled_in_prefill or may_be_cancelled)
 
 
 def check_moves(verdicts, evidence, request):
@@ -229,7 +231,7 @@ def check_moves(verdicts, evidence, request):
     if is_flex(request) or (not request.key and may_have_been_resent(evidence, request)):
         return
     generations = evidence.generations[request.prompt_tokens]
-    generations = [each for each in generations if not is_stale_call(evidence, each)]
+    generations = [each for each in generations if not is_stale_call(evidence, request, each)]
     for earlier, later in itertools.pairwise(generations):
         if count_runs([earlier, later]) == 1:
             continue
