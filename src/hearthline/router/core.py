@@ -299,7 +299,9 @@ class Router:
         ):
             await asyncio.sleep(TICK_INTERVAL_S / 4)
         self.readiness.is_draining = True
-        while (close_idle_connections() or self._has_clients()) and get_time() < timeout_at:
+        while (
+            close_idle_connections() or self._has_clients() or self._resolver.receipts.pending
+        ) and get_time() < timeout_at:
             await asyncio.sleep(TICK_INTERVAL_S / 4)
 
     def _has_clients(self) -> bool:

@@ -36,6 +36,8 @@ class ReceiptSender:
     ) -> None:
         self.pending: dict[asyncio.Future[Any], str] = {}
         """The request ID of each receipt that is being sent."""
+        self._adopted_receipts: set[tuple[str, Receipt | None]] = set()
+        """The pending ones of other metros' clients, with their request IDs."""
         self._metro = metro
         self._runtime = dependencies.runtime
         self._journal = dependencies.journal
@@ -58,6 +60,13 @@ class ReceiptSender:
         else:
             self._start_query(query)
 
+    def adopt_receipt(self, query: Query) -> None:
+        """Repeat another metro's `query.receipt`, whose sender may exit before its next try."""
+        key = query.request_id, query.receipt
+        if key not in self._adopted_receipts and (task := self._start_query(query)):
+            self._adopted_receipts.add(key)
+            task.add_done_callback(lambda _: self._adopted_receipts.remove(key))
+
     async def wait_for_receipts(self, timeout_s: float) -> None:
         if self.pending:
             await asyncio.wait(list(self.pending), timeout=timeout_s)
@@ -67,12 +76,13 @@ class ReceiptSender:
         if write.cancelled() or write.exception() or not write.result():
             self._start_query(query)
 
-    def _start_query(self, query: Query) -> None:
+    def _start_query(self, query: Query) -> asyncio.Task[None] | None:
         if len(self.pending) >= MAX_PENDING_RECEIPTS:
             _logger.warning("a delivery is not billed", extra={"request_id": query.request_id})
-            return
+            return None
         self.pending[task := self._runtime.spawn_task(self._repeat_query(query))] = query.request_id
         task.add_done_callback(self.pending.pop)
+        return task
 
     async def _repeat_query(self, query: Query) -> None:
         runtime, delay_s = self._runtime, _MIN_RETRY_DELAY_S

@@ -9,6 +9,7 @@ import collections
 import contextlib
 import functools
 import math
+from http import HTTPStatus
 
 from msgspec.structs import replace
 
@@ -145,8 +146,14 @@ class Resolver:
             try:
                 answer = await self.resolve_query(query, sink, is_new_call=False)
                 return replace(answer, retention_s=self.retention_s)
-            except RequestError:
+            except asyncio.CancelledError:
+                if query.receipt and not self._readiness.is_stopping:
+                    self.receipts.adopt_receipt(query)
+                raise
+            except RequestError as error:
                 if not self._readiness.is_stopping:
+                    if query.receipt and error.failure.status == HTTPStatus.SERVICE_UNAVAILABLE:
+                        self.receipts.adopt_receipt(query)
                     raise
         elif request := self._requests.by_id.get(query.request_id):
             answer = await _query_owned_request(request, query, sink)
