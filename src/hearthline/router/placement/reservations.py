@@ -30,12 +30,14 @@ class Reservation:
         "handle",
         "is_answered",
         "pull",
+        "sent_at",
     )
 
     def __init__(self, owner: ReservationOwner, gpu: Gpu, due_at: float, now: float) -> None:
         """The caller sends the `Reserve` with `handle`."""
         self.gpu = gpu
         self.handle = gpu.node.start_probe(now)
+        self.sent_at = now
         self.due_at = due_at
         """The time of the first token that the node was asked for."""
         self.cost = 0.0

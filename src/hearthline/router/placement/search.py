@@ -60,7 +60,7 @@ class Search:
         self._queue_s = queue_s
         self._started_at = environment.get_time()
         response_s = costs.pool.reference.typical_rtt_s + costs.lag_s
-        self._round_s = parameters.ROUND_RTT_COUNT * response_s + _SCHEDULING_DELAY_S
+        self._round_s = _compute_round_s(response_s)
         self._busy_at = self._demand.started_at + TARGET_BUSY_REPLY_S - _SCHEDULING_DELAY_S
         """When a refusal is due if an overload is already known."""
         self._refuse_at = self._compute_refusal_time() + queue_s
@@ -192,9 +192,26 @@ class Search:
         # Busy means load, so a refusal needs the answers of most nodes, and the end of their holds.
         is_undecided = self._queue_s or is_unanswered or (contention > 0 and not is_final)
         if not (is_undecided and self._pending and has_time):
-            return False
+            return self._wait_for_slower_links(self._busy_at if is_final else math.inf, now)
         self._contention = contention
         self._start_timer(min(now + self._round_s + self._queue_s, self._refuse_at), now)
+        return True
+
+    def _wait_for_slower_links(self, limit_at: float, now: float) -> bool:
+        """Wait for healthy links that reply by `limit_at`. A round suits only the median link."""
+        limit_at, timeout_at = min(limit_at, self._refuse_at), now
+        for reservation in self._pending.values():
+            health = reservation.gpu.node.health
+            if reservation.is_answered or health.is_gray:
+                continue
+            response_s = health.rtt_s + self._costs.lag_s
+            if reservation.sent_at + response_s < limit_at:
+                overdue_at = reservation.sent_at + _compute_round_s(response_s)
+                timeout_at = max(timeout_at, min(overdue_at, limit_at))
+        # A timer may expire slightly before its time, and must not be started again.
+        if timeout_at <= now or (timeout_at == self._timeout_at and not self._timer):
+            return False
+        self._start_timer(timeout_at, now)
         return True
 
     def _start_round(self, max_cost: float, now: float) -> bool:
@@ -273,3 +290,7 @@ class Search:
             self._timer.cancel()
         self._timeout_at = timeout_at
         self._timer = self._environment.start_timer(timeout_at - now, handle_timeout)
+
+
+def _compute_round_s(response_s: float) -> float:
+    return parameters.ROUND_RTT_COUNT * response_s + _SCHEDULING_DELAY_S
