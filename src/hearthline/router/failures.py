@@ -22,6 +22,10 @@ KEY_REUSED = Failure(
 JOURNAL_UNAVAILABLE = Failure(
     503, "journal_unavailable", "This router cannot reach a majority of the journal's replicas."
 )
+CREATION_UNCONFIRMED = Failure(
+    503, "journal_unavailable", "The journal did not confirm the commit of this request."
+)
+"""Its record may still commit, and a router that adopts it then runs the request, unbilled."""
 JOURNAL_SLOW = Failure(
     503,
     "journal_unavailable",

@@ -206,7 +206,13 @@ def _refuse_stalled_creation(state: RequestState, event: RequestEvent, now: floa
         return ()
     if not state.is_keyed:
         state.failure = failures.NEVER_ACKNOWLEDGED
-    return _refuse_request(state, failures.JOURNAL_UNAVAILABLE)
+    return _refuse_unconfirmed_creation(state)
+
+
+def _refuse_unconfirmed_creation(state: RequestState) -> Effects:
+    """Only a request without a key could also run in another metro."""
+    failure = failures.JOURNAL_UNAVAILABLE if state.is_keyed else failures.CREATION_UNCONFIRMED
+    return _refuse_request(state, failure)
 
 
 def _refuse_overdue_grant(state: RequestState, event: events.GrantOverdue, now: float) -> Effects:
@@ -448,7 +454,7 @@ def _finish_request(state: RequestState, commit: events.Committed, now: float) -
 
 def _disown_request(state: RequestState, event: events.OwnershipLost, now: float) -> Effects:
     state.phase = Phase.DONE
-    return [*_refuse_request(state, failures.JOURNAL_UNAVAILABLE), events.Close()]
+    return [*_refuse_unconfirmed_creation(state), events.Close()]
 
 
 _Row: TypeAlias = dict[type[RequestEvent], Callable[[RequestState, Any, float], Effects]]

@@ -220,6 +220,8 @@ class Forwarder:
         """A refusal is due by the first-token target, whatever the deadline."""
         if failure.status not in _REFUSAL_STATUSES:
             return False
+        if replace(failure, retry_after_ms=None) == failures.CREATION_UNCONFIRMED:
+            return False
         if (
             failure.status == HTTPStatus.TOO_MANY_REQUESTS
             and failure.code != failures.FLEET_BUSY.code
