@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. The reported sequence now heals without an operator, and a copy and its source no longer evict the third replica. These remain:
 
-- A leader that is damaged while it serves can send a snapshot before its next check. So can one whose disk had no room for the copy that is verified before an election.
+- A leader that is damaged while it serves can send a snapshot before its next check, to a replica whose etcd kept running through a pause or a partition. So can one of 0.7.0, one whose supervisor does not answer, and one whose disk had no room for the copy that is verified before an election.
   Both replicas then stop. Of three, the intact one needs `force-recovery`.
 - Damage that no checksum covers (see [K90](K90.md)) is served by the source and its copy, unless part 5 finds it. For a value that was written after the copy's replica stopped, no fix is possible: the two then hold what they would after an intact write of the damaged bytes, and must serve. The third keeps its data and `status` exits 1, but an operator must choose.
   If the third is far enough behind to get a snapshot too, etcd overwrites it, and the data is lost.
@@ -17,7 +17,7 @@ The third, with the only good copy, was then called damaged and overwritten. Two
 `supervisor/data_check.py` counts that copy as an independent opinion, so the two are intact and outvote the third. `check_source` guards only rejoins and backups.
 By reading, the same holds for a leader that is disputed or is damaged between two comparisons, and with five replicas two equal damaged copies are never replaced.
 
-**Fix:** Five parts.
+**Fix:** Seven parts.
 
 1. Each entry has a checksum ([K90](K90.md)), so a replica is judged on its own data (`supervisor/checksum_scan.py`). If no replica serves, it scans a restored copy of its database before it can vote.
    It scans its running member before it serves, and periodically. A damaged one stops and rejoins.
@@ -26,11 +26,13 @@ By reading, the same holds for a leader that is disputed or is damaged between t
 4. Damage that all voters share, or that a restore installs, is replaced by an undecodable value. Otherwise every replica would stop for it.
    A start without a leader cannot compare the databases, so there they do all stop, until `force-recovery`.
 5. If no replica serves, the scan of part 1 remembers up to 500,000 values without a checksum, in memory (`supervisor/prior_values.py`). If a snapshot then changes one, the replica stops, and it gives no hash before it knows. So neither it nor its source serves.
+6. Before a replica starts etcd, each running one verifies its checksums, and stops if it is damaged (`supervisor/scan_requests.py`). One that restarts etcd without a leader, beside a restarted peer, scans a copy as in part 1, because it serves no reads until the election.
+7. A serving replica verifies its checksums after it has received a snapshot, and when another turns stale. The periodic check can be hours away on a large database.
 
 **Test:** `tests/journal/replicas/test_damaged_entries.py`, on real replicas. Damage without a checksum is an expected failure in `tests/known_issues/test_replicas.py`.
 
 **Cost:** Each start and each periodic check reads the whole database through etcd's gateway, and a start without a leader also copies and reads it once more. This was not measured on a large database.
-A replica that gets a snapshot in such a start reads its database once more. Five replicas hash two pairs instead of one. With one replica of three down, a damaged entry on a second stops the journal, which used to serve on.
+Each start of etcd also waits for a scan by the running replicas. A replica that gets a snapshot in such a start reads its database once more. Five replicas hash two pairs instead of one. With one replica of three down, a damaged entry on a second stops the journal, which used to serve on.
 
 **Failed attempts:** None was built. We rejected these by reading:
 
@@ -40,5 +42,6 @@ A replica that gets a snapshot in such a start reads its database once more. Fiv
 - Keeping an unchecked member from leading. After a power cut all are unchecked, and beside a lagging member only the damaged one can be elected.
 - Never evicting a replica for its hash. The two damaged replicas would still serve wrong data, and a single damaged one would no longer be repaired.
 
-`test_snapshot_from_a_leader_that_was_damaged_while_serving_is_refused` met the open case in 1 of 4 full runs. The leader restarted etcd in a new peer epoch without
-verifying its checksums, and both other replicas then had its damage. The test reports that outcome as an expected failure. A scan at that restart has not been tried.
+With parts 1 to 5 only, a replica test lost the value on all three replicas in 1 of 4 full runs: the leader was damaged while it served, and sent its database to both others as they restarted.
+We first marked that outcome as an expected failure, which was wrong. Parts 6 and 7 fix it, and the same sequence must now recover without an operator.
+Keeping a hard link to the database that a snapshot replaces was rejected by reading: that file lacks the later writes, and etcd supports no way to merge two databases.

@@ -2,14 +2,17 @@
 
 import asyncio
 import contextlib
+import sys
 
 import pytest
 
 from hearthline.config import ConfigError
+from hearthline.journal.etcd.maintenance import call_method
 from hearthline.journal.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
 from hearthline.journal.records import CorruptValueError, decode_value
 from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.journal.supervisor import operations
+from hearthline.journal.supervisor.group import Group
 from hearthline.journal.witness.messages import Phase
 from tests.journal.replicas.test_damaged_disks import (
     FREQUENT_CHECKS_COMMAND,
@@ -21,6 +24,14 @@ from tests.support.journal import ReplicaGroup, assert_recovered, corrupt_value,
 from tests.support.waiting import wait_for_result
 
 READ = Transaction(reads=[b"key"])
+NO_SCAN_REQUESTS_COMMAND = (
+    sys.executable,
+    "-c",
+    "import asyncio, runpy, hearthline.journal.supervisor.supervisor as supervisor;"
+    "supervisor.request_peer_scans = lambda *_: asyncio.sleep(0);"
+    "runpy.run_module('hearthline', run_name='__main__')",
+)
+"""As if the other replica's etcd was restarting, or was damaged just after the scan."""
 
 
 @pytest.fixture
@@ -54,6 +65,27 @@ async def start_lagging_group(tmp_path):
 
     async with contextlib.AsyncExitStack() as stack:
         yield start
+
+
+async def restart_a_as_leader(group):
+    """After a restart, etcd has no entries from before its last snapshot."""
+    group.kill("a")
+    group.start("a")
+    await group.wait_for_voters()
+    parameters = {"targetID": (await group.fetch_status("a")).member_id}
+    async with Group(group.config) as client:
+
+        async def transfer_leadership():
+            if (name := await group.wait_for_leader()) != "a":
+                method = b"maintenance/transfer-leadership"
+                await call_method(client.get_endpoint(name), method, parameters, object)
+            return name == "a"
+
+        await wait_for_result(transfer_leadership)
+
+
+def has_found_damage(group, name):
+    return "differs from its checksum" in (group.directory / f"{name}.log").read_text()
 
 
 async def list_archive_flags(group):
@@ -115,25 +147,56 @@ async def test_copied_damage_without_checksum_is_not_served(start_lagging_group)
     assert await group.read_replica("a", b"key") == {b"key": value}
 
 
-async def test_snapshot_from_a_leader_that_was_damaged_while_serving_is_refused(
-    start_lagging_group,
+@pytest.mark.parametrize("is_b_stopped", [False, True])
+async def test_replica_that_was_damaged_while_serving_sends_no_snapshot_to_a_starting_one(
+    start_lagging_group, is_b_stopped
 ):
+    group, load, value, path = await start_lagging_group(has_checksum=True)
+    await restart_a_as_leader(group)
+    if is_b_stopped:
+        group.kill("b")
+        await group.wait_for_phase("a", Phase.WAITING, "no write has committed")
+    corrupt_value(path, value)
+    group.start("c")
+    await wait_for_result(lambda: has_found_damage(group, "a") or has_found_damage(group, "c"))
+    assert not has_found_damage(group, "c")
+    if is_b_stopped:
+        group.start("b")
+    await assert_recovered(group, load)
+    for name in group.names:
+        assert await group.read_replica(name, b"key") == {b"key": value}
+    assert await list_archive_flags(group) == [True, False, False]
+
+
+async def test_restart_in_a_new_peer_epoch_verifies_the_checksums(start_lagging_group):
     group, _, value, path = await start_lagging_group(has_checksum=True)
-    group.kill("a")  # After a restart, etcd has no entries from before its last snapshot.
-    group.start("a")
-    await group.wait_for_voters()
+    await restart_a_as_leader(group)
     group.kill("b")
     await group.wait_for_phase("a", Phase.WAITING, "no write has committed")
     corrupt_value(path, value)
+    group.commands["c"] = NO_SCAN_REQUESTS_COMMAND
+    group.start("c")
+    await wait_for_result(lambda: has_found_damage(group, "a") or has_found_damage(group, "c"))
+    await group.wait_for_phase("a", Phase.WAITING, "needs a leader")
+    group.start("b")
+    await group.wait_for_voters()
+    assert await list_archive_flags(group) == [True, False, False]
+
+
+async def test_snapshot_from_a_leader_that_was_damaged_while_serving_is_refused(
+    start_lagging_group,
+):
+    group, load, value, path = await start_lagging_group(has_checksum=True)
+    await restart_a_as_leader(group)
+    corrupt_value(path, value)
+    group.commands["c"] = NO_SCAN_REQUESTS_COMMAND
     group.start("c")
     assert await group.wait_for_vote_or_reason("c", "differ from their checksums") is Phase.WAITING
-    group.start("b")
-    phase = await group.wait_for_vote_or_reason(
-        "b", "no independent majority", "its data differ from their checksums"
-    )
-    if phase is Phase.WAITING:
-        pytest.xfail("K282: the damaged leader's snapshot has replaced the last intact database")
-    assert phase is Phase.STARTING
+    await group.wait_for_phase("a", Phase.WAITING, "differ from their checksums")
+
+    await operations.force_recovery(group.get_config("b"))
+    await assert_recovered(group, load)
+    assert await group.read_replica("a", b"key") == {b"key": value}
 
 
 @pytest.mark.parametrize("has_checksum", [False, True])

@@ -23,8 +23,9 @@ from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
 RESTART_FLAGS = ("--initial-cluster-state=existing",)
 """For a start from a log. With this state, etcd cannot create a group if it finds none."""
 
+STOP_TIMEOUT_S = 1.0
+
 _PR_SET_PDEATHSIG = 1
-_STOP_TIMEOUT_S = 1.0
 _TUNING_VARIABLES = {
     "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "2000",
     "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE": "map",
@@ -114,7 +115,7 @@ async def run_etcd(
         with contextlib.suppress(ProcessLookupError):
             process.terminate()
             try:
-                await asyncio.wait_for(process.wait(), _STOP_TIMEOUT_S)
+                await asyncio.wait_for(process.wait(), STOP_TIMEOUT_S)
             except TimeoutError:
                 process.kill()
         await process.wait()

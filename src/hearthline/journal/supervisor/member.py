@@ -116,6 +116,7 @@ class MemberRunner:
                 spawn_task(self._detect_failed_start()),
                 spawn_task(self._follow_metrics()),
                 spawn_task(self._adapt_election_timeout()),
+                spawn_task(self._answer_scan_requests()),
             ]
             if replica.is_private:
                 checks.append(spawn_task(self._check_data_once()))
@@ -123,6 +124,7 @@ class MemberRunner:
             else:
                 checks.append(spawn_task(self._follow_status()))
                 checks.append(spawn_task(self._check_data_periodically()))
+                checks.append(spawn_task(self._request_scans_after_copies()))
                 checks.append(spawn_task(self._remove_unlisted_voters()))
             if replica.revocations:
                 checks.append(spawn_task(self._wait_for_revocation(replica.revocations)))
@@ -324,6 +326,31 @@ class MemberRunner:
                 if verdict is Verdict.INTACT:
                     duration_s += self._runtime.get_time() - started_at
             interval_s = max(DATA_CHECK_INTERVAL_S, _DATA_CHECK_INTERVAL_FACTOR * duration_s)
+
+    async def _answer_scan_requests(self) -> str:
+        replica = self._replica
+        while True:
+            request_count = replica.scan_request_count
+            if replica.etcd_status and request_count > replica.answered_scan_request_count:
+                if await self._data_check.verify_checksums() is Verdict.DAMAGED:
+                    return self._mark_data_damaged(CHECKSUM_MISMATCH_REASON)
+                replica.answered_scan_request_count = request_count
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _request_scans_after_copies(self) -> str:
+        """Damage can arrive in a snapshot, or have reached a stale replica from this one."""
+        replica, snapshot_count = self._replica, 0.0
+        is_stale_by_name: dict[str, bool] = {}
+        while True:
+            # etcd counts a snapshot before it installs it, and applies a write only afterwards.
+            count = self._snapshot_count
+            if count > snapshot_count and await replica.group.probe_member(replica.config.name):
+                snapshot_count = count
+                replica.scan_request_count += 1
+            for name, report in self._exchange.get_reports().items():
+                replica.scan_request_count += report.is_stale and not is_stale_by_name.get(name)
+                is_stale_by_name[name] = report.is_stale
+            await asyncio.sleep(TICK_INTERVAL_S)
 
     def _list_data_checks(self) -> list[tuple[Callable[[], Awaitable[Verdict]], str, str]]:
         """Return each check, its description for `status`, and the reason if it finds damage."""

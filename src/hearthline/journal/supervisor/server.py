@@ -18,6 +18,7 @@ from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.group import SNAPSHOT_CONTENT_TYPE, Group
 from hearthline.journal.supervisor.programs import check_etcd_version, find_tool
 from hearthline.journal.supervisor.replica import Replica
+from hearthline.journal.supervisor.scan_requests import SCAN_PATH, wait_for_own_scan
 from hearthline.journal.supervisor.state import PeerEpoch, PeerReport
 from hearthline.journal.supervisor.supervisor import Supervisor
 from hearthline.journal.witness.messages import WITNESS_PATH, Phase, WitnessRequest, WitnessResponse
@@ -78,6 +79,7 @@ class _Endpoints:
             web.post("/exchange", self._exchange_reports),
             web.post(WITNESS_PATH, self._exchange_histories),
             web.post("/digest", self._send_digest),
+            web.post(f"/{SCAN_PATH}", self._run_scan),
             web.post("/bootstrap", self._run_bootstrap),
             web.post("/force-recovery", self._run_forced_recovery),
             web.post("/restore", self._run_restore),
@@ -128,6 +130,10 @@ class _Endpoints:
             raise StoreUnavailableError("the database is not verified yet")
         digest = await fetch_digest(config, self._replica.group, config.name, revision)
         return _create_response(digest)
+
+    async def _run_scan(self, _: web.Request) -> web.Response:
+        await wait_for_own_scan(self._replica)
+        return web.Response()
 
     async def _run_bootstrap(self, request: web.Request) -> web.Response:
         await self._supervisor.bootstrap(msgspec.json.decode(await request.read(), type=PeerEpoch))

@@ -37,6 +37,7 @@ from hearthline.journal.supervisor.etcd_process import (
 from hearthline.journal.supervisor.member import MemberRunner
 from hearthline.journal.supervisor.prior_values import PriorValues
 from hearthline.journal.supervisor.replica import Replica
+from hearthline.journal.supervisor.scan_requests import request_peer_scans
 from hearthline.journal.supervisor.state import (
     CREDENTIAL_EPOCH,
     Entropy,
@@ -178,6 +179,10 @@ class Supervisor:
     ) -> tuple[rules.Decision, rules.View]:
         """Return a decision that is current, or a `Wait` that has been carried out."""
         decision, view = await self._decide_action()
+        if decision == rules.Run() and any(r.is_etcd_running for r in view.reports.values()):
+            self._replica.set_phase(Phase.WAITING, "the running replicas verify their checksums")
+            await request_peer_scans(self._replica, lambda: self._is_stop_requested)
+            decision, view = await self._decide_action()
         if not isinstance(decision, rules.Wait):
             return decision, view
         self._replica.set_phase(Phase.WAITING, decision.reason)
@@ -206,7 +211,9 @@ class Supervisor:
         replay = await self._replay_log(min(timeout_s, _MAX_REPLAY_STALL_TIMEOUT_S), should_stop)
         if replay.is_complete:
             may_lead = self._config.other_replicas and not view.serving_names
-            if may_lead and not (replica.is_data_checked or exchange.state.stale_reason):
+            # A restarted peer may be behind, and cannot request a scan before the election.
+            needs_scan = not replica.is_data_checked or rules.needs_revision_check(view)
+            if may_lead and needs_scan and not exchange.state.stale_reason:
                 await self._verify_stopped_database()
             replica.log_check, replica.readable_index = rules.LogCheck.PASSED, math.inf
         elif progress := replay.progress:
@@ -240,7 +247,8 @@ class Supervisor:
             # The disk may have no room for a copy. The member is scanned again before it serves.
             _logger.warning("cannot verify a copy of the database", extra={"error": str(error)})
             return
-        replica.prior_values = replica.prior_values or values  # A snapshot may have come since.
+        if not replica.is_data_checked:
+            replica.prior_values = replica.prior_values or values  # A snapshot may have come since.
         if is_damaged:
             exchange.state = exchange.state.mark_damaged(checksum_scan.CHECKSUM_MISMATCH_REASON)
             await exchange.save_state()
