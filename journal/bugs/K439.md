@@ -12,10 +12,12 @@ term after 200 to 400 ms. After a leader's kill, elections succeeded in 9 of 9 r
 **Fix:** After ten fsyncs without a leader or a commit, while any replica's fsyncs exceed `election_timeout_ms`, a supervisor restarts etcd with four times that fsync time as its timeout, up to 10 s.
 Once all disks have been fast for 15 s times its position in `replicas`, and a majority votes without it, it restarts etcd with the configured timeout.
 
-Still open: etcd serves no metrics before its first election. So supervisors that all start on slow disks keep the configured timeout, and a raised one that is still too short stays. A supervisor of 0.7.0 never raises it.
+etcd serves no metrics before its first election. Until then, the supervisors use the durations of their own state writes, which they exchange.
+
+Still open: the outage under Cost. A supervisor of 0.7.0 never raises the timeout.
 
 **Test:** `tests/journal/replicas/test_slow_disk.py::test_leader_is_elected_although_each_fsync_exceeds_the_election_timeout` and `tests/journal/test_election_timeout.py`.
-`tests/known_issues/test_slow_start.py` shows the open part.
+`tests/journal/replicas/test_slow_start.py` covers a start, and `tests/known_issues/test_replicas.py` shows the open part.
 
 **Cost:** The outage still lasts about 25 s with fsyncs of 0.35 s, 40 s with 0.6 s and 70 s with 1.1 s, and longer if a supervisor restarts too. Open calls can therefore still get `journal_unavailable`.
 Each restart loads the database twice, which can prolong an outage whose disks recover meanwhile; only small databases were measured. Until the timeout is lowered, a leader's death takes that long to detect.

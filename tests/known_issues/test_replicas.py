@@ -7,10 +7,12 @@ from msgspec.structs import replace
 
 from hearthline.journal.store import Transaction
 from hearthline.journal.supervisor import rules
+from hearthline.journal.supervisor.election_timeout import Sample
 from hearthline.journal.witness.messages import Phase
 from tests.journal.replicas import test_damaged_entries
 from tests.journal.replicas.test_damaged_disks import store_value
 from tests.journal.replicas.test_unwitnessed_rollback import roll_back_b, write_without_c
+from tests.journal.test_election_timeout import list_timeouts_ms
 from tests.journal.test_recovery_rules import create_states, decide_action
 from tests.support.journal import ReplicaGroup, corrupt_value, start_router_load
 from tests.support.waiting import wait_for_result
@@ -81,3 +83,10 @@ async def test_copied_damage_to_a_later_value_without_checksum_is_not_served(sta
     corrupt_value(path, value)
     group.start("a", "c")
     assert await group.wait_for_vote_or_reason("c", "differ") is not Phase.VOTER
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K439: ten elections fail before the timeout rises"
+)
+def test_election_timeout_rises_within_5_seconds_on_slow_disks():
+    assert list_timeouts_ms([Sample(0.35, 0, 7, count) for count in range(5)])[-1] > 350

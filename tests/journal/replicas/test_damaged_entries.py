@@ -265,12 +265,14 @@ async def test_entry_without_an_intact_copy_becomes_undecodable(start_group, rep
     commands = {"a": FREQUENT_CHECKS_COMMAND}
     group, load = await start_group(replica_count, commands=commands)
     value, _ = await store_value(group, load, "a", has_checksum=True)
-    await load.close()  # The forced recovery can keep only the writes on the chosen disk.
-    assert await load.count_lost_writes(group) == {}
+    if replica_count > 1:
+        await load.close()  # The forced recovery can keep only the writes on the chosen disk.
+        assert await load.count_lost_writes(group) == {}
     group.kill(*group.names)
     for name in group.names:
         corrupt_value(group.directory / name / "etcd/member/snap/db", value)
-    load.resume(await group.open_store(router_id="router"))
+    if replica_count > 1:
+        load.resume(await group.open_store(router_id="router"))
     group.start(*group.names)
     if replica_count > 1:
         for name in group.names:

@@ -28,6 +28,13 @@ class Sample(NamedTuple):
     fsync_count: float
 
 
+def compute_timeout_ms(configured_ms: int, fsync_ms: float) -> int:
+    """Return a timeout with which an election succeeds if a vote takes `fsync_ms`."""
+    if fsync_ms < configured_ms:
+        return configured_ms
+    return max(configured_ms, min(round(_FSYNC_MARGIN * fsync_ms), MAX_TIMEOUT_MS))
+
+
 class ElectionMonitor:
     """Follows one run of etcd, whose election timeout is `current_ms`."""
 
@@ -51,7 +58,7 @@ class ElectionMonitor:
         is_fast = sample.has_leader and not is_slow
         self._fast_since = min(self._fast_since, now) if is_fast else math.inf
         if is_slow and sample.fsync_count - baseline.fsync_count >= MAX_FAILED_ELECTIONS:
-            return max(self._current_ms, min(round(_FSYNC_MARGIN * self._fsync_ms), MAX_TIMEOUT_MS))
+            return max(self._current_ms, compute_timeout_ms(self._configured_ms, self._fsync_ms))
         if is_spare and now - self._fast_since >= self._fast_period_s:
             return self._configured_ms
         return self._current_ms

@@ -6,6 +6,7 @@ No incarnation, epoch or own tick is reported before it is on disk.
 import asyncio
 import contextlib
 import math
+from collections import deque
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -23,6 +24,7 @@ ROUTER_RETENTION_S = 600.0
 
 _REGRESSION_RETENTION_S = 3.0
 _MAX_CLUSTER_COUNT = 16
+_WRITE_SAMPLE_COUNT = 3
 
 
 class StateExchange:
@@ -51,6 +53,11 @@ class StateExchange:
         self._remembering_machines: set[str] = set()
         self._routers_reachable_since = self._loop.time()
         self._regression = "", -math.inf
+        self._write_durations_s: deque[float] = deque(maxlen=_WRITE_SAMPLE_COUNT)
+
+    def get_write_duration_s(self) -> float:
+        """Return the duration of the quickest recent write of the state, which takes one fsync."""
+        return min(self._write_durations_s, default=0.0)
 
     def get_reports(self) -> dict[str, PeerReport]:
         """Return the reports of the supervisors that answer now."""
@@ -138,7 +145,9 @@ class StateExchange:
     async def _write_state(self) -> None:
         async with self._save_lock:
             if (state := self.state) != self._saved_state:
+                started_at = self._loop.time()
                 await asyncio.to_thread(self._file.write_value, state)
+                self._write_durations_s.append(self._loop.time() - started_at)
                 self._saved_state = state
                 for has_news in self._has_news.values():
                     has_news.set()

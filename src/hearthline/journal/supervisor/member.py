@@ -54,6 +54,7 @@ _DISPUTE_REASON = "its data differ from another replica's, and no independent ma
 _CHANGED_VALUE_REASON = "the values in the leader's snapshot differ from those that it had stored"
 _BARRIER_INTERVAL_S = 0.15
 _ELECTION_CHECK_INTERVAL_S = 1.0
+_FIRST_ELECTION_TIMEOUT_S = 10.0
 _MEMBERSHIP_INTERVAL_S = 2.0
 _POLL_INTERVAL_S = 0.05
 _START_CHECK_INTERVAL_S = 1.0
@@ -70,8 +71,7 @@ class MemberRunner:
         self._runtime = Runtime()
         self._start_timeout_s = START_TIMEOUT_S
         self._snapshot_count = 0.0
-        self._election_timeout_ms: int | None = None
-        """Overrides the configured one."""
+        self._election_timeout_ms = replica.config.election_timeout_ms
 
     @property
     def _endpoint(self) -> Endpoint:
@@ -98,9 +98,9 @@ class MemberRunner:
         await self._exchange.save_state()
         if replica.revocations:
             await replica.revocations.prepare_start()
-        if timeout_ms := self._election_timeout_ms:
-            override_flags = {**overrides.flags, "election-timeout": timeout_ms}
-            overrides = dataclasses.replace(overrides, flags=override_flags)
+        self._election_timeout_ms = self._choose_first_election_timeout_ms()
+        override_flags = {**overrides.flags, "election-timeout": self._election_timeout_ms}
+        overrides = dataclasses.replace(overrides, flags=override_flags)
         replica.set_phase(Phase.LEARNER if state.is_learner else Phase.STARTING, "")
         async with (
             run_etcd(replica.config, replica.disk, state, flags, overrides) as process,
@@ -200,11 +200,11 @@ class MemberRunner:
 
     async def _adapt_election_timeout(self) -> str:
         replica, config = self._replica, self._replica.config
-        current_ms = self._election_timeout_ms or config.election_timeout_ms
+        current_ms = self._election_timeout_ms
         monitor = election_timeout.ElectionMonitor(
             config.election_timeout_ms, current_ms, config.replicas.index(config.own_replica)
         )
-        timeout_ms = current_ms
+        timeout_ms, due_at = current_ms, self._runtime.get_time() + _FIRST_ELECTION_TIMEOUT_S
         while timeout_ms == current_ms:
             await asyncio.sleep(_ELECTION_CHECK_INTERVAL_S)
             text = await replica.group.fetch_metrics(config.name)
@@ -218,8 +218,21 @@ class MemberRunner:
                     self._runtime.get_time(),
                     is_spare=voter_count >= rules.count_majority(len(config.replicas)),
                 )
+            elif replica.etcd_responded_at == math.inf and self._runtime.get_time() > due_at:
+                timeout_ms = self._choose_first_election_timeout_ms()
         self._election_timeout_ms = timeout_ms
         return f"restarting etcd with an election timeout of {timeout_ms} ms, to match the disks"
+
+    def _choose_first_election_timeout_ms(self) -> int:
+        """etcd serves no metrics before its first election, so the supervisors' writes decide."""
+        reports = self._exchange.get_reports().values()
+        durations_s = self._exchange.get_write_duration_s(), *(r.write_duration_s for r in reports)
+        majority = rules.count_majority(len(self._replica.config.replicas))
+        if not reports or sum(report.is_voter for report in reports) >= majority:
+            return self._election_timeout_ms
+        return election_timeout.compute_timeout_ms(
+            self._election_timeout_ms, 1000 * max(durations_s)
+        )
 
     def _record_snapshots(self, metrics_text: str) -> None:
         (snapshot_count,) = parse_metrics(metrics_text, _SNAPSHOT_COUNT_METRIC) or [0]

@@ -161,4 +161,5 @@ class Replica:
             candidate_index=state.commit_index if is_candidate and state.history else None,
             is_etcd_running=bool(self.etcd_pid),
             is_revision_checked=self.is_revision_checked,
+            write_duration_s=self.exchange.get_write_duration_s(),
         )

@@ -73,6 +73,8 @@ class PeerReport(msgspec.Struct, frozen=True):
     is_etcd_running: bool = False
     is_revision_checked: bool = False
     """Whether the sender's private etcd has committed, at the routers' revision or a later one."""
+    write_duration_s: float = 0.0
+    """Of the sender's state file. Unlike `fsync_samples_s`, it is known before an election."""
 
 
 class ReplicaState(msgspec.Struct, frozen=True):

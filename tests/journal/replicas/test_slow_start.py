@@ -1,9 +1,8 @@
-"""The open part of K439."""
+"""Replicas elect their first leader although each fsync exceeds `election_timeout_ms`."""
 
 import contextlib
 
 import psutil
-import pytest
 
 from hearthline.journal.supervisor import operations
 from tests.support.journal import ReplicaGroup
@@ -12,9 +11,6 @@ from tests.support.waiting import wait_for_result
 FSYNC_MS = 400
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K439: etcd has no metrics before its first election"
-)
 async def test_supervisor_that_starts_on_a_slow_disk_allows_time_for_a_vote(tmp_path):
     """It checks etcd's flag, because a candidate that lacks CPU time can win by chance."""
     with contextlib.closing(ReplicaGroup(tmp_path, 3)) as group:
@@ -32,3 +28,4 @@ async def test_supervisor_that_starts_on_a_slow_disk_allows_time_for_a_vote(tmp_
         arguments = psutil.Process(await wait_for_result(fetch_etcd_pid)).cmdline()
         flags = dict(each.split("=", 1) for each in arguments if "=" in each)
         assert int(flags["--election-timeout"]) > FSYNC_MS
+        assert await group.wait_for_leader()
