@@ -1,6 +1,6 @@
 # K74: A router that terminates TLS exceeds its memory bound
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the project's records, and an independent model-run test
 
@@ -9,10 +9,12 @@
 
 **Cause:** Each connection keeps about 550 KiB that no tenant's account counts. The size suggests uvloop's read buffer of 256 KiB and OpenSSL's memory BIO, which does not shrink. It was not profiled.
 
-**Fix:** None. Untried: smaller reads from the socket, or charging the buffers to the tenant and closing its idle connections beyond the budget.
+**Fix:** The router sums each TLS connection's largest read. Above half of `api_memory_limit_mib`, such a connection closes after its call. Above all of it, a connection is reset
+if input other than an admitted body enlarges its buffers. The same 9,000 connections then took 1,008 MiB.
 
-**Test:** The expected failure in `tests/known_issues/test_tls_memory.py`
+**Test:** `tests/e2e/test_tls_memory.py`
 
-**Cost:** None.
+**Cost:** Beyond about 500 connections that have sent 256 KiB at once, each further large request needs a new handshake. Beyond 1,000, the sender of a large refused body can get a reset in place of the refusal.
+A closing connection keeps its buffers for up to 30 s if the client ignores the close; only each tenant's CPU budget limits their number.
 
-**Failed attempts:** None was made.
+**Failed attempts:** By reasoning only: a small receive buffer would slow every upload, and evicting connections by their size would cut the running streams of a large tenant.

@@ -158,12 +158,18 @@ class Accounts:
     ) -> None:
         self.connections: dict[Connection, None] = {}
         self.held_bytes = 0
+        self.tls_buffer_bytes = 0
+        """The sum of each TLS connection's largest read. Its two input buffers keep that size."""
         self._get_time = get_time
         self._max_connection_count = max_connection_count
         self._max_held_bytes = max_held_bytes
         self._accounts = OrderedDict[str, Account]()
         self._backlogged_refusals: set[CpuBudget] = set()
         self._backlogged_queries: set[CpuBudget] = set()
+
+    @property
+    def tls_buffer_fraction(self) -> float:
+        return self.tls_buffer_bytes / self._max_held_bytes
 
     def get_account(self, tenant: str) -> Account:
         account = self._accounts.get(tenant)

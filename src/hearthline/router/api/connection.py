@@ -54,6 +54,8 @@ _MAX_DISCARDED_BYTES = 64 << 20
 _UNTIMED_BODY_BYTES = 16 << 10
 _FREE_BODY_COST_S = 0.002
 """Admission accounts for this much of each request's CPU time."""
+_KEEP_ALIVE_TLS_BUFFER_FRACTION = 0.5
+"""Above it, a connection with enlarged TLS buffers closes after its call."""
 _T = TypeVar("_T")
 _MAX_CHUNKED_BYTES = 2 * MAX_BODY_BYTES
 _INVALID_FRAMING = Failure(400, "invalid_request", "The request body has invalid HTTP framing.")
@@ -87,6 +89,7 @@ class ClientConnection(asyncio.Protocol):
         "_remaining_bytes",
         "_serve_request",
         "_slot_timer",
+        "_tls_buffer_bytes",
         "_transport",
         "_writer",
         "call",
@@ -108,6 +111,7 @@ class ClientConnection(asyncio.Protocol):
         self._serve_request = serve_request
         self._writer: ResponseWriter | None = None
         self._buffer = b""
+        self._tls_buffer_bytes = 0
         self._remaining_bytes = 0
         """Of the latest body. They are discarded unless its call is waiting for them."""
         self._chunked_decoder: ChunkedDecoder | None = None
@@ -141,6 +145,29 @@ class ClientConnection(asyncio.Protocol):
             self._writer.resume_writing()
 
     def data_received(self, data: bytes) -> None:
+        is_over_limit = len(data) > MAX_HEAD_BYTES and self._record_large_read(len(data))
+        self._parse_input(data)
+        # An admitted body is within its tenant's share, so only other input loses its connection.
+        if is_over_limit and len(data) > MAX_HEAD_BYTES + (
+            self.call.held_bytes if self.call else 0
+        ):
+            self.abort()
+
+    def _record_large_read(self, byte_count: int) -> bool:
+        """Return whether the read has enlarged the TLS buffers beyond the router's limit."""
+        growth_bytes, accounts = byte_count - self._tls_buffer_bytes, self._gate.accounts
+        if growth_bytes <= 0 or self._is_closed or not self._transport.get_extra_info("sslcontext"):
+            return False
+        self._tls_buffer_bytes = byte_count
+        accounts.tls_buffer_bytes += growth_bytes
+        return accounts.tls_buffer_fraction > 1
+
+    def _should_free_tls_buffers(self) -> bool:
+        return bool(self._tls_buffer_bytes) and (
+            self._gate.accounts.tls_buffer_fraction > _KEEP_ALIVE_TLS_BUFFER_FRACTION
+        )
+
+    def _parse_input(self, data: bytes) -> None:
         is_new_input = not self._buffer
         data, self._buffer, offset = self._buffer + data, b"", 0
         while offset < len(data) and not self._is_closed:
@@ -366,6 +393,7 @@ class ClientConnection(asyncio.Protocol):
             call.account.creations.free_slots -= 1
             self._has_creation_slot = True
         self._writer = ResponseWriter(self._transport, self._gate, call)
+        self._writer.is_keep_alive &= not self._should_free_tls_buffers()
         handler = self._serve_request(Request(self, call, self._writer))
         self.task = asyncio.get_running_loop().create_task(handler)
 
@@ -397,7 +425,9 @@ class ClientConnection(asyncio.Protocol):
         is_busy = isinstance(call.reply, Failure) and call.reply.code == FLEET_BUSY.code
         cost_s = BUSY_REPLY_COST_S if is_busy and read_count == 1 else read_count * REFUSAL_COST_S
         call.account.refusals.charge_time(cost_s, self._gate.get_time())
-        self._is_keep_alive &= not self._gate.service.is_draining
+        self._is_keep_alive &= not (
+            self._gate.service.is_draining or self._should_free_tls_buffers()
+        )
         self._transport.write(self._gate.render_reply(call, is_keep_alive=self._is_keep_alive))
         self._await_next_call()
 
@@ -411,7 +441,7 @@ class ClientConnection(asyncio.Protocol):
         self.is_reused, self.timeout_at = True, self._gate.get_time() + KEEP_ALIVE_TIMEOUT_S
         if pipelined := self._buffer:
             self._buffer = b""
-            self.data_received(pipelined)
+            self._parse_input(pipelined)
 
     def release_query_slot(self, is_large: bool = False) -> None:
         """Let the tenant's next query start, because this one has finished its first read."""
@@ -451,3 +481,4 @@ class ClientConnection(asyncio.Protocol):
             self._release_call(self.call)
         del self._account.connections[self]
         del self._gate.accounts.connections[self]
+        self._gate.accounts.tls_buffer_bytes -= self._tls_buffer_bytes
