@@ -1,17 +1,17 @@
-# K448: A forwarded completion is not billed
+# K448: A forwarded completion was not billed
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the fault simulator at 88f712d, seeds 4009 and 9609
 
 **Symptom:** A client got another metro's completion, and no usage record billed it.
 
-**Cause:** Not traced. Both seeds pass at 4f6420c, whose timing differs, so a later fix may have caused it.
+**Cause:** The owning metro's journal failed just after the reply, so its routers refused the receipt. The entering router was then drained. A drain did not count a receipt between two tries, and the stop dropped it.
 
-**Fix:** Not attempted.
+**Fix:** A drain waits for pending receipts. A router that cannot write another metro's receipt repeats it too, so it also outlasts the sender's death.
 
-**Test:** The expected failure in `tests/known_issues/test_fault_seeds.py`
+**Test:** `tests/simulator/test_pending_receipts.py`
 
-**Cost:** None.
+**Cost:** While a journal or a metro is down, a drain can take 5 minutes longer, within `drain_timeout_s`. As in [K130](K130.md), a receipt is lost if every router that has it exits before the journal returns.
 
 **Failed attempts:** None.
