@@ -13,6 +13,9 @@ from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.fleet.pools import Pool, predict_prefill_s
 
+MAX_SEARCH_S = TARGET_FIRST_TOKEN_S - 0.05
+"""From a request's arrival. The remainder is for a late timer, and for writing the refusal."""
+
 # The default deadlines are part of the API.
 _DEADLINE_OVERHEAD_S = 0.2
 _DEADLINE_TOKENS_PER_S = 3500
@@ -45,6 +48,8 @@ class Demand:
     """The request's time in its socket before `started_at`, which the client counts too."""
     backlog_wait_s: float = 0.0
     """The part of `waited_s` that a stall of the router caused."""
+    reply_delay_s: float = 0.0
+    """See `Submission.reply_delay_s`."""
     grant_delay_s: float = 0.0
     """The expected duration of a commit that must precede the grant."""
     excluded_node_ids: tuple[str, ...] = ()

@@ -125,6 +125,7 @@ class Placer:
             is_above_share=False,
             is_tenant_overloaded=False,
             waited_s=0.0,
+            reply_delay_s=0.0,
         )
         handle_result = functools.partial(self._handle_move_result, waiter)
         waiter.search = search = self._create_search(demand, handle_result, _MOVE_QUEUE_S)

@@ -15,10 +15,10 @@ from msgspec.structs import replace
 
 from hearthline.protocol import parameters
 from hearthline.protocol.messages import MAX_COUNT, Pull, Reserve
-from hearthline.protocol.parameters import TARGET_BUSY_REPLY_S, TARGET_FIRST_TOKEN_S
+from hearthline.protocol.parameters import TARGET_BUSY_REPLY_S
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.placement.cost import CostModel
-from hearthline.router.placement.demand import compute_tenant_key
+from hearthline.router.placement.demand import MAX_SEARCH_S, compute_tenant_key
 from hearthline.router.placement.reservations import HOLD_S, Reservation
 
 _SCHEDULING_DELAY_S = 0.01
@@ -127,8 +127,9 @@ class Search:
         """Slow links or GPUs stretch a deadline, but never delay a refusal."""
         demand, costs, round_s = self._demand, self._costs, self._round_s
         # The router's stall before the search and its lag after it count, but leave one round.
-        search_s = max(TARGET_FIRST_TOKEN_S - demand.backlog_wait_s - 2 * costs.lag_s, round_s)
-        refuse_at = min(demand.deadline_at, demand.started_at + min(TARGET_FIRST_TOKEN_S, search_s))
+        limit_s = MAX_SEARCH_S - demand.reply_delay_s
+        search_s = max(limit_s - demand.backlog_wait_s - 2 * costs.lag_s, round_s)
+        refuse_at = min(demand.deadline_at, demand.started_at + min(limit_s, search_s))
         if not demand.is_above_share:
             return refuse_at
         response_s = costs.pool.neighbours.typical_rtt_s + costs.lag_s + _SCHEDULING_DELAY_S

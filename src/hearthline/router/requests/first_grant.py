@@ -35,6 +35,8 @@ def get_refusal_time(demand: Demand) -> float:
 
 
 def explain_missing_offer(demand: Demand, now: float) -> Failure:
-    due_at = max(demand.deadline_at, demand.started_at + TARGET_FIRST_TOKEN_S)
-    has_stalled = now > due_at + _TOLERATED_LATENESS_S - demand.backlog_wait_s
+    """A search that ends too late for a busy reply was delayed, and says nothing of the load."""
+    due_at = demand.started_at + TARGET_FIRST_TOKEN_S
+    late_at = max(demand.deadline_at, due_at) + _TOLERATED_LATENESS_S - demand.backlog_wait_s
+    has_stalled = now > min(due_at, late_at)
     return failures.ROUTER_STALLED if has_stalled else failures.FLEET_BUSY

@@ -9,10 +9,11 @@ from hearthline.journal.records import IdempotencyClaim
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import Failure
-from hearthline.protocol.parameters import TARGET_BUSY_REPLY_S, TARGET_FIRST_TOKEN_S
+from hearthline.protocol.parameters import TARGET_BUSY_REPLY_S
 from hearthline.router import failures
 from hearthline.router.admission.rate_limits import TokenBucket
 from hearthline.router.decay import DecayingSum, DecayingSums
+from hearthline.router.placement.demand import MAX_SEARCH_S
 from hearthline.runtime import Runtime
 
 MAX_LOOKUPS_PER_S = 50
@@ -76,7 +77,7 @@ class KeyLookup:
         self._get_time = runtime.get_time
         self._journal = journal
         self._idempotency_hash = idempotency_hash
-        self._refuse_at = received_at + TARGET_FIRST_TOKEN_S
+        self._refuse_at = received_at + MAX_SEARCH_S
         self._received_at = received_at
         self._started_at = math.inf
         self._task: asyncio.Task[IdempotencyClaim | Failure | None] | None = None

@@ -53,6 +53,8 @@ class Submission(msgspec.Struct, frozen=True):
     is_streamed_background: bool = False
     rate_wait_s: float = 0.0
     """Above 0 if its rate grant was denied. It can then only repeat an accepted request."""
+    reply_delay_s: float = 0.0
+    """If it was forwarded: how much longer a reply now travels than `received_at` allows for."""
 
 
 class Cursor(msgspec.Struct):

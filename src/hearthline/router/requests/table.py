@@ -76,6 +76,7 @@ class RequestTable:
         )
         if isinstance(ticket, Failure):
             return ticket
+        ticket.demand.reply_delay_s = submission.reply_delay_s
         created_at, secret = runtime.get_wall_time(), runtime.generate_secret(SECRET_BYTES)
         info = RequestInfo(
             format_request_id(self._metro, created_at, secret, tenant),

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from hearthline.journal.records import Mode, Outcome, Receipt, RequestInfo
 from hearthline.journal.routing import Route
 from hearthline.protocol.errors import Failure, RequestError
-from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.cluster.forwarding.load import ForwardingThrottle, is_router_busy
@@ -26,6 +25,7 @@ from hearthline.router.cluster.forwarding.table import TableReplica
 from hearthline.router.cluster.peers import PeerReplyLostError, PeerUnavailableError
 from hearthline.router.cluster.queries import Answer, Operation, Query
 from hearthline.router.cluster.resolver import Resolver
+from hearthline.router.placement.demand import MAX_SEARCH_S
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.interfaces import Cursor, RequestHandle, Sink, Submission
 from hearthline.router.requests.outcomes import was_refused
@@ -33,6 +33,8 @@ from hearthline.runtime import Runtime
 
 _MAX_METRO_COUNT = 2
 """A request is refused once this many metros have refused it."""
+_CONFIRMATION_TIMEOUT_S = 1.0
+"""From a request's arrival."""
 _MIN_CONFIRMATION_TIMEOUT_S = 0.5
 _ROUTER_FAILURE_CODES = frozenset(
     each.code
@@ -227,13 +229,13 @@ class Forwarder:
             and failure.code != failures.FLEET_BUSY.code
         ):
             return False
-        return self._runtime.get_time() - submission.received_at < TARGET_FIRST_TOKEN_S
+        return self._runtime.get_time() - submission.received_at < MAX_SEARCH_S
 
     def _would_delay_busy_reply(
         self, submission: Submission, failure: Failure, router: RemoteRouter
     ) -> bool:
         answer_at = self._runtime.get_time() + router.round_trip_s
-        is_late = answer_at > submission.received_at + TARGET_FIRST_TOKEN_S
+        is_late = answer_at > submission.received_at + MAX_SEARCH_S
         return is_late and failure.status == HTTPStatus.TOO_MANY_REQUESTS
 
     async def _submit_remotely(self, router: RemoteRouter, submission: Submission) -> RequestHandle:
@@ -278,7 +280,7 @@ class Forwarder:
             handle.state = await self._service.describe(submission.tenant, response.info.request_id)
         # A keyed request needs no confirmation, and a blocking call has no acknowledgement.
         if submission.idempotency_key is None and submission.mode is not Mode.BLOCKING:
-            time_left_s = submission.received_at + ANSWER_TIMEOUT_S - get_time()
+            time_left_s = submission.received_at + _CONFIRMATION_TIMEOUT_S - get_time()
             if not await handle.confirm(max(time_left_s, _MIN_CONFIRMATION_TIMEOUT_S)):
                 raise _MayBeRunningError(failures.describe_unavailable_metro(router.metro))
         return handle

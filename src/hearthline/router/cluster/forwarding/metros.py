@@ -33,6 +33,8 @@ _DISCOVERY_INTERVAL_S = 60.0
 _DISCOVERY_RETRY_S = 5.0
 _MAX_CLOCK_DRIFT = 0.001
 """Limit on the relative rate of two monotonic clocks."""
+_MAX_REPLY_DELAY_S = 0.3
+"""One reply that was lost, or read after a stall, must leave the next requests time to search."""
 
 _encode_invocation = msgspec.msgpack.Encoder().encode
 _decode_response = msgspec.msgpack.Decoder(Response).decode
@@ -49,6 +51,8 @@ class RemoteRouter:
     clock_offset_s: float = 0.0
     """Its clock when it sends a quick reply, less this router's when that arrives."""
     clock_read_at: float = 0.0
+    reply_delay_s: float = 0.0
+    """How much longer the latest reply travelled than a quick one."""
     round_trip_s: float = 0.0
     """Of the latest poll."""
     table_digest: bytes = b""
@@ -62,6 +66,7 @@ class RemoteRouter:
             drift_s = _MAX_CLOCK_DRIFT * (now - self.clock_read_at)
             offset_s = max(offset_s, self.clock_offset_s - drift_s)
         self.clock_id, self.clock_offset_s, self.clock_read_at = response.clock_id, offset_s, now
+        self.reply_delay_s = min(offset_s - (response.sent_at - now), _MAX_REPLY_DELAY_S)
 
 
 class RemoteMetros:
@@ -180,7 +185,12 @@ class RemoteMetros:
         if router.clock_id is None:
             await self._update_status(router)
         received_at = submission.received_at + router.clock_offset_s
-        forwarded = replace(submission, received_at=received_at, is_rate_counted=True)
+        forwarded = replace(
+            submission,
+            received_at=received_at,
+            is_rate_counted=True,
+            reply_delay_s=router.reply_delay_s,
+        )
         return await self.invoke(router, Submit(forwarded, router.clock_id or 0))
 
     async def run(self) -> None:

@@ -35,7 +35,7 @@ from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.idempotency import hash_idempotency_key
 from hearthline.router.requests.interfaces import RequestHandle, RequestService, Submission
 
-ANSWER_TIMEOUT_S = 1.0
+ANSWER_TIMEOUT_S = TARGET_FIRST_TOKEN_S - 0.01
 """From the arrival of an interactive request until another metro must have answered it."""
 MAX_CALL_COUNT = 3
 """Limit on the routers that one submission, or one lookup in one metro, is sent to."""

@@ -1,0 +1,63 @@
+"""A refusal reaches its client within 800 ms, and a busy reply means that homes were asked."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.testbed.plan import LinkState
+from tests.simulator.test_bills import ENTRY_ROUTER, OWNER_ROUTER, create_fleet, submit
+from tests.simulator.test_forwarded_refusals import submit_to_busy_metros
+from tests.support.simulator import METRO, create_cluster
+
+
+def submit_to_silent_homes(router_id, owner_rtt_ms=0):
+    """The search lasts as long as it may."""
+    cluster = create_fleet()
+
+    async def pause_homes_and_submit():
+        await cluster.wait_until_ready()
+        for owner_id in cluster.plan.metros[METRO].router_ids:
+            await cluster.set_link(owner_id, LinkState(rtt_ms=owner_rtt_ms))
+        await asyncio.sleep(5)
+        for node_id in cluster.homes:
+            await cluster.pause("node", node_id)
+        return (await submit(cluster, router_id)).calls[0]
+
+    return cluster.scheduler.run(pause_homes_and_submit())
+
+
+@pytest.mark.parametrize("router_id", [OWNER_ROUTER, ENTRY_ROUTER])
+def test_longest_search_leaves_40_ms_for_the_reply(router_id):
+    call = submit_to_silent_homes(router_id)
+    assert call.http_status == 429
+    assert 0.7 < call.ended_at - call.started_at <= 0.76
+
+
+@pytest.mark.parametrize("rtt_ms", [150, 250])
+def test_owner_allows_for_a_link_that_has_become_slow(rtt_ms):
+    call = submit_to_silent_homes(ENTRY_ROUTER, rtt_ms)
+    assert call.http_status == 429
+    assert call.ended_at - call.started_at <= 0.8
+
+
+def test_forwarded_refusal_takes_at_most_800_ms():
+    calls, _ = submit_to_busy_metros(rtt_ms=780, request_count=30)
+    assert max(call.ended_at - call.started_at for call in calls) <= 0.8
+
+
+@pytest.mark.parametrize(("read_s", "is_background"), [(0.9, False), (3, True)])
+def test_idle_fleet_is_not_busy_after_a_slow_read_of_a_history(monkeypatch, read_s, is_background):
+    cluster = create_cluster()
+    service = cluster.routers[OWNER_ROUTER].router.service
+    submit_now = service.submit
+
+    def submit_after_slow_read(submission):
+        return submit_now(replace(submission, received_at=submission.received_at - read_s))
+
+    async def submit_turn():
+        await cluster.wait_until_ready()
+        return (await submit(cluster, OWNER_ROUTER, is_background=is_background)).calls[0]
+
+    monkeypatch.setattr(service, "submit", submit_after_slow_read)
+    assert cluster.scheduler.run(submit_turn()).error_code == "router_stalled"
