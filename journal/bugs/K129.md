@@ -11,11 +11,12 @@ by 5 s.
 journal before its submission, and the search's timer is set to the limit itself.
 
 **Fix:** A fetch gives a remote owner its `wait` and 80 ms. The journal has just shown the request as unfinished, so `request_pending` is true.
-A Responses poll then takes the request's fields from the journal. The late refusals remain, as part of [K49](K49.md), and so does the wait for
+A Responses poll then takes the request's fields from the journal. A search now ends after 750 ms. One that ends after 800 ms, as behind a slow read
+of a history, gives 503 `router_stalled` whatever the deadline, instead of a 429 for which no home was asked. The other late refusals remain, as part of [K49](K49.md), and so does the wait for
 a silent router of another metro, without which nothing is known about the request.
 
-**Test:** `tests/simulator/test_poll_limits.py`, and the wait for another metro in `tests/known_issues/test_time_limits.py`
+**Test:** `tests/simulator/test_poll_limits.py`, `tests/simulator/test_refusal_times.py`, and the wait for another metro in `tests/known_issues/test_time_limits.py`
 
-**Cost:** While an owner is silent, each Responses poll reads the prompt from the journal. The fix caused [K331](K331.md).
+**Cost:** While an owner is silent, each Responses poll reads the prompt from the journal. A search, and the lookup of a key before a refusal, have 50 ms less. The fix caused [K331](K331.md).
 
-**Failed attempts:** One try in the simulator showed neither the late 429 nor the late 503.
+**Failed attempts:** The simulator's timers are exact, so its 429 came after exactly 800 ms and passed the checker.
