@@ -1,6 +1,6 @@
 # K160: Node's `finalChatCompletion()` keeps only the last fragment of the reasoning
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
@@ -8,8 +8,10 @@
 
 **Cause:** The SDK overwrites the fields of a delta that it does not know.
 
-**Fix:** None. Fetch the completion, or join the deltas.
+**Fix:** The SDK copies a choice's other fields over its snapshot. So if the header `X-Stainless-Helper-Method` shows one of its stream helpers, and there is reasoning, the last choice has the whole `message`. The joined deltas are unchanged.
 
-**Test:** `tests/known_issues/test_api.py::test_node_sdk_assembles_the_whole_reasoning`
+**Test:** `tests/api/test_node_helpers.py`
+
+**Cost:** Such a stream carries its output twice, and its last chunk differs from a replay's. It relies on the behaviour of the SDK 6.49.
 
 **Failed attempts:** Repeating the whole reasoning in the last chunk was rejected: every client that joins the deltas would get it twice.

@@ -1,6 +1,6 @@
 # K328: a message's `name` does not reach the model
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** a reading of the code by an independent model-run test, confirmed on the real llama-server
 
@@ -8,10 +8,10 @@
 
 **Cause:** llama-server and vLLM leave `name` to the chat template, and the tested one ignores it. Ollama has no such field, except for a tool's result.
 
-**Fix:** None. A refusal would break programs that follow the documented API, since frameworks set `name` by themselves. A prefix in the content would change their prompts, and a model may copy it from the assistant's turns into its answer.
+**Fix:** The content of a user's, system or developer message gets the prefix `NAME: `, unless the name repeats the role, or a probe shows that llama-server's template renders it. Still open: an assistant's name. A model may copy a prefix from its own turns into its answer, and a refusal would break frameworks that set `name` by themselves.
 
-**Test:** `test_name_of_a_user_reaches_ollama` in `tests/known_issues/test_engine_finds.py`, an expected failure
+**Test:** `tests/node/test_message_names.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
 
-**Cost:** None.
+**Cost:** Such prompts change, by a few tokens. On vLLM, a template that renders the name shows it twice.
 
 **Failed attempts:** None was run.

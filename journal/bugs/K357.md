@@ -1,6 +1,6 @@
 # K357: the patterns of formats were rendered into a tool's prompt
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -8,10 +8,10 @@
 
 **Cause:** The fix of [K298](K298.md) added long patterns to a strict tool's schema. llama-server builds the grammar and the prompt from the same schema.
 
-**Fix:** A tool's `format` gets no pattern, and the call is withheld until it is checked. Still open: a tenant's own `pattern` reaches the prompt in its translated form, in which `.` or a missing anchor takes about 60 characters. The engine has no field for a grammar's schema alone.
+**Fix:** The agent passes the prompt's copy of the tools in `chat_template_kwargs`, which replaces the template's variable `tools`. It has the tenant's own patterns and bounds, and only the grammar's copy has the translated ones. A probe checks that the engine renders both ways alike. If not, one schema serves both: a `format` then gets no pattern, and a tenant's `pattern` is rendered in its longer form.
 
-**Test:** `test_format_of_a_tool_is_checked_and_adds_nothing_to_the_prompt` in `tests/node/test_schema_formats.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
+**Test:** `test_only_the_grammar_of_a_tool_has_bounds_and_translated_patterns` in `tests/node/test_long_integers.py`, and `test_format_of_a_tool_is_checked_and_adds_nothing_to_the_prompt` in `tests/node/test_schema_formats.py`
 
-**Cost:** A strict tool with a `format` other than `time` and `uuid` is not streamed before its end, and an invalid value gets `invalid_output`.
+**Cost:** The agent rewrites and sends each tool twice.
 
-**Failed attempts:** None.
+**Failed attempts:** Leaving a format's pattern out of every tool's grammar refused valid calls ([K453](K453.md)).

@@ -1,6 +1,6 @@
 # K360: a model that reasons with another tag counted as never reasoning
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -8,10 +8,10 @@
 
 **Cause:** The agent knew only `<think>` in the prompt.
 
-**Fix:** It also knows `[THINK]`, `<thinking>` and prefixed tags such as `<mm:think>`. Still open: a model that always reasons although its prompt has no tag, such as Kimi K2 Thinking or Seed-OSS, counts as never reasoning.
+**Fix:** It also knows `[THINK]`, `<thinking>` and prefixed tags such as `<mm:think>`. If the template has a tag but the prompt has none, the first output decides: a request whose setting the model ignores gets 400 before any output. So does `none` on Ollama for a model whose parser has no switch.
 
-**Test:** `test_template_has_a_reasoning_switch_only_if_its_prompt_changes` in `tests/node/test_llama_templates.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
+**Test:** `tests/node/test_llama_templates.py`, and `test_effort_none_is_refused_if_the_model_reasons_anyway` in `tests/node/test_ollama_reasoning.py`
 
-**Cost:** None.
+**Cost:** That refusal comes after an unbilled prefill. Reasoning that the engine returns as content is not detected.
 
 **Failed attempts:** Refusing every effort if only replayed turns have a tag. Models that never reason have such templates too, and `none` works for them.

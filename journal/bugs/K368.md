@@ -8,9 +8,9 @@
 
 **Cause:** The fix of [K324](K324.md) separated patterns only by a literal prefix, which it also lost in the translation of a pattern without `$`.
 
-**Fix:** The translation records each pattern's prefix, lengths, and allowed and required characters, and a text outside those is no match. Still open: patterns that differ only in the order of their characters cannot be told apart, because the agent runs no tenant's regular expression.
+**Fix:** The translation records each pattern's lengths, its allowed and required characters, and those that each index from either end allows, up to the first term of variable length. A text outside those is no match. Still open: patterns that differ only further inside get an explicit `invalid_output`. Only a match could tell them apart, and the agent runs no tenant's regular expression.
 
-**Test:** `test_alternatives_that_the_grammar_separates_are_served` and `test_bounds_of_a_random_pattern_allow_each_match` in `tests/node/test_schema_alternatives.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
+**Test:** `tests/node/test_schema_alternatives.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
 
 **Cost:** None.
 

@@ -8,7 +8,7 @@
 
 **Cause:** For a reasoning model, `/api/chat` applies `format` only after non-empty reasoning. The agent trusted the grammar.
 
-**Fix:** A single turn without reasoning goes to `/api/generate`, which applies the grammar at once. So does one whose model skips its reasoning. Any other answer without reasoning is withheld and checked, and no strict `pattern` is trusted there. Still open: such a conversation has no grammar, so a valid request can get `invalid_output`.
+**Fix:** A single turn without reasoning goes to `/api/generate`, which applies the grammar at once. So does one whose model skips its reasoning. Any other answer without reasoning is withheld and checked, and no strict `pattern` is trusted there. Still open: such a conversation has no grammar, so a valid request can get `invalid_output`. No wrong answer is delivered, and no supported interface can give the right one: `/api/chat` starts the grammar only after generated reasoning, whatever the request has, and `/api/generate` takes no messages.
 
 **Test:** `tests/node/test_ollama_reasoning.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
 

@@ -8,7 +8,7 @@
 
 **Cause:** The grammar allows any text before the call, and no end token.
 
-**Fix:** The agent withholds text before a forced call. After 64 tokens, or at the token limit, it discards that text, and continues after the reasoning from the template's marker of a call. If that gives 64 tokens of text too, the answer ends with `length`. A named choice allows one call unless `parallel_tool_calls` is true. Still open: a request with its own prefill, and a template whose calls start with no tag or brace.
+**Fix:** The agent withholds text before a forced call. After 64 tokens, or at the token limit, it discards that text, and continues after the reasoning from the template's marker of a call. If that gives 64 tokens of text too, the answer ends with `length`. A named choice allows one call unless `parallel_tool_calls` is true. The marker follows a request's own prefill, and may be plain text such as `CALL:`. Still open: a template whose calls start in the message's header, which a prefill cannot reach. Such an answer ends with `length`.
 
 **Test:** `tests/node/test_llama_forced_calls.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
 

@@ -8,10 +8,10 @@
 
 **Cause:** llama.cpp's rule for a number without bounds allows 16 digits.
 
-**Fix:** If a message has a longer integer, up to 64 subschemas of `response_format` get bounds of 64 bits, and free-form values a recursive schema with them. The truncated form of a still larger integer is a violation, as is that of any integer in a call on llama-server. Still open: such a call fails instead of having the whole integer (K431), and the grammar still cuts an integer that no message has as consecutive digits, one in further subschemas, and a `number` with a maximum.
+**Fix:** Up to 64 subschemas of a request get bounds of 64 bits, and free-form values a recursive schema with them. A tool's bounds stay out of the prompt ([K357](K357.md)). An integer after which the grammar allows no digit is a violation, unless the request has it. So none is truncated silently. Still open: a larger integer fails, because the engine reads no larger bound. The limit stays at 16 digits in further subschemas, in a free-form raw argument, and in tools if the template's variable cannot be replaced.
 
 **Test:** `tests/node/test_long_integers.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
 
-**Cost:** An intended integer that equals a truncated form is a violation too, such as 10^15 in a call if a message has 10^18.
+**Cost:** An intended integer of 19 digits that the request lacks, such as 2^60, is a violation too. JSON mode took 2.5 s instead of 2.1 s without any grammar, for 53 tokens on a CPU.
 
-**Failed attempts:** Both engines refused the bound 2^63 - 1, which they take for no bound. Bounds in tools lengthened the prompt (K431), and withholding the answer for the check ended streaming (K432).
+**Failed attempts:** Both engines refused the bound 2^63 - 1, which they take for no bound. Bounds in tools lengthened the prompt (K431), and withholding the answer for the check ended streaming (K432). Bounds only for prompts with a long integer left computed ones truncated.

@@ -1,6 +1,6 @@
 # K418: with `tools`, llama-server's `logprobs` omits tokens
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -8,10 +8,10 @@
 
 **Cause:** The engine attaches a token's entry to that token's delta, and sends nothing while its parser withholds text.
 
-**Fix:** None. The entries never reach the agent.
+**Fix:** Content that lacks entries gets one whose `logprob` is null, so no text is skipped silently. Still open: those probabilities, and the entries of a call's syntax, never reach the agent.
 
-**Test:** `test_logprobs_have_the_tokens_of_a_calls_syntax` in `tests/known_issues/test_engine_finds.py`
+**Test:** `test_logprobs_spell_content_that_the_parser_withheld` in `tests/node/test_llama_tokens.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
 
-**Cost:** None.
+**Cost:** A program that adds up `logprob` must handle null.
 
-**Failed attempts:** None was built. A call without streaming would lose the progress chunks that a timely cancel needs, and a refusal would bring back [K156](K156.md).
+**Failed attempts:** The engine ignored `parse_tool_calls: false`. A call without streaming would lose the progress chunks that a timely cancel needs, and a refusal would bring back [K156](K156.md).

@@ -8,10 +8,10 @@
 
 **Cause:** The fix of K415 added 64-bit bounds to tools' schemas, which the template renders.
 
-**Fix:** Tools get no such bounds. A call with the first 16 digits of a message's longer integer is a violation.
+**Fix:** The prompt's copy of the tools gets no such bounds.
 
 **Test:** `test_long_integer_does_not_change_the_tools_in_the_prompt` in `tests/node/test_long_integers.py`
 
-**Cost:** That part of K415 is open again, as an error instead of a wrong integer.
+**Cost:** None.
 
 **Failed attempts:** None.

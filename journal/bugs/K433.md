@@ -8,10 +8,10 @@
 
 **Cause:** The search for long integers (K415) skipped digits beside a letter.
 
-**Fix:** It skips only the digits of a fraction.
+**Fix:** The bounds no longer depend on the messages.
 
 **Test:** `test_long_integer_is_found_beside_other_characters` in `tests/node/test_long_integers.py`
 
-**Cost:** A hash with 17 consecutive digits also selects the larger grammar for `response_format`.
+**Cost:** None.
 
 **Failed attempts:** None.

@@ -12,6 +12,6 @@
 
 **Test:** `test_restored_text_ends_before_a_lost_character` in `tests/node/test_ollama_tools.py`
 
-**Cost:** The rest of that text is dropped, as before the fix of K396, which is partly open again.
+**Cost:** The rest of that text is dropped, and the answer ends with `length` (K396).
 
 **Failed attempts:** None.

@@ -1,6 +1,6 @@
 # K453: a valid call for a union of a `format` and a `pattern` is refused
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** an independent model-run review of changed tests
 
@@ -8,9 +8,9 @@
 
 **Cause:** The fix of [K357](K357.md) took a format's pattern out of a tool's grammar, so the check cannot tell which alternative the engine followed. That commit also changed the test's `date` to `time`.
 
-**Fix:** None.
+**Fix:** A tool's grammar has the format's pattern again, because the prompt has its own copy of the tools. Still open: a template with raw arguments, and an engine that fails K357's probe.
 
-**Test:** The original case is an expected failure in `tests/known_issues/test_tool_formats.py`.
+**Test:** `test_only_the_grammar_of_a_tool_has_bounds_and_translated_patterns` in `tests/node/test_long_integers.py`. The real llama-server served the original case. The open part is in `tests/known_issues/test_tool_formats.py`.
 
 **Cost:** None.
 

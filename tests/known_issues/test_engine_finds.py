@@ -3,10 +3,9 @@
 import pytest
 
 from hearthline.node.chunks import EngineError
-from tests.node.test_call_arguments import decode_raw_calls
-from tests.node.test_llama_forced_calls import CALL, TEXT, run_forced_request
-from tests.node.test_llama_templates import inspect_template
-from tests.node.test_long_integers import rewrite_argument, rewrite_format
+from hearthline.node.kinds.llama_forced_calls import find_call_marker
+from tests.node.test_llama_tokens import build_step, decode_argument, decode_steps
+from tests.node.test_long_integers import rewrite_format
 from tests.node.test_ollama_images import adapt_image, create_vision_adapter, encode_image
 from tests.node.test_ollama_reasoning import (
     CONVERSATION,
@@ -33,12 +32,6 @@ def test_logprobs_have_an_entry_for_each_token():
     assert entry_count == last["usage"]["completion_tokens"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K328: the model never sees `name`")
-def test_name_of_a_user_reaches_ollama():
-    body, _ = adapt_request("ollama", messages=[{"role": "user", "name": "Ann", "content": "Hi"}])
-    assert "Ann" in str(body)
-
-
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K339: nothing decodes it")
 async def test_image_with_an_intact_container_and_corrupt_data_is_refused():
     image = encode_image("GIF", "P")
@@ -52,24 +45,6 @@ async def test_text_with_an_image_marker_is_served():
     assert adapter.adapt_request(build_request("What does [img-0] mean?"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K357: the template renders it")
-def test_pattern_of_a_tool_does_not_lengthen_the_prompt():
-    tools = [build_tool({"properties": {"a": {"pattern": "." * 20}}}, strict=True)]
-    assert len(str(adapt_request("llama-server", tools=tools)[0]["tools"])) < 2 * len(str(tools))
-
-
-@pytest.mark.xfail(strict=True, raises=EngineError, reason="K360: only the prompt's tags count")
-async def test_model_that_reasons_without_a_tag_in_its_prompt_takes_an_effort():
-    adapter = await inspect_template("{% if is_replayed %}<seed:think>{% endif %}")
-    assert adapter.adapt_request(build_request(reasoning_effort="high"))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K368: no `pattern` is run")
-def test_patterns_that_differ_only_in_order_are_told_apart():
-    schema = {"oneOf": [{"pattern": "^[0-9][a-z]$"}, {"pattern": "^[a-z][0-9]$"}]}
-    assert find_refusal(schema, '"1a"', strict=True) is None
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K384: Ollama applies no grammar")
 async def test_conversation_without_reasoning_gets_the_grammar():
     async with serve_ollama(generate_without_reasoning, "qwen3.5") as run_request:
@@ -79,26 +54,11 @@ async def test_conversation_without_reasoning_gets_the_grammar():
     assert recorder.finish
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K398: a prefill's text is continued")
-async def test_forced_call_follows_a_prefill():
-    messages = [{"role": "user", "content": "Go"}, {"role": "assistant", "content": "Sure."}]
-    recorder, _ = await run_forced_request([TEXT] * 500, [CALL], messages=messages)
-    assert recorder.finish[0]["choices"][0]["finish_reason"] == "tool_calls"
-
-
 def decode_raw_call():
     """The model wrote an XML-style call with the argument `"    return x"`."""
     _, decoder = adapt_request("llama-server", logprobs=True, tools=[build_tool({})])
     *chunks, last, _ = decoder.decode_chunks(read_recording("llama_raw_call.sse"))
     return [chunk["choices"][0] for chunk in chunks], last["usage"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K416: the engine drops one space")
-def test_raw_argument_keeps_its_indentation():
-    calls = [
-        call for choice in decode_raw_call()[0] for call in choice["delta"].get("tool_calls", ())
-    ]
-    assert "    return x" in "".join(call["function"]["arguments"] for call in calls)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K418: the engine sends no chunk")
@@ -108,23 +68,44 @@ def test_logprobs_have_the_tokens_of_a_calls_syntax():
     assert entry_count >= usage["completion_tokens"] - 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K415: only the prompt is searched")
-def test_computed_integer_can_have_more_than_16_digits():
-    assert "maximum" in rewrite_format({"type": "integer"}, "What is 2 to the power of 60?")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K415: tools get no 64-bit bounds")
-def test_call_can_copy_an_integer_of_more_than_16_digits():
-    assert "maximum" in rewrite_argument({"type": "integer"})
-
-
-@pytest.mark.xfail(strict=True, raises=EngineError, reason="K416: digits stay a string")
-async def test_raw_argument_is_a_number_if_the_string_is_invalid():
-    schema = {"anyOf": [{"type": "integer"}, {"enum": ["auto"]}]}
-    assert await decode_raw_calls(schema, '{"a":"5"}') == ['{"a":5}']
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K396: `logprobs` lacks the bytes")
 async def test_text_after_a_character_of_several_tokens_is_restored():
     content, _ = await fetch_answer([build_line("<tool_call> \ufffd\ufffd ok", content="")])
     assert content.endswith(" ok")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K328: a model would copy a prefix")
+def test_name_of_an_assistant_reaches_ollama():
+    messages = [{"role": "assistant", "name": "Ann", "content": "Hi"}]
+    assert "Ann" in str(adapt_request("ollama", messages=messages)[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K368: no `pattern` is run")
+def test_patterns_that_differ_only_in_their_inner_order_are_told_apart():
+    schema = {"oneOf": [{"pattern": "[0-9][a-z]"}, {"pattern": "[a-z][0-9]"}]}
+    assert find_refusal(schema, '"1a"', strict=True) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K398: no prefill reaches a header")
+def test_call_that_starts_in_the_header_has_a_marker():
+    assert find_call_marker("assistant to=functions.f<|message|>{}", "assistant<|message|>Yes")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K415: the engine's bounds have 64 bits"
+)
+def test_integer_can_have_more_than_64_bits():
+    assert rewrite_format({"type": "integer"}, str(2**70))["maximum"] >= 2**70
+
+
+@pytest.mark.xfail(strict=True, raises=EngineError, reason="K416: the engine never sends the token")
+async def test_raw_argument_keeps_an_indentation_that_is_a_token_of_its_own():
+    assert await decode_argument((7, "\n", '"a":"'), (9, "x", "x")) == "\tx"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K452: the engine never sends the token"
+)
+async def test_last_tokens_that_begin_the_marker_are_delivered():
+    choices = await decode_steps([build_step(1, " <", " ")], last_token_count=2)
+    assert choices[-1]["delta"].get("content") == "<tool"

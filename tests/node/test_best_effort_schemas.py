@@ -30,7 +30,7 @@ def get_tool_schema(schema, **settings):
         (RECORD, {"additionalProperties": None}),
         (RECORD, {"$ref": "#/$defs/Missing"}),
         (RECORD, {"allOf": [{"type": "string"}]}),
-        ({"type": ["integer", "null"]}, {"minimum": 10**17}),
+        ({"type": ["integer", "null"]}, {"minimum": 10**19}),
     ],
     ids=str,
 )

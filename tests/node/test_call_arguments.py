@@ -74,3 +74,10 @@ def test_truncated_call_can_be_replayed(kind):
     arguments = body["messages"][0]["tool_calls"][0]["function"]["arguments"]
     expected = {"incomplete_arguments": '{"a": "Once'}
     assert (arguments if kind == "ollama" else json.loads(arguments)) == expected
+
+
+@pytest.mark.parametrize(("value", "expected"), [("auto", 5), ("5", "5")])
+async def test_raw_argument_is_a_number_only_if_the_string_is_invalid(value, expected):
+    schema = {"anyOf": [{"type": "integer"}, {"enum": [value]}]}
+    (delivered,) = await decode_raw_calls(schema, '{"a":"5"}')
+    assert json.loads(delivered) == {"a": expected}

@@ -112,7 +112,6 @@ def test_reasoning_settings_reach_llama_servers_template(fields, expected):
     [
         ("{{ messages }}", "Hi", "none", "high"),
         ("{{ messages }}<think>", "Hi<think>", "high", "none"),
-        ("{% if is_replayed %}<think>{% endif %}{{ messages }}", "Hi", "none", "high"),
         ("{{ messages }}<think></think>\n", "Hi<think></think>\n", "none", "high"),
     ],
 )

@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from hearthline.node.kinds.llama_forced_calls import find_call_marker
 from tests.node.test_llama_templates import inspect_template
 from tests.node.test_structured_output import build_tool
 from tests.support.engine_calls import (
@@ -74,3 +75,22 @@ async def test_named_choice_allows_one_call():
     choice = {"type": "function", "function": {"name": "f"}}
     _, (request,) = await run_forced_request([CALL], tool_choice=choice)
     assert request["parallel_tool_calls"] is False
+
+
+async def test_forced_call_follows_a_prefill():
+    messages = [{"role": "user", "content": "Go"}, {"role": "assistant", "content": "Sure."}]
+    recorder, requests = await run_forced_request([TEXT] * 500, [CALL], messages=messages)
+    assert requests[-1]["messages"][1:] == [{"role": "assistant", "content": "Sure.<tool_call>"}]
+    assert list_deltas(recorder) == [CALL, {}]
+
+
+@pytest.mark.parametrize(
+    ("call", "text", "expected"),
+    [
+        ('CALL: {"name": "f"}', "Yes", "CALL:"),
+        ("[f(a=1)]", "Yes", "["),
+        (" to=functions.f<|message|>{}", "<|message|>Yes", None),
+    ],
+)
+def test_marker_without_a_tag_counts_only_where_the_content_would_start(call, text, expected):
+    assert find_call_marker(f"assistant{call}", f"assistant{text}") == expected

@@ -170,3 +170,17 @@ async def test_pattern_within_a_raw_array_argument_is_served_if_it_has_a_grammar
             adapt_tool(adapter, member)
     with pytest.raises(EngineError, match="ignores `pattern`"):
         adapt_tool(await inspect_template("{{ tools }}"), {"items": pattern})
+
+
+@pytest.mark.parametrize("effort", ["none", "high"])
+@pytest.mark.parametrize("key", ["reasoning_content", "content"])
+async def test_first_output_shows_whether_a_model_without_a_tag_in_its_prompt_reasons(effort, key):
+    adapter = await inspect_template("{% if is_replayed %}<seed:think>{% endif %}")
+    _, decoder = adapter.adapt_request(build_request(reasoning_effort=effort))
+    chunks = [{"choices": [{"delta": delta}]} for delta in ({"content": "\n"}, {key: "Hm"})]
+    stream = "".join(f"data: {json.dumps(chunk)}\n\n" for chunk in chunks).encode()
+    if (effort == "none") == (key == "content"):
+        assert list(decoder.decode_chunks(stream)) == chunks
+    else:
+        with pytest.raises(EngineError, match="reasoning_effort"):
+            next(decoder.decode_chunks(stream))

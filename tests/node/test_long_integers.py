@@ -1,13 +1,15 @@
 """An integer of more than 16 digits that the model copies is delivered whole, or not at all."""
 
 import json
+from contextlib import nullcontext
 
 import pytest
 
 from hearthline.node.chunks import EngineError
 from hearthline.node.kinds.json_schema import resolve_reference
+from tests.node.test_llama_templates import inspect_template
 from tests.node.test_structured_output import build_tool
-from tests.support.engine_calls import adapt_request
+from tests.support.engine_calls import adapt_request, build_request
 from tests.support.scripted_ollama import build_end, build_line
 
 PROMPT = "Cancel order 1234567890123456789."
@@ -31,10 +33,9 @@ def rewrite_format(schema, prompt=PROMPT):
 @pytest.mark.parametrize(
     ("name", "expected"), [("integer", "integer"), ("number", ["number", "integer"])]
 )
-def test_grammar_has_64_bits_only_for_a_prompt_with_a_long_integer(name, expected):
-    assert rewrite_format({"type": name}) == {"type": expected} | BOUNDS
-    for prompt in ("1234567890123456", "0.12345678901234567890", "0.0012345678901234567890"):
-        assert rewrite_format({"type": name}, prompt) == {"type": name}
+def test_grammar_has_64_bits_for_any_prompt(name, expected):
+    for prompt in (PROMPT, "What is 2 to the power of 59?"):
+        assert rewrite_format({"type": name}, prompt) == {"type": expected} | BOUNDS
 
 
 @pytest.mark.parametrize("template", [r"id\n{}", "{}L", "ID{}", "00{}"])
@@ -87,3 +88,46 @@ def test_truncated_integer_of_more_than_64_bits_fails_the_answer(value):
             list(chunks)
     else:
         assert list(chunks)[-1] is None
+
+
+@pytest.mark.parametrize(
+    ("prompt", "text", "is_truncated"),
+    [
+        ("What is 2 to the power of 59?", str(2**59), False),
+        ("What is 2 to the power of 70?", str(2**70)[:19], True),
+        ("1,234,567,890,123,456,789", "1234567890123456789", False),
+        ("9876543210987654321", "987654321098765432", True),
+        ("Hi", "0.1234567890123456789", False),
+    ],
+)
+def test_integer_at_the_grammars_limit_is_whole_only_if_the_request_has_it(
+    prompt, text, is_truncated
+):
+    _, decoder = adapt_request("ollama", content=prompt, response_format=JSON_MODE)
+    lines = [build_line(f'{{"a": {text}}}'), build_end()]
+    with pytest.raises(EngineError, match="truncated") if is_truncated else nullcontext():
+        list(decoder.decode_chunks("".join(f"{json.dumps(line)}\n" for line in lines).encode()))
+
+
+@pytest.mark.parametrize(
+    "member",
+    [
+        {"type": "integer"},
+        {"type": "string", "pattern": "..."},
+        {"type": "string", "format": "date"},
+    ],
+)
+async def test_only_the_grammar_of_a_tool_has_bounds_and_translated_patterns(member):
+    def get_properties(request):
+        return request["tools"][0]["function"]["parameters"].get("properties")
+
+    def render_prompt(request):
+        properties = get_properties(request | request.get("chat_template_kwargs", {}))
+        return json.dumps([properties, 'first"second'])
+
+    adapter = await inspect_template("{{ tools }}", render_prompt)
+    tools = [build_tool({"properties": {"a": member}}, strict=True)]
+    body, _ = adapter.adapt_request(build_request(tools=tools))
+    assert json.loads(render_prompt(body))[0] == {"a": member}
+    schema = get_properties(body)["a"]
+    assert schema == member | BOUNDS or schema.get("pattern", "").startswith("^")

@@ -93,3 +93,26 @@ async def test_context_overflow_in_the_prompt_probe_is_reported():
     async with serve_ollama(lambda _: lines, "qwen3.5") as run_request:
         recorder = await run_request(response_format=PATTERN_FORMAT)
     assert recorder.failure[0] is StopReason.CONTEXT_OVERFLOW
+
+
+async def test_stop_sequence_matches_only_in_the_content():
+    def generate_lines(request):
+        if "stop" in request["options"] or request["options"].get("num_predict") == 1:
+            return [build_end(100, 1)]
+        reasoning = build_line("A.\nB", content="", thinking="A.\nB")
+        answer = build_line("Yes."), build_line("\n", content=""), build_line("B", content="\nB")
+        return [reasoning, *answer, build_line("C"), build_end(100, 6)]
+
+    async with serve_ollama(generate_lines, "qwen3.5") as run_request:
+        recorder = await run_request(stop=".\nB")
+    chunk, usage = recorder.finish
+    assert (join_content(recorder), chunk["choices"][0]["finish_reason"]) == ("Yes", "stop")
+    assert (usage["prompt_tokens"], usage["completion_tokens"]) == (100, 4)
+
+
+async def test_effort_none_is_refused_if_the_model_reasons_anyway():
+    lines = [build_line("Hm", content="", thinking="Hm"), build_end()]
+    async with serve_ollama(lambda _: lines, "qwen3-vl-thinking") as run_request:
+        recorder = await run_request(reasoning_effort="none")
+    assert (recorder.finish, recorder.output) == (None, [])
+    assert recorder.failure[0] is StopReason.INVALID_REQUEST

@@ -130,7 +130,8 @@ async def test_restored_text_ends_before_a_lost_character():
 
 
 async def test_stop_sequence_is_not_restored():
-    assert await fetch_answer([build_line("Paris", content="Par")], stop="is the") == ("Par", [])
+    lines = [build_line("Paris", content="Par")]
+    assert await fetch_answer(lines, stop="is the", reasoning_effort="none") == ("Par", [])
 
 
 def test_replayed_large_integer_keeps_its_digits():
@@ -138,3 +139,30 @@ def test_replayed_large_integer_keeps_its_digits():
     messages = [{"role": "assistant", "tool_calls": [{"id": "c", "function": function}]}]
     (message,) = adapt_request("ollama", messages=messages)[0]["messages"]
     assert message["tool_calls"][0]["function"]["arguments"] == {"a": [7, str(LARGE_INTEGER)]}
+
+
+@pytest.mark.parametrize(("content", "expected"), [("", "length"), ("é", "stop")])
+async def test_answer_with_lost_text_is_reported_as_truncated(content, expected):
+    lines = [build_line("\ufffd\ufffd", content=content), build_end()]
+    async with serve_ollama(lambda _: lines) as run_request:
+        recorder = await run_request(tools=[build_tool({})])
+    assert recorder.finish[0]["choices"][0]["finish_reason"] == expected
+
+
+@pytest.mark.parametrize(
+    ("branch", "expected"),
+    [
+        ('{{ if eq .Role "user" }}', "user"),
+        ('{{ if eq .Role "tool" }}', "tool"),
+        ("{{ .Role }}", "tool"),
+    ],
+)
+async def test_result_has_a_role_that_the_template_renders(branch, expected):
+    def generate_lines(request):
+        return [build_line(request["messages"][0]["role"]), build_end()]
+
+    async with serve_ollama(
+        generate_lines, template="{{ range .Messages }}" + branch
+    ) as run_request:
+        recorder = await run_request(messages=[{"role": "tool", "content": "5"}])
+    assert join_content(recorder) == expected

@@ -362,7 +362,7 @@ def test_answer_does_not_pass_through_an_alternative_that_the_grammar_has_not_fo
     with pytest.raises(openai.BadRequestError, match="violates `anyOf`"):
         create_answer(cities, digits)
     with pytest.raises(openai.BadRequestError, match="has not enforced it"):
-        create_answer(cities, counts | {"items": {"pattern": "^[A-Za-z]{4}[A-Z]$"}})
+        create_answer(cities, counts | {"items": {"pattern": "^[A-Za-z]{1,2}[A-Z][a-z]{1,3}$"}})
     letters = {"type": "array", "minItems": 3, "maxItems": 3, "items": {"pattern": "^[a-z]$"}}
     answer = create_answer(letters | {"maxProperties": 1}, digits)
     assert re.fullmatch(r"[a-z]{3}|\d\d", "".join(answer))

@@ -224,3 +224,10 @@ def test_served_answer_satisfies_a_random_schema_with_alternatives():
                 served_count += 1
                 assert jsonschema.Draft202012Validator(schema).is_valid(value), (schema, value)
     assert served_count > 400
+
+
+@pytest.mark.parametrize("template", ["^{}{}$", "^{}+{}+$", "{}{}$"])
+def test_patterns_that_differ_in_their_first_or_last_characters_are_told_apart(template):
+    patterns = template.format("[0-9]", "[a-z]"), template.format("[a-z]", "[0-9]")
+    schema = {"oneOf": [{"pattern": pattern} for pattern in patterns]}
+    assert find_refusal(schema, '"1a"', strict=True) is None

@@ -46,7 +46,8 @@ def get_root(schema):
 
 @pytest.mark.parametrize("response_format", [{"type": "json_object"}, build_format({})])
 def test_llama_server_gets_a_schema_for_json_mode(response_format):
-    assert get_root(get_engine_schema("llama-server", response_format)) == {"type": "object"}
+    expected = {"type": "object", "additionalProperties": {"$ref": "#/$defs/Any_2"}}
+    assert get_root(get_engine_schema("llama-server", response_format)) == expected
 
 
 @KINDS
@@ -58,7 +59,7 @@ def test_llama_server_gets_a_schema_for_json_mode(response_format):
         ({"type": "string", "maxLength": 50}, {"type": "string", "maxLength": 50}),
         (
             {"type": "integer", "exclusiveMinimum": 104.5},
-            {"type": "integer", "minimum": 105, "maximum": 10**16 - 1},
+            {"type": "integer", "minimum": 105, "maximum": 2**63 - 2},
         ),
         (
             {"allOf": [{"properties": {"a": {"const": 1}}}, {"required": ["a"]}]},

@@ -33,10 +33,11 @@ def join_content(recorder):
 
 
 @contextlib.asynccontextmanager
-async def serve_ollama(generate_lines, parser=None):
+async def serve_ollama(generate_lines, parser=None, template=None):
     """Yield a function that runs a request. `generate_lines` answers all but cache resets."""
     description = {"version": "0.24.0", "capabilities": ["tools", "thinking"], "model_info": {}}
     description["modelfile"] = f"FROM x\nPARSER {parser}\n" if parser else "FROM x\n"
+    description["template"] = template
 
     async def respond(body, writer):
         request = json.loads(body or "{}")

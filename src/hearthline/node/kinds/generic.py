@@ -99,6 +99,9 @@ class ChunkFilter(StreamDecoder):
     def get_continuation(self) -> Callable[[], JsonObject] | None:
         return self._decoder.get_continuation()
 
+    def is_provisional(self) -> bool:
+        return self._decoder.is_provisional()
+
     def check_end(self) -> None:
         self._decoder.check_end()
 
@@ -240,6 +243,21 @@ def normalize_messages(request: JsonObject) -> None:
             ]
         for call in message.get("tool_calls", ()):
             call["function"]["arguments"] = normalize_arguments(call["function"]["arguments"])
+
+
+def move_names_to_content(request: JsonObject) -> None:
+    """For a template that ignores `name`. A model would imitate a prefix in its own messages."""
+    for message in request["messages"]:
+        role, content = message["role"], message.get("content")
+        if role in ("user", "system", "developer") and message.get("name") not in (None, "", role):
+            prefix = f"{message.pop('name')}: "
+            match content:
+                case str():
+                    message["content"] = prefix + content
+                case [{"text": str(text)} as part, *others]:
+                    message["content"] = [{**part, "text": prefix + text}, *others]
+                case _:
+                    message["content"] = [{"type": "text", "text": prefix}, *content]
 
 
 def normalize_arguments(arguments: str | JsonObject) -> str | JsonObject:

@@ -9,15 +9,19 @@ import re
 from typing import NamedTuple, TypeAlias
 
 from hearthline.node.kinds.json_schema import SchemaError
-from hearthline.node.kinds.pattern_bounds import PatternBounds, get_literal_prefix
+from hearthline.node.kinds.pattern_bounds import PatternBounds
 
 MAX_REPETITION_COUNT = 1900
 """llama.cpp fails to compile a repetition that needs 2,000 rules."""
 
 _Ranges: TypeAlias = list[tuple[int, int]]
+_Affix: TypeAlias = tuple[_Ranges, ...]
+"""The code points that a match can have at each index."""
 
 _MAX_PATTERN_LENGTH = 2000
 _MAX_GROUP_DEPTH = 32
+_MAX_AFFIX_LENGTH = 64
+_MAX_AFFIX_RANGE_COUNT = 16
 _MAX_CODE_POINT = 0x10FFFF
 _CLASSES: dict[str, _Ranges] = {
     "d": [(0x30, 0x39)],
@@ -43,6 +47,8 @@ class _Term(NamedTuple):
     min_length: int
     max_length: float
     required_characters: frozenset[str] = frozenset()
+    affixes: tuple[_Affix, ...] = ((), ())
+    """The prefix and the reversed suffix. Neither is longer than `min_length`."""
 
     @property
     def may_be_empty(self) -> bool:
@@ -57,7 +63,6 @@ class PatternTranslator:
         """Set by `translate`."""
         self._pattern = pattern
         self._ranges: _Ranges = []
-        self._prefix = get_literal_prefix(pattern)
         self._offset = 0
 
     def translate(self) -> str:
@@ -67,9 +72,9 @@ class PatternTranslator:
         term = self._parse_alternatives(0)
         if self._offset < len(self._pattern):
             raise self._create_error("an unbalanced parenthesis")
-        ranges = _invert_ranges(_invert_ranges(self._ranges))
+        ranges = _merge_ranges(self._ranges)
         self.bounds = PatternBounds(
-            self._prefix, term.min_length, term.max_length, ranges, term.required_characters
+            term.min_length, term.max_length, ranges, term.required_characters, *term.affixes
         )
         return f"^({term.text})$" if "|" in term.text else f"^{term.text}$"
 
@@ -93,11 +98,12 @@ class PatternTranslator:
         terms = [self._parse_sequence(depth)]
         while self._take_text("|"):
             terms.append(self._parse_sequence(depth))
-            self._prefix = self._prefix if depth else ""
         texts = dict.fromkeys(term.text for term in terms)
         min_length = min(term.min_length for term in terms)
         required = frozenset.intersection(*(term.required_characters for term in terms))
-        return _Term("|".join(texts), min_length, max(term.max_length for term in terms), required)
+        max_length = max(term.max_length for term in terms)
+        affixes = tuple(_merge_affixes([term.affixes[side] for term in terms]) for side in (0, 1))
+        return _Term("|".join(texts), min_length, max_length, required, affixes)
 
     def _parse_sequence(self, depth: int) -> _Term:
         """Without an anchor, the whole pattern matches any text on that side."""
@@ -114,7 +120,8 @@ class PatternTranslator:
         text = "".join(term.text for term in terms)
         min_length = sum(term.min_length for term in terms)
         required = frozenset[str]().union(*(term.required_characters for term in terms))
-        return _Term(text, min_length, sum(term.max_length for term in terms), required)
+        affixes = _join_affixes(terms, 0), _join_affixes(terms[::-1], 1)
+        return _Term(text, min_length, sum(term.max_length for term in terms), required, affixes)
 
     def _parse_quantifier(self, term: _Term) -> _Term:
         """Braces make llama.cpp give `term` a rule of its own, so nested counts do not multiply."""
@@ -136,7 +143,10 @@ class PatternTranslator:
         counts = minimum if minimum == maximum else f"{minimum},{maximum or ''}"
         max_length = math.inf if maximum is None else maximum * term.max_length
         required = term.required_characters if minimum else frozenset()
-        return _Term(f"{term.text}{{{counts}}}", minimum * term.min_length, max_length, required)
+        terms = [term] * min(minimum, _MAX_AFFIX_LENGTH)
+        affixes = _join_affixes(terms, 0), _join_affixes(terms, 1)
+        min_length = minimum * term.min_length
+        return _Term(f"{term.text}{{{counts}}}", min_length, max_length, required, affixes)
 
     def _parse_atom(self, depth: int) -> _Term:
         if self._take_match(_GROUP_START):
@@ -157,7 +167,8 @@ class PatternTranslator:
         if not (text := _format_ranges(ranges)):
             raise self._create_error("a class without a printable character")
         self._ranges += ranges
-        return _Term(text, 1, 1, frozenset(chr(ranges[0][0]) if _is_single(ranges) else ""))
+        required = frozenset(chr(ranges[0][0]) if _is_single(ranges) else "")
+        return _Term(text, 1, 1, required, ((_limit_ranges(ranges),),) * 2)
 
     def _parse_class(self) -> _Ranges:
         is_negated, ranges = self._take_text("^"), []
@@ -190,6 +201,33 @@ class PatternTranslator:
                 raise self._create_error(f"the unsupported escape \\{character}")
             code_point = _CONTROL_ESCAPES[character]
         return [(code_point, code_point)]
+
+
+def _join_affixes(terms: list[_Term], side: int) -> _Affix:
+    """Indexes are known up to the first of `terms` whose length varies."""
+    affix: _Affix = ()
+    for term in terms:
+        affix += term.affixes[side]
+        if len(term.affixes[side]) < term.max_length or len(affix) >= _MAX_AFFIX_LENGTH:
+            break
+    return affix[:_MAX_AFFIX_LENGTH]
+
+
+def _merge_affixes(affixes: list[_Affix]) -> _Affix:
+    if len(affixes) == 1:
+        return affixes[0]
+    columns = zip(*affixes, strict=False)
+    return tuple(_limit_ranges([one for ranges in column for one in ranges]) for column in columns)
+
+
+def _limit_ranges(ranges: _Ranges) -> _Ranges:
+    """Return at most `_MAX_AFFIX_RANGE_COUNT` sorted ranges that cover `ranges`."""
+    ranges = _merge_ranges(ranges)
+    return ranges if len(ranges) <= _MAX_AFFIX_RANGE_COUNT else [(ranges[0][0], ranges[-1][1])]
+
+
+def _merge_ranges(ranges: _Ranges) -> _Ranges:
+    return _invert_ranges(_invert_ranges(ranges))
 
 
 def _is_single(ranges: _Ranges) -> bool:

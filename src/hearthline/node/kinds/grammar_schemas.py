@@ -26,7 +26,7 @@ from hearthline.node.kinds.json_schema import (
     remove_null_keywords,
     resolve_reference,
 )
-from hearthline.node.kinds.long_integers import MAX_LONG_INTEGER
+from hearthline.node.kinds.long_integers import MAX_LONG_INTEGER, MAX_SHORT_INTEGER
 
 _MAX_DEPTH = 48
 _MAX_DEFINITION_COUNT = 500
@@ -34,8 +34,6 @@ _MAX_ALTERNATIVE_COUNT = 2000
 _MAX_RULE_NAME_BYTES = 1000
 _MAX_PATTERN_CHARACTERS = 10_000
 """Of a request's distinct patterns, whose translation blocks the event loop."""
-_MAX_INTEGER = 10**16 - 1
-"""The engine's integers have at most 16 digits."""
 _MAX_LONG_INTEGER_COUNT = 64
 """Of a request's subschemas that get the large grammar for 64 bits."""
 _ANY_REFERENCE = "Any"
@@ -78,9 +76,20 @@ class SchemaRewriter:
     """Rewrites the schemas of one request, whose definitions share a namespace in the engine."""
 
     def __init__(
-        self, max_grammar_bytes: int, *, is_compiled: bool = True, has_long_integers: bool = False
+        self,
+        max_grammar_bytes: int,
+        *,
+        is_compiled: bool = True,
+        is_for_prompt: bool = False,
+        has_separate_prompt: bool = False,
+        has_long_integers: bool = False,
+        has_raw_arguments: bool = False,
     ) -> None:
-        """Unless `is_compiled`, the engine never gets the rewritten schemas."""
+        """Unless `is_compiled`, the engine never gets the rewritten schemas.
+
+        With `is_for_prompt`, only the model reads them, so patterns and bounds keep their form.
+        With `has_separate_prompt`, the model does not read them.
+        """
         self.grammar_bytes = 0
         """An upper estimate of the grammars' size, which also bounds the work of the rewrite."""
         self.has_pattern = False
@@ -91,6 +100,10 @@ class SchemaRewriter:
         """Of the last schema."""
         self._max_grammar_bytes = max_grammar_bytes
         self._is_compiled = is_compiled
+        self._is_for_prompt = is_for_prompt
+        self._has_format_patterns = has_separate_prompt and not has_raw_arguments
+        self._has_raw_arguments = has_raw_arguments
+        self._has_built_in_value = False
         self._remaining_long_integers = _MAX_LONG_INTEGER_COUNT if has_long_integers else 0
         self._name_count = self._pattern_characters = 0
         self._translations: dict[str, tuple[str, PatternTranslator]] = {}
@@ -120,6 +133,12 @@ class SchemaRewriter:
             _count_alternatives({"$ref": name}, definitions, counts)
         self.alternatives.root = rewritten | {"$defs": definitions} if definitions else rewritten
         return self.alternatives.root
+
+    def get_integer_limits(self) -> set[int]:
+        """Return the largest integers that the parts of the grammars allow."""
+        if self._remaining_long_integers and not self._has_built_in_value:
+            return {MAX_LONG_INTEGER}
+        return {MAX_SHORT_INTEGER, MAX_LONG_INTEGER}
 
     def _add_size(self, byte_count: int) -> None:
         self.grammar_bytes += byte_count
@@ -182,9 +201,10 @@ class SchemaRewriter:
                 hints[key] = constraints.pop(key)
 
     def _build_any_schema(self) -> JsonObject:
-        """`{}` gives only objects. In a tool, the type `string` can make any value a string."""
-        if self._remaining_long_integers:
+        """`{}` gives only objects. The type `string` makes any raw argument a string."""
+        if self._remaining_long_integers and not self._has_raw_arguments:
             return self._rewrite_reference(_ANY_REFERENCE)
+        self._has_built_in_value = True
         return {} if self._is_tool else {"type": _ALL_TYPES}
 
     def _get_constraints(self, schema: Schema, hints: JsonObject) -> JsonObject:
@@ -330,14 +350,7 @@ class SchemaRewriter:
         if not types:
             self._add_size(12 * name_bytes)
             return self._build_any_schema()
-        has_maximum = _select_keys(constraints, "maximum", "exclusiveMaximum")
-        minimum = max(keywords.minimum or 0, keywords.exclusive_minimum or 0)
-        if (
-            self._remaining_long_integers
-            and bound_keys
-            and not has_maximum
-            and minimum < _MAX_INTEGER
-        ):
+        if self._remaining_long_integers and bound_keys and _spans_short_limit(keywords):
             types = list(dict.fromkeys([*types, "integer"]))  # No bounds lengthen a `number`.
         rewritten: JsonObject = {"type": types if len(types) > 1 else types[0]}
         if "object" in types:
@@ -346,10 +359,10 @@ class SchemaRewriter:
             rewritten |= self._rewrite_array(keywords, hints, name_bytes + 2, depth)
         if "string" in types:
             rewritten |= self._rewrite_string(keywords, hints, name_bytes + 2)
-        if "integer" in types:
+        if "integer" in types and not self._is_for_prompt:
             with self._skip_on_error(_select_keys(constraints, *_BOUND_KEYWORDS), hints):
                 rewritten |= self._rewrite_integer(keywords)
-        elif "number" in types:
+        elif "number" in types or "integer" in types:
             rewritten |= _select_keys(constraints, *sorted(_TYPE_KEYWORDS["number"]))
         return rewritten | _select_keys(constraints, *checked_keys)
 
@@ -396,8 +409,8 @@ class SchemaRewriter:
                 additional, name_bytes + 20, depth
             )
         allows_any = rewritten.get("additionalProperties", "properties" not in rewritten) is True
-        if allows_any and self._remaining_long_integers:
-            rewritten["additionalProperties"] = self._rewrite_reference(_ANY_REFERENCE)
+        if allows_any and "$ref" in (any_schema := self._build_any_schema()):
+            rewritten["additionalProperties"] = any_schema
         return rewritten
 
     def _rewrite_array(
@@ -424,7 +437,7 @@ class SchemaRewriter:
             rewritten["format"] = keywords.format[:100]
             is_overridden = pattern is not None and keywords.format in FORMAT_CHECKS
             self.is_exact &= not is_overridden and keywords.format not in INEXACT_FORMATS
-            if self._is_tool:  # The template would render a format's long pattern into the prompt.
+            if self._is_tool and not self._has_format_patterns:  # They would lengthen the prompt.
                 self.is_exact &= keywords.format not in GRAMMAR_PATTERNS
             elif pattern is None and self._is_enforced:
                 pattern = GRAMMAR_PATTERNS.get(keywords.format)
@@ -433,7 +446,7 @@ class SchemaRewriter:
                 text, repetition_count = self._translate_pattern(pattern)
                 rule_bytes = 2 * (name_bytes + 10) * text.count("{")
                 self._add_size(3 * len(text) + rule_bytes + repetition_count)
-                rewritten["pattern"] = text
+                rewritten["pattern"] = pattern if self._is_for_prompt else text
         return rewritten
 
     def _translate_pattern(self, pattern: str) -> tuple[str, int]:
@@ -461,7 +474,7 @@ class SchemaRewriter:
         return counts
 
     def _rewrite_integer(self, keywords: Keywords) -> JsonObject:
-        limit = MAX_LONG_INTEGER if self._remaining_long_integers else _MAX_INTEGER
+        limit = MAX_LONG_INTEGER if self._remaining_long_integers else MAX_SHORT_INTEGER
         minimum, maximum = -limit, limit
         if keywords.minimum is not None:
             minimum = max(minimum, math.ceil(keywords.minimum))
@@ -472,13 +485,21 @@ class SchemaRewriter:
         if keywords.exclusive_maximum is not None:
             maximum = min(maximum, math.ceil(keywords.exclusive_maximum) - 1)
         if minimum > maximum:
-            raise SchemaError("no integer of at most 16 digits is within its bounds")
-        if maximum == _MAX_INTEGER and minimum in (-_MAX_INTEGER, 0, 1):
+            raise SchemaError(f"no integer from {-limit} to {limit} is within its bounds")
+        if maximum == MAX_SHORT_INTEGER and minimum in (-MAX_SHORT_INTEGER, 0, 1):
             return {} if minimum < 0 else {"minimum": minimum}
-        self._remaining_long_integers -= max(-minimum, maximum) > _MAX_INTEGER
+        self._remaining_long_integers -= max(-minimum, maximum) > MAX_SHORT_INTEGER
         # With any other single bound, the engine's grammar is inexact.
         self._add_size(150 * len(f"{minimum}{maximum}"))
         return {"minimum": minimum, "maximum": maximum}
+
+
+def _spans_short_limit(keywords: Keywords) -> bool:
+    """Return whether the bounds allow both an integer of 16 digits and a longer one."""
+    minimums = [one for one in (keywords.minimum, keywords.exclusive_minimum) if one is not None]
+    maximums = [one for one in (keywords.maximum, keywords.exclusive_maximum) if one is not None]
+    minimum, maximum = max(minimums, default=-math.inf), min(maximums, default=math.inf)
+    return any(minimum < limit < maximum for limit in (-MAX_SHORT_INTEGER, MAX_SHORT_INTEGER))
 
 
 def _coerce_schema(value: Any) -> Schema:

@@ -188,7 +188,7 @@ class SchemaChecker:
             subchecks.append((resolve_reference(self._root, keywords.ref), value))
         if isinstance(value, str):
             if keywords.pattern is not None:
-                self._count_steps(len(value) // 64)
+                self._count_steps(len(value) // 64 + min(len(value), 64) // 16)
                 bounds = self._pattern_bounds.get(keywords.pattern)
                 if bounds and not bounds.allows_text(value):
                     return "pattern"

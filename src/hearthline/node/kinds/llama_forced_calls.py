@@ -14,14 +14,17 @@ from hearthline.node.kinds.generic import ChunkFilter, StreamDecoder
 MAX_PREAMBLE_TOKENS = 64
 
 _MARKER = re.compile(r"\s*(<[^\s<>]+>|\[[A-Z_]+\]|\{)")
+_TEXT_MARKER = re.compile(r"\s*+([^<{]{1,32}?)\s*(\{|\bf\b)")
 _LIMIT_FIELDS = ("max_tokens", "n_predict")
 
 
 def find_call_marker(prompt_with_call: str, prompt_with_text: str) -> str | None:
-    """The prompts differ in one message of the assistant."""
+    """The prompts differ in one message of the assistant: a call of `f`, or the text `Yes`."""
     pairs = enumerate(zip(prompt_with_call, prompt_with_text, strict=False))
     offset = next((index for index, pair in pairs if pair[0] != pair[1]), len(prompt_with_call))
     match = _MARKER.match(prompt_with_call, offset)
+    if not match and prompt_with_text.startswith("Yes", offset):
+        match = _TEXT_MARKER.match(prompt_with_call, offset)
     return match[1] if match and "think" not in match[1].lower() else None
 
 
@@ -30,13 +33,16 @@ class ForcedCallFilter(ChunkFilter):
         self,
         decoder: StreamDecoder,
         request: JsonObject,
-        marker: str,
+        prefill: str,
         build_call: Callable[[JsonObject], tuple[JsonObject, StreamDecoder]],
     ) -> None:
-        """`build_call` returns the body and the decoder for a changed `request`."""
+        """`prefill` is that of `request`, if any, followed by the marker of a call.
+
+        `build_call` returns the body and the decoder for a changed `request`.
+        """
         super().__init__(decoder)
         self._request = request
-        self._marker = marker
+        self._prefill = prefill
         self._build_call = build_call
         self._reasoning: list[str] = []
         self._held_chunks: list[JsonObject] = []
@@ -104,10 +110,12 @@ class ForcedCallFilter(ChunkFilter):
 
     def _build_continuation(self) -> JsonObject:
         self._is_interrupted = False
-        prefill = {"role": "assistant", "content": self._marker}
+        messages = list(self._request["messages"])
+        prefill = messages.pop() if messages[-1]["role"] == "assistant" else {"role": "assistant"}
+        prefill = prefill | {"content": self._prefill}
         if self._reasoning:
             prefill["reasoning_content"] = "".join(self._reasoning).strip()
-        request = self._request | {"messages": [*self._request["messages"], prefill]}
+        request = self._request | {"messages": [*messages, prefill]}
         for name in _LIMIT_FIELDS:
             if isinstance(limit := request.get(name), int) and limit > 0:
                 request[name] = max(1, limit - len(self._reasoning))

@@ -15,7 +15,7 @@ from hearthline.node.output import OutputTooLargeError
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
 
 _TYPES: dict[str, type] = {"null": type(None), "boolean": bool, "array": list, "object": dict}
-"""Digits stay a string, which is as likely to be meant as a number."""
+_NUMBER_TYPES = frozenset({int, float})
 
 
 def add_argument_filter(
@@ -32,9 +32,19 @@ def add_argument_filter(
         reference_types: dict[str, set[type]] = {}
         for name, schema in root.get("properties", {}).items():
             allowed = _collect_types(schema, root, reference_types)
-            if str in allowed and (others := allowed.intersection(_TYPES.values())):
+            others = allowed.intersection(_TYPES.values())
+            if allowed & _NUMBER_TYPES and _restricts_strings(schema):
+                others |= _NUMBER_TYPES
+            if str in allowed and others:
                 types.setdefault(function["name"], {})[name] = others
     return _ArgumentFilter(decoder, types, checkers) if types else decoder
+
+
+def _restricts_strings(schema: JsonObject) -> bool:
+    keys = ("$ref", "enum", "const", "pattern", "format", "minLength", "maxLength")
+    return any(key in schema for key in keys) or any(
+        map(_restricts_strings, schema.get("anyOf", ()))
+    )
 
 
 def _create_checker(parameters: JsonObject) -> SchemaChecker:
@@ -114,6 +124,9 @@ class _ArgumentFilter(ChunkFilter):
                 with contextlib.suppress(ValueError, KeyError, SchemaError):
                     raw_text = msgspec.json.decode(arguments[name], type=str)
                     value = msgspec.json.decode(raw_text)
+                    is_number = type(value) in _NUMBER_TYPES
+                    if is_number and not checker.find_violation({name: raw_text}):
+                        continue  # The string is as likely to be meant as the number.
                     # As with an escaped key, no `pattern` is certain to hold without a grammar.
                     if type(value) in types and not checker.find_violation(
                         {name: value}, has_escaped_key=True

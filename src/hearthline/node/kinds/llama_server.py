@@ -11,21 +11,26 @@ import msgspec
 from hearthline.node.config import EngineConfig
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.generic import (
+    ChunkFilter,
     EngineAdapter,
     EngineCommand,
     EngineLimits,
     OpenAiStreamDecoder,
     StreamDecoder,
     create_refusal,
+    move_names_to_content,
     normalize_messages,
     normalize_seed,
     rename_field,
     take_stop_sequences,
 )
 from hearthline.node.kinds.llama_forced_calls import ForcedCallFilter, find_call_marker
+from hearthline.node.kinds.llama_indentation import IndentationRestorer
 from hearthline.node.kinds.llama_raw_arguments import add_argument_filter
 from hearthline.node.kinds.llama_slots import SlotAssignment, SlotTable
-from hearthline.node.kinds.llama_stops import StopFilter
+from hearthline.node.kinds.llama_tokens import TokenFilter
+from hearthline.node.kinds.reasoning_check import ReasoningCheck
+from hearthline.node.kinds.stop_sequences import StopFilter
 from hearthline.node.kinds.structured_output import OutputSchemas
 from hearthline.protocol.messages import MAX_COUNT
 
@@ -34,6 +39,7 @@ _REASONING_END = re.compile(r"(</(\w+:)?think(ing)?>|\[/THINK\])\s*\Z")
 _DANGLING_REFERENCE: JsonObject = {"$ref": "#/$defs/missing"}
 _UNANCHORED_ITEMS: JsonObject = {"type": "array", "items": {"type": "string", "pattern": "a"}}
 _QUOTED_ARGUMENT = 'first"second'
+_RAW_ARGUMENT = re.compile(rf"[^|]>(\s*){_QUOTED_ARGUMENT}")
 _TOOL_PROBE_FIELDS: JsonObject = {
     "tools": [{"type": "function", "function": {"name": "f", "parameters": {"type": "object"}}}],
     "messages": [
@@ -76,13 +82,10 @@ class _RenderedPrompt(msgspec.Struct):
 
 
 class _Decoder(OpenAiStreamDecoder):
-    """Can empty `top_logprobs`, of which llama-server must compute one to send any logprobs."""
-
-    def __init__(self, slot: SlotAssignment, omits_top_logprobs: bool) -> None:
+    def __init__(self, slot: SlotAssignment) -> None:
         super().__init__()
         self._slot = slot
         self._prompt_tokens = 0
-        self._omits_top_logprobs = omits_top_logprobs
 
     def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
         for chunk in super().decode_chunks(received):
@@ -96,11 +99,6 @@ class _Decoder(OpenAiStreamDecoder):
                     self._slot.record_start()
                     if token_count == progress.get("total"):
                         self._prompt_tokens = token_count
-            match self._omits_top_logprobs and chunk:
-                case {"choices": [{"logprobs": {"content": list(entries)}}]}:
-                    for entry in entries:
-                        if isinstance(entry, dict):
-                            entry["top_logprobs"] = []
             yield chunk
 
     def get_prompt_tokens(self) -> int:
@@ -108,6 +106,18 @@ class _Decoder(OpenAiStreamDecoder):
 
     def close(self) -> None:
         self._slot.release()
+
+
+class _TopLogprobsFilter(ChunkFilter):
+    """Empties `top_logprobs`, of which llama-server must compute one to send any logprobs."""
+
+    def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
+        match chunk:
+            case {"choices": [{"logprobs": {"content": list(entries)}}]}:
+                for entry in entries:
+                    if isinstance(entry, dict):
+                        entry["top_logprobs"] = []
+        yield chunk
 
 
 class LlamaServerAdapter(EngineAdapter):
@@ -119,14 +129,21 @@ class LlamaServerAdapter(EngineAdapter):
         self._supports_tools = True
         self._has_json_arguments = True
         """Whether the template writes a tool's arguments as JSON. No grammar limits raw ones."""
+        self._argument_separator: str | None = None
+        """The whitespace between a tag and its raw argument. None without such a tag."""
         self._has_nested_grammar = False
         """Whether a grammar limits the arrays and objects among raw arguments."""
         self._has_format_grammar = True
         """The handlers of some templates ignore `response_format`."""
+        self._has_tools_variable = False
+        """Whether `chat_template_kwargs` can replace `tools` in the prompt."""
         self._call_marker: str | None = None
         """The text with which the template starts a tool call."""
         self._fixed_reasoning: bool | None = None
         """Whether the model always or never reasons. None if its template may have a switch."""
+        self._may_reason_unprompted = False
+        """Whether the template has a reasoning tag, but no switch and no tag in its prompt."""
+        self._renders_names = False
         self._slots = SlotTable(self.configured_limits.slots)
 
     def build_command(self) -> EngineCommand:
@@ -167,10 +184,16 @@ class LlamaServerAdapter(EngineAdapter):
         )
         slots, context_tokens = properties.total_slots, properties.default_generation_settings.n_ctx
         self._fixed_reasoning = await self._fetch_fixed_reasoning(properties.chat_template)
+        self._renders_names = (
+            "name" in (properties.chat_template or "") and await self._detect_names()
+        )
         if properties.chat_template:
             self._has_format_grammar = await self._detect_grammar(_build_format_probe)
         if properties.chat_template and self._supports_tools:
-            self._has_json_arguments = await self._detect_json_arguments()
+            prompt = await self._render_call()
+            self._has_json_arguments = json.dumps(_QUOTED_ARGUMENT) in prompt
+            self._argument_separator = match[1] if (match := _RAW_ARGUMENT.search(prompt)) else None
+            self._has_tools_variable = await self._detect_tools_variable()
             self._call_marker = await self._fetch_call_marker()
             self._has_nested_grammar = not self._has_json_arguments and await self._detect_grammar(
                 _build_tool_probe, _UNANCHORED_ITEMS
@@ -203,12 +226,30 @@ class LlamaServerAdapter(EngineAdapter):
                 is_rendered.append(True)
         return is_rendered == [True, False]
 
-    async def _detect_json_arguments(self) -> bool:
+    async def _render_call(self) -> str:
         try:
-            prompt = await self._render_prompt(_TOOL_PROBE_FIELDS)
+            return await self._render_prompt(_TOOL_PROBE_FIELDS)
+        except ValueError:  # The template refuses this conversation.
+            return ""
+
+    async def _detect_names(self) -> bool:
+        message = {"role": "user", "name": "probe_name", "content": "Hi"}
+        try:
+            return message["name"] in await self._render_prompt({"messages": [message]})
         except ValueError:  # The template refuses this conversation.
             return False
-        return json.dumps(_QUOTED_ARGUMENT) in prompt
+
+    async def _detect_tools_variable(self) -> bool:
+        tools = _build_tool_probe({"type": "object", "properties": {"a": {"type": "string"}}})
+        variables = {"tools": _build_tools_variable(tools["tools"])}
+        try:
+            original, expected, actual = [
+                await self._render_prompt(_TOOL_PROBE_FIELDS | fields)
+                for fields in ({}, {"tools": tools["tools"]}, {"chat_template_kwargs": variables})
+            ]
+        except ValueError:  # The template refuses this conversation.
+            return False
+        return original != expected == actual
 
     async def _fetch_call_marker(self) -> str | None:
         question = _TOOL_PROBE_FIELDS["messages"][0]
@@ -225,6 +266,7 @@ class LlamaServerAdapter(EngineAdapter):
             return None
 
     async def _fetch_fixed_reasoning(self, template: str | None) -> bool | None:
+        self._may_reason_unprompted = False
         if not template or "reasoning_effort" in template:
             return None
         if "thinking" not in template and not _REASONING_START.search(template):
@@ -239,6 +281,10 @@ class LlamaServerAdapter(EngineAdapter):
             return None
         if prompt != other_prompt:
             return None
+        has_tag = _REASONING_START.search(prompt) or _REASONING_END.search(prompt)
+        if _REASONING_START.search(template) and not has_tag:
+            self._may_reason_unprompted = True
+            return None
         return bool(_REASONING_START.search(prompt)) and not _REASONING_END.search(prompt)
 
     def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
@@ -246,9 +292,11 @@ class LlamaServerAdapter(EngineAdapter):
         if request.get("min_tokens"):
             raise create_refusal("llama-server does not support `min_tokens`")
         original_tools = request.get("tools", [])
-        schemas = _adapt_schemas(request, self._has_format_grammar)
+        schemas = self._adapt_schemas(request)
         self._adapt_reasoning(request)
         normalize_messages(request)
+        if not self._renders_names:
+            move_names_to_content(request)
         _remove_empty_prefill(request)
         if _get_prefill(request) and request.get("tool_choice") != "required":
             schemas.require_checkable_tools()  # A call that starts in it triggers no grammar.
@@ -273,10 +321,18 @@ class LlamaServerAdapter(EngineAdapter):
         is_forced = request.get("tools") and request.get("tool_choice") == "required"
         has_prefill = request["messages"][-1]["role"] == "assistant"
         # No call fits into one token, and a probe has no continuation.
-        if is_forced and self._call_marker and not has_prefill and request.get("max_tokens") != 1:
-            decoder = ForcedCallFilter(decoder, request, self._call_marker, build_call)
+        if is_forced and self._call_marker and request.get("max_tokens") != 1:
+            decoder = ForcedCallFilter(
+                decoder, request, _get_prefill(request) + self._call_marker, build_call
+            )
+        is_enabled = request.get("chat_template_kwargs", {}).get("enable_thinking")
+        # The engine repeats the reasoning of a prefill.
+        if self._may_reason_unprompted and (
+            is_enabled or (is_enabled is False and not has_prefill)
+        ):
+            decoder = ReasoningCheck(decoder, is_enabled)
         if stop_sequences:
-            decoder = StopFilter(decoder, stop_sequences)
+            decoder = StopFilter(decoder, stop_sequences, _build_usage)
         if not self._has_json_arguments:
             decoder = add_argument_filter(decoder, request.get("tools", []), original_tools)
         return body, schemas.add_checker(decoder, _get_prefill(request))
@@ -287,7 +343,32 @@ class LlamaServerAdapter(EngineAdapter):
         body, _ = super().adapt_request(request)
         slot = self._slots.assign_slot(request)
         body |= {"id_slot": slot.slot_id, "cache_prompt": slot.may_use_cache}
-        return body, _Decoder(slot, omits_top_logprobs)
+        decoder: StreamDecoder = _Decoder(slot)
+        has_logprobs = body.get("logprobs") or body.get("n_probs")
+        if has_logprobs or body.get("tools"):
+            body["timings_per_token"] = True
+            if not has_logprobs:  # This reports the tokens without sorting the whole vocabulary.
+                body |= {"n_probs": 1, "post_sampling_probs": True}
+            separator = self._argument_separator
+            restorer = None if separator is None else IndentationRestorer(separator)
+            marker = (body.get("tools") and self._call_marker) or ""
+            decoder = TokenFilter(decoder, not has_logprobs, marker, restorer)
+        return body, _TopLogprobsFilter(decoder) if omits_top_logprobs else decoder
+
+    def _adapt_schemas(self, request: JsonObject) -> OutputSchemas:
+        """llama-server ignores `json_object`, an empty schema, and any that it cannot compile."""
+        schemas = OutputSchemas(request, has_format_grammar=self._has_format_grammar)
+        if schemas.format_schema:
+            settings = {"schema": schemas.rewrite_format()[0]}
+            request["response_format"] = {"type": "json_schema", "json_schema": settings}
+        if request.get("tools") and self._has_tools_variable:
+            prompt_tools, request["tools"] = schemas.split_tools(not self._has_json_arguments)
+            if prompt_tools != request["tools"]:
+                variables = request.setdefault("chat_template_kwargs", {})
+                variables["tools"] = _build_tools_variable(prompt_tools)
+        elif request.get("tools"):
+            request["tools"] = schemas.rewrite_tools()
+        return schemas
 
     def _adapt_reasoning(self, request: JsonObject) -> None:
         """llama-server ignores `reasoning_effort`, except as a variable of the chat template."""
@@ -319,6 +400,18 @@ class LlamaServerAdapter(EngineAdapter):
             request.setdefault("parallel_tool_calls", False)  # For OpenAI, it means one call.
 
 
+def _build_usage(chunk: JsonObject) -> JsonObject | None:
+    """Needs `timings_per_token`."""
+    match chunk.get("timings"):
+        case {"cache_n": int(cached), "prompt_n": int(computed), "predicted_n": int(generated)}:
+            return {
+                "prompt_tokens": cached + computed,
+                "completion_tokens": generated,
+                "prompt_tokens_details": {"cached_tokens": cached},
+            }
+    return None
+
+
 def _build_format_probe(schema: JsonObject) -> JsonObject:
     return {"response_format": {"type": "json_schema", "json_schema": {"schema": schema}}}
 
@@ -326,6 +419,16 @@ def _build_format_probe(schema: JsonObject) -> JsonObject:
 def _build_tool_probe(schema: JsonObject) -> JsonObject:
     tool = {"type": "function", "function": {"name": "f", "parameters": schema}}
     return {"tools": [tool], "tool_choice": "required"}
+
+
+def _build_tools_variable(tools: list[JsonObject]) -> list[JsonObject]:
+    """Return `tools` in the form in which llama-server passes them to the template."""
+    defaults: JsonObject = {"name": "", "description": "", "parameters": {}}
+    functions = (defaults | tool["function"] for tool in tools)
+    return [
+        {"type": "function", "function": {key: function[key] for key in defaults}}
+        for function in functions
+    ]
 
 
 def _build_switches(is_enabled: bool) -> JsonObject:
@@ -352,14 +455,3 @@ def _get_prefill(request: JsonObject) -> str:
         case [*_, {"role": "assistant", "content": list(parts)}]:
             return "".join(part.get("text", "") for part in parts)
     return ""
-
-
-def _adapt_schemas(request: JsonObject, has_format_grammar: bool) -> OutputSchemas:
-    """llama-server ignores `json_object`, an empty schema, and any that it cannot compile."""
-    schemas = OutputSchemas(request, has_format_grammar=has_format_grammar)
-    if schemas.format_schema:
-        settings = {"schema": schemas.rewrite_format()[0]}
-        request["response_format"] = {"type": "json_schema", "json_schema": settings}
-    if request.get("tools"):
-        request["tools"] = schemas.rewrite_tools()
-    return schemas

@@ -35,6 +35,9 @@ from hearthline.node.kinds.ollama_sampler import (
     find_runner_option,
 )
 from hearthline.node.kinds.ollama_tools import translate_tools
+from hearthline.node.kinds.ollama_usage import UsageCounter
+from hearthline.node.kinds.reasoning_check import ReasoningCheck
+from hearthline.node.kinds.stop_sequences import StopFilter
 from hearthline.node.kinds.structured_output import OutputSchemas
 
 MISSING_TEMPLATE_ERROR = "Ollama has no chat template"
@@ -90,6 +93,11 @@ class _Description(msgspec.Struct):
             return False
         return ".Messages" not in self.template and ".System" not in self.template
 
+    def drops_tool_results(self) -> bool:
+        if self.template is None or "\nRENDERER " in self.modelfile:
+            return False
+        return not re.search(r'"tool"|\{\{-?\s*(\$\w+)?\.Role\b', self.template)
+
 
 class _LoadedModel(msgspec.Struct):
     name: str
@@ -108,7 +116,7 @@ class OllamaAdapter(EngineAdapter):
         super().__init__(config)
         self.health_url = f"{self._root_url}/api/ps"
         self._capabilities: frozenset[str] = frozenset()
-        self._has_projector = False
+        self._has_projector = self._drops_tool_results = False
         self._parser: str | None = None
         """The model's built-in parser of reasoning and tool calls."""
         self._sampler_probe = SamplerProbe()
@@ -172,6 +180,7 @@ class OllamaAdapter(EngineAdapter):
             context_tokens = min(context_tokens, length)
         self._capabilities, self._context_tokens = model.capabilities, context_tokens
         self._has_projector = bool(model.projector_info)
+        self._drops_tool_results = model.drops_tool_results()
         self._parser, self._sampler_probe = model.get_parser(), SamplerProbe()
         self._default_stop_sequences = _TEXT_STOP_PARAMETER.findall(model.modelfile)
         self._has_grammar_without_reasoning = self._parser is None or (
@@ -185,6 +194,9 @@ class OllamaAdapter(EngineAdapter):
         body = translate_request(request, self._capabilities)
         if self._sampler_probe.applies_penalties is False and (name := find_runner_option(request)):
             raise create_refusal(f"Ollama does not support `{name}` with this model")
+        for message in body["messages"]:
+            if message["role"] == "tool" and self._drops_tool_results:
+                message["role"] = "user"
         if "tools" in body:
             body["tools"] = translate_tools(body["tools"], self._parser)
         if "vision" in self._capabilities:
@@ -203,8 +215,13 @@ class OllamaAdapter(EngineAdapter):
                 defers_grammar = False
             elif generate_body:
                 body, defers_grammar = generate_body, False
+        think = self._add_settings(body).get("think")
+        may_reason = "thinking" in self._capabilities and think is not False
+        content_stops = body["options"].pop("stop", []) if may_reason else []
         # Only logprobs show the tokens that Ollama buffers, and so that the prefill is over.
-        omits_logprobs = ("tools" in body or defers_grammar) and not body.get("logprobs")
+        omits_logprobs = bool("tools" in body or defers_grammar or content_stops) and not body.get(
+            "logprobs"
+        )
         if omits_logprobs:
             body |= {"logprobs": True, "top_logprobs": 0}
         stop_sequences = body["options"].get("stop", self._default_stop_sequences)
@@ -213,15 +230,26 @@ class OllamaAdapter(EngineAdapter):
             request.get("parallel_tool_calls", True), omits_logprobs, restorer
         )
         body = self._add_settings(body)
-        if not defers_grammar:
-            return body, schemas.add_checker(decoder)
+        prefill = ""
+        filtered: StreamDecoder = decoder
+        counter: UsageCounter
+        if defers_grammar:
+            max_tokens, probe = body["options"].get("num_predict"), self._encode_prompt_probe(body)
+            last = body["messages"][-1]
+            prefill = last["content"] if last["role"] == "assistant" else ""
+            filtered = counter = ReasoningFormatFilter(decoder, max_tokens, probe, generate_body)
+        elif content_stops:
+            counter = UsageCounter(decoder, self._encode_prompt_probe(body))
+        if content_stops:
+            filtered = StopFilter(counter, content_stops, lambda _: counter.build_usage())
+        if think is False and self._parser:  # Some parsers' models have no switch.
+            filtered = ReasoningCheck(filtered, is_enabled=False)
+        return body, schemas.add_checker(filtered, prefill)
+
+    def _encode_prompt_probe(self, body: JsonObject) -> bytes:
         probe_body = body | {"options": body["options"] | {"num_predict": 1}}
-        del probe_body["format"]
-        max_tokens, probe = body["options"].get("num_predict"), self.encode_request(probe_body)
-        last = body["messages"][-1]
-        prefill = last["content"] if last["role"] == "assistant" else ""
-        format_filter = ReasoningFormatFilter(decoder, max_tokens, probe, generate_body)
-        return body, schemas.add_checker(format_filter, prefill)
+        probe_body.pop("format", None)
+        return self.encode_request(probe_body)
 
     def encode_request(self, body: JsonObject) -> bytes:
         endpoint = self.chat_endpoint if "messages" in body else self._generate_endpoint

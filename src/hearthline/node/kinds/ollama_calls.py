@@ -26,6 +26,7 @@ _RAW_DECODER = json.JSONDecoder(parse_int=msgspec.Raw, parse_float=msgspec.Raw)
 
 class CallRestorer:
     def __init__(self, has_template_parser: bool, stop_sequences: list[str]) -> None:
+        self.has_lost_text = False
         self._has_template_parser = has_template_parser
         self._stop_sequences = stop_sequences
         self._has_call = False
@@ -55,7 +56,7 @@ class CallRestorer:
                 prefix = _MARKER.sub("", text[: brace.start()])
                 if name in prefix:  # The template writes the name outside the object.
                     break
-                prefix = _truncate_at_lost_character(prefix)
+                prefix = self._truncate_at_lost_character(prefix)
                 # A template's own syntax can have a word, but no phrase.
                 return prefix if re.search(r"\w \w", prefix) else "", raw_name, arguments
         return "", name, arguments
@@ -63,7 +64,6 @@ class CallRestorer:
     def take_dropped_text(self, may_have_stop_sequence: bool) -> str:
         """At the end of the answer, return the text that is no part of a call."""
         text = self._buffer.decode() if self._has_template_parser else ""
-        text = _truncate_at_lost_character(text)
         self._buffer.clear()
         # The last token can reach into the stop sequence.
         for sequence in self._stop_sequences if may_have_stop_sequence else ():
@@ -75,14 +75,15 @@ class CallRestorer:
                     if sequence.startswith(text[offset : offset + len(sequence)])
                 )
             ]
+        text = self._truncate_at_lost_character(text)
         if not self._has_call:
             return text
         return _CLOSING_MARKERS.sub("", text) if re.search(r"\w", _MARKER.sub("", text)) else ""
 
-
-def _truncate_at_lost_character(text: str) -> str:
-    """In `logprobs`, each byte of a character that spans several tokens is U+FFFD."""
-    return text.partition("\ufffd")[0]
+    def _truncate_at_lost_character(self, text: str) -> str:
+        """In `logprobs`, each byte of a character that spans several tokens is U+FFFD."""
+        self.has_lost_text |= "\ufffd" in text
+        return text.partition("\ufffd")[0]
 
 
 def _split_call(value: JsonObject, name: str, arguments: JsonObject) -> tuple[str, JsonObject]:

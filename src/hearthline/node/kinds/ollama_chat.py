@@ -9,6 +9,7 @@ from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.generic import (
     StreamDecoder,
     create_refusal,
+    move_names_to_content,
     normalize_arguments,
     normalize_seed,
     take_stop_sequences,
@@ -69,6 +70,7 @@ def translate_request(request: JsonObject, capabilities: frozenset[str]) -> Json
         if name not in _OPTION_NAMES:
             raise create_refusal(f"Ollama does not support `{name}`")
     normalize_seed(request)
+    move_names_to_content(request)
     options = {option: request[name] for name, option in _OPTION_NAMES.items() if name in request}
     options.setdefault("repeat_penalty", 1.0)  # Unlike other engines, Ollama defaults to 1.1.
     if stop_sequences := take_stop_sequences(request):
@@ -236,6 +238,8 @@ class OllamaStreamDecoder(StreamDecoder):
             return {"choices": [choice]}
         if reply.done_reason not in ("stop", "length"):
             raise EngineError(f"the engine's done_reason is {reply.done_reason!r}")
+        if self._restorer and self._restorer.has_lost_text:
+            reply.done_reason = "length"
         is_call = self._call_count and reply.done_reason == "stop"
         choice["finish_reason"] = "tool_calls" if is_call else reply.done_reason
         self.prompt_tokens = reply.prompt_eval_count

@@ -9,8 +9,8 @@ from collections.abc import Callable, Iterator
 
 from hearthline.node.chunks import EngineError
 from hearthline.node.interfaces import JsonObject
-from hearthline.node.kinds.generic import ChunkFilter, StreamDecoder
 from hearthline.node.kinds.ollama_chat import OllamaStreamDecoder, build_usage_report
+from hearthline.node.kinds.ollama_usage import UsageCounter
 from hearthline.protocol.messages import MAX_COUNT
 
 _MAX_HELD_CHUNK_COUNT = 16
@@ -33,7 +33,7 @@ def build_generate_body(chat_body: JsonObject) -> JsonObject | None:
     return body | {"prompt": last["content"], "images": last.get("images"), "think": False}
 
 
-class ReasoningFormatFilter(ChunkFilter):
+class ReasoningFormatFilter(UsageCounter):
     """Gives both generations one token limit and one usage, and detects a missing grammar."""
 
     def __init__(
@@ -43,14 +43,8 @@ class ReasoningFormatFilter(ChunkFilter):
         probe_request: bytes,
         generate_body: JsonObject | None,
     ) -> None:
-        """`probe_request` generates one token for the same prompt, to report the prompt's size.
-
-        `generate_body` replaces an answer that starts without reasoning.
-        """
-        super().__init__(decoder)
-        self._answer_decoder = decoder
-        self._probe_decoder = OllamaStreamDecoder(allows_parallel_calls=False)
-        self._probe_request = probe_request
+        """`generate_body` replaces an answer that starts without reasoning."""
+        super().__init__(decoder, probe_request)
         self._generate_body = generate_body
         self._is_interrupted = False
         self._max_tokens = (
@@ -59,9 +53,6 @@ class ReasoningFormatFilter(ChunkFilter):
         self._has_output = self._has_grammar = self._has_ended = False
         self._held_chunks: list[JsonObject] = []
         """Logprobs before the first text. The first output must know whether it is provisional."""
-
-    def get_prompt_probe(self) -> tuple[bytes, StreamDecoder]:
-        return self._probe_request, self._probe_decoder
 
     def get_continuation(self) -> Callable[[], JsonObject] | None:
         return self._restart_with_grammar if self._is_interrupted else None

@@ -17,18 +17,18 @@ from hearthline.node.chunks import EngineError
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.generic import ChunkFilter, StreamDecoder, create_refusal
 from hearthline.node.kinds.grammar_alternatives import GrammarAlternatives
-from hearthline.node.kinds.grammar_schemas import SchemaRewriter
+from hearthline.node.kinds.grammar_schemas import SchemaRewriter, SchemaTooLargeError
 from hearthline.node.kinds.json_schema import UNVERIFIABLE, SchemaChecker, SchemaError
 from hearthline.node.kinds.long_integers import LongIntegers
 from hearthline.protocol.messages import StopReason
 
 _MAX_FORMAT_GRAMMAR_BYTES = 1_000_000
 _MAX_TOOL_GRAMMAR_BYTES = 8_000_000
+_LONG_INTEGER_GRAMMAR_BYTES = 500_000
 _BUILT_IN_RULE_BYTES = 4096
 _FORMAT_NAME = "`response_format`"
 _OPENING_FENCE = re.compile(r"\A\s*```(json)?")
 _JSON_STRING = re.compile(r'"((?:[^"\\]++|\\.)*+)"(\s*+:)?')
-_STRING_OR_DIGITS = re.compile(r'"(?:[^"\\]++|\\.)*+"?|[0-9]++')
 _ASCII_ESCAPE = re.compile(r"\\u00[2-7]")
 
 
@@ -44,9 +44,7 @@ class OutputSchemas:
             if function.get("strict") and request.get("tool_choice") != "none"
         }
         self._has_stop = bool(request.get("stop"))
-        has_schema = self._tools or request.get("response_format")
-        self._long_integers = LongIntegers(request.get("messages", []) if has_schema else [])
-        self._truncated_integers: frozenset[str] = frozenset()
+        self._long_integers = LongIntegers(request)
         self.format_schema: JsonObject | None = None
         self._is_format_enforced = True
         self._is_format_strict = False
@@ -82,10 +80,13 @@ class OutputSchemas:
             return self._rewrite_format_schema()
 
     def _rewrite_format_schema(self) -> tuple[JsonObject, int]:
-        self._truncated_integers = self._long_integers.truncated_forms
-        rewriter = SchemaRewriter(
-            _MAX_FORMAT_GRAMMAR_BYTES, has_long_integers=self._long_integers.needs_bounds
-        )
+        with contextlib.suppress(SchemaTooLargeError):
+            return self._apply_format_rewriter(
+                SchemaRewriter(_MAX_FORMAT_GRAMMAR_BYTES, has_long_integers=True)
+            )
+        return self._apply_format_rewriter(SchemaRewriter(_MAX_FORMAT_GRAMMAR_BYTES))
+
+    def _apply_format_rewriter(self, rewriter: SchemaRewriter) -> tuple[JsonObject, int]:
         schema = rewriter.rewrite_schema(
             self.format_schema or {}, is_enforced=self._is_format_enforced, is_tool=False
         )
@@ -95,14 +96,27 @@ class OutputSchemas:
             self._is_grammar_exact = False
         self._is_grammar_exact &= rewriter.is_exact
         self._format_alternatives = rewriter.alternatives
+        if self._has_format_grammar:
+            self._long_integers.limits = rewriter.get_integer_limits()
         return schema, rewriter.grammar_bytes + _BUILT_IN_RULE_BYTES
 
     def rewrite_tools(self) -> list[JsonObject]:
-        """Return `tools` for an engine that compiles them into a grammar."""
-        # Tools get no 64-bit bounds, because the template would render them into the prompt.
-        rewriter = SchemaRewriter(_MAX_TOOL_GRAMMAR_BYTES)
-        if not self.format_schema:
-            self._truncated_integers = self._long_integers.truncated_forms_without_bounds
+        """Return `tools` for both the grammar and the prompt, which 64-bit bounds would bloat."""
+        return self._apply_tool_rewriter(SchemaRewriter(_MAX_TOOL_GRAMMAR_BYTES))
+
+    def split_tools(self, has_raw_arguments: bool) -> tuple[list[JsonObject], list[JsonObject]]:
+        """Return `tools` for the prompt, and for the grammar."""
+        prompt_rewriter = SchemaRewriter(_MAX_TOOL_GRAMMAR_BYTES, is_for_prompt=True)
+        rewriter = SchemaRewriter(
+            _MAX_TOOL_GRAMMAR_BYTES + _LONG_INTEGER_GRAMMAR_BYTES,
+            has_separate_prompt=True,
+            has_long_integers=True,
+            has_raw_arguments=has_raw_arguments,
+        )
+        return self._apply_tool_rewriter(prompt_rewriter), self._apply_tool_rewriter(rewriter)
+
+    def _apply_tool_rewriter(self, rewriter: SchemaRewriter) -> list[JsonObject]:
+        """The check of the answer takes the last `rewriter` for that of the grammar."""
         tools = []
         for tool in self._tools:
             function = dict(tool["function"])
@@ -116,6 +130,8 @@ class OutputSchemas:
                 self._tool_alternatives[function["name"]] = rewriter.alternatives
             tools.append(tool | {"function": function})
         self._is_grammar_exact &= len({tool["function"]["name"] for tool in tools}) == len(tools)
+        if not self.format_schema:
+            self._long_integers.limits = rewriter.get_integer_limits()
         return tools
 
     def require_checkable_tools(self, *, has_nested_grammar: bool = False) -> None:
@@ -140,11 +156,12 @@ class OutputSchemas:
             fallback_checker = self._format_alternatives.create_checker(
                 format_schema or {}, trusts_patterns=not self._is_format_strict
             )
-        has_other_check = self._strict_schemas or fallback_checker or self._truncated_integers
+        has_other_check = self._strict_schemas or fallback_checker or self._long_integers.limits
         if format_schema is None and not has_other_check:
             return decoder
-        # `_truncated_integers` delays no stream: a match replaces the finish reason with an error.
-        is_provisional = not self._is_grammar_exact or bool(prefill)
+        # The check of integers delays no stream: it replaces the finish reason with an error.
+        is_checked = format_schema or self._strict_schemas or fallback_checker
+        is_provisional = bool(is_checked and (prefill or not self._is_grammar_exact))
         # An exact grammar follows only alternatives that the answer satisfies.
         trusts_patterns = self._is_grammar_exact
         format_checker = None
@@ -167,7 +184,7 @@ class OutputSchemas:
             self._has_stop,
             prefill,
             is_provisional,
-            self._truncated_integers,
+            self._long_integers,
             has_json_content=bool(self.format_schema),
         )
 
@@ -184,7 +201,7 @@ class AnswerChecker(ChunkFilter):
         has_stop: bool,
         prefill: str,
         is_provisional: bool,
-        truncated_integers: frozenset[str],
+        long_integers: LongIntegers,
         has_json_content: bool,
     ) -> None:
         """`fallback_checker` applies if `decoder` finds that the engine has used no grammar."""
@@ -193,7 +210,7 @@ class AnswerChecker(ChunkFilter):
         self._format_checker = format_checker
         self._tool_checkers = tool_checkers
         self._has_stop = has_stop
-        self._truncated_integers = truncated_integers
+        self._long_integers = long_integers
         self._has_json_content = has_json_content
         self._is_provisional = is_provisional
         # The grammar allows reasoning and a code fence before the JSON.
@@ -242,16 +259,14 @@ class AnswerChecker(ChunkFilter):
 
     def _check_integers(self) -> None:
         for fragments in (*self._arguments.values(), self._texts if self._has_json_content else []):
-            for match in _STRING_OR_DIGITS.finditer("".join(fragments)):
-                if match[0] in self._truncated_integers:
-                    raise create_refusal(
-                        "the engine's grammar has truncated an integer from `messages`; "
-                        "give it the type `string`"
-                    )
+            if self._long_integers.has_truncated_integer("".join(fragments)):
+                raise create_refusal(
+                    "the engine's grammar may have truncated an integer, because it allows no "
+                    "further digit; give it the type `string`"
+                )
 
     def _check_answer(self) -> None:
-        if self._truncated_integers:
-            self._check_integers()
+        self._check_integers()
         for index, name in self._names.items():
             if checker := self._tool_checkers.get(name):
                 self._check_text("".join(self._arguments[index]) or "{}", checker, _name_tool(name))

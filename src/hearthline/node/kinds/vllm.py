@@ -13,6 +13,7 @@ from hearthline.node.kinds.generic import (
     EngineLimits,
     StreamDecoder,
     create_refusal,
+    move_names_to_content,
     normalize_messages,
     rename_field,
 )
@@ -90,6 +91,7 @@ class VllmAdapter(EngineAdapter):
         if request.get("typical_p", 1) != 1:
             raise create_refusal("vLLM does not support `typical_p`")
         normalize_messages(request)
+        move_names_to_content(request)
         rename_field(request, "repeat_penalty", "repetition_penalty")
         rename_field(request, "max_completion_tokens", "max_tokens")
         if request.get("max_tokens", 0) >= self._engine_context_tokens:

@@ -10,7 +10,7 @@ from hearthline.protocol.engine_request import MAX_MESSAGE_COUNT
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
 from hearthline.protocol.validation import validate_fields
-from hearthline.router.api.completions import encode_completion
+from hearthline.router.api.completions import CompletionBuilder, encode_completion
 from hearthline.router.api.connection import Request
 from hearthline.router.api.endpoints import (
     BuildSubmission,
@@ -103,6 +103,38 @@ class ChatRenderer:
         return b"%b%b,%b}\n\n" % (self._head, members, position)
 
 
+class _NodeHelperRenderer(ChatRenderer):
+    """For the stream helpers of the Node SDK, which keep only the last fragment of the reasoning.
+
+    They take a choice's `message` for all that precedes its delta, so the last choice gets one.
+    """
+
+    __slots__ = ("_builder",)
+
+    def __init__(self, info: RequestInfo) -> None:
+        super().__init__(info, -1)
+        self._builder = CompletionBuilder()
+
+    def render_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> bytes:
+        for event in events:
+            self._builder.add_event(event)
+        choice = self._builder.render_choice()
+        has_reasoning = any(map(choice["message"].get, ("reasoning", "reasoning_content")))
+        last = events[-1] if events else ""
+        if isinstance(last, str) or not (choice["finish_reason"] and has_reasoning):
+            return super().render_events(attempt, sequence, events)
+        frames = super().render_events(attempt, sequence, events[:-1])
+        chunks = [msgspec.json.decode(last.json)]
+        last_choice: dict[str, Any] = next(iter(chunks[0]["choices"]), {})
+        if delta := last_choice.get("delta"):
+            chunks.insert(0, {"choices": [{"index": 0, "delta": delta, "finish_reason": None}]})
+        last_choice |= {"delta": {}, "message": msgspec.Raw(self._builder.encode_message())}
+        sequence += len(events) - 1
+        return frames + b"".join(
+            self._render_chunk(_encode_json(chunk)[1:-1], attempt, sequence) for chunk in chunks
+        )
+
+
 class ChatEndpoints(Endpoints):
     path = "/v1/chat/completions"
     deleted_object = "chat.completion.deleted"
@@ -121,7 +153,12 @@ class ChatEndpoints(Endpoints):
     def _create_cursor(self, query: RetrieveQuery) -> Cursor:
         return Cursor(query.attempt, query.starting_after + 1)
 
-    def _create_renderer(self, info: RequestInfo, starting_after: int) -> ChatRenderer:
+    def _create_renderer(
+        self, request: Request, info: RequestInfo, starting_after: int
+    ) -> ChatRenderer:
+        helper_method = request.call.head.headers.get(b"x-stainless-helper-method")
+        if helper_method in (b"stream", b"runTools") and starting_after < 0:
+            return _NodeHelperRenderer(info)
         return ChatRenderer(info, starting_after)
 
     async def _encode_completion(self, outcome: Outcome) -> bytes:

@@ -59,7 +59,7 @@ def extend_name(name: str, fragment: str) -> str:
     return name if fragment == name else name + fragment
 
 
-class _CompletionBuilder:
+class CompletionBuilder:
     def __init__(self) -> None:
         self.extra_fields: dict[str, Any] = {}
         self._choice: dict[str, Any] = {"logprobs": None, "finish_reason": None}
@@ -85,9 +85,12 @@ class _CompletionBuilder:
         message = self._message | ({"tool_calls": calls} if calls else {})
         return {**self._choice, "index": 0, "message": message}
 
+    def encode_message(self) -> bytes:
+        return _encoder.encode(self.render_choice()["message"])
+
 
 async def encode_completion(outcome: Outcome) -> bytes:
-    builder = _CompletionBuilder()
+    builder = CompletionBuilder()
     async for batch in iterate_batches(outcome.events):
         for event in batch:
             builder.add_event(event)

@@ -122,7 +122,9 @@ class Endpoints(abc.ABC):
     def _create_cursor(self, query: inputs.RetrieveQuery) -> Cursor: ...
 
     @abc.abstractmethod
-    def _create_renderer(self, info: RequestInfo, starting_after: int) -> Renderer: ...
+    def _create_renderer(
+        self, request: Request, info: RequestInfo, starting_after: int
+    ) -> Renderer: ...
 
     @abc.abstractmethod
     async def _encode_completion(self, outcome: Outcome) -> bytes: ...
@@ -315,7 +317,10 @@ class Endpoints(abc.ABC):
         handle: RequestHandle | None = None,
     ) -> None:
         info = get_info(state)
-        headers, renderer = _get_acknowledgement(info), self._create_renderer(info, starting_after)
+        headers, renderer = (
+            _get_acknowledgement(info),
+            self._create_renderer(request, info, starting_after),
+        )
         try:
             stream = EventStream(request.writer, headers, renderer, cursor, self._runtime)
         except ConnectionError:
@@ -328,7 +333,7 @@ class Endpoints(abc.ABC):
         try:
             frames, ending = await self._relay_events(state, cursor, stream, renderer, handle)
             while frames is None:
-                renderer = self._create_renderer(info, starting_after)
+                renderer = self._create_renderer(request, info, starting_after)
                 cursor = Cursor(is_fresh=True)
                 stream.replace_renderer(renderer, cursor)
                 frames, ending = await self._relay_events(info, cursor, stream, renderer, None)

@@ -104,7 +104,9 @@ class ResponsesEndpoints(Endpoints):
     def _create_cursor(self, query: RetrieveQuery) -> Cursor:
         return Cursor(query.attempt)
 
-    def _create_renderer(self, info: RequestInfo, starting_after: int) -> ResponsesRenderer:
+    def _create_renderer(
+        self, request: Request, info: RequestInfo, starting_after: int
+    ) -> ResponsesRenderer:
         return ResponsesRenderer(info, starting_after)
 
     async def _encode_completion(self, outcome: Outcome) -> bytes:

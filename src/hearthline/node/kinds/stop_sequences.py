@@ -1,21 +1,28 @@
-"""Stop sequences for llama-server, which the agent matches itself.
+"""Stop sequences, which the agent matches itself, in the content alone.
 
-The engine withholds text that begins a stop sequence. If a token limit then ends a stream, it never
-sends that text.
+llama-server and Ollama also match them in the reasoning. If a token limit ends a stream,
+llama-server never sends text that begins a stop sequence.
 """
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.generic import ChunkFilter, StreamDecoder
 
+_MAX_HELD_CHUNK_COUNT = 2048
+
 
 class StopFilter(ChunkFilter):
-    """Needs `timings_per_token`, because the engine sends no usage to a call that ends early."""
-
-    def __init__(self, decoder: StreamDecoder, sequences: list[str]) -> None:
+    def __init__(
+        self,
+        decoder: StreamDecoder,
+        sequences: list[str],
+        build_usage: Callable[[JsonObject], JsonObject | None],
+    ) -> None:
+        """`build_usage` gets the last chunk of a call that ends early, and so has no usage."""
         super().__init__(decoder)
+        self._build_usage = build_usage
         self._sequences = sequences
         self._held_chunks: deque[JsonObject] = deque()
         self._tail = ""
@@ -31,6 +38,14 @@ class StopFilter(ChunkFilter):
                 if not choice.get("finish_reason") or self._has_stopped:
                     return
                 yield from self._release_chunks(0)
+            case {"choices": [{"delta": dict(delta), "finish_reason": None}]} if (
+                chunk
+                and self._tail
+                and not delta
+                and len(self._held_chunks) < _MAX_HELD_CHUNK_COUNT
+            ):
+                delta["content"] = ""  # The engine's parser withholds this token's text.
+                self._held_chunks.append(chunk)
             case _:
                 yield from self._release_chunks(0)
                 self._tail = ""
@@ -41,7 +56,7 @@ class StopFilter(ChunkFilter):
         tail = self._tail + text
         if offsets := [offset for offset in map(tail.find, self._sequences) if offset >= 0]:
             self._has_stopped = True
-            yield from self._end_answer(len(tail) - min(offsets), chunk.get("timings"))
+            yield from self._end_answer(len(tail) - min(offsets), self._build_usage(chunk))
             return
         offset = 0
         while not any(sequence.startswith(tail[offset:]) for sequence in self._sequences):
@@ -56,7 +71,9 @@ class StopFilter(ChunkFilter):
         while chunks and (length := length - len(_get_delta(chunks[0])["content"])) >= held_length:
             yield chunks.popleft()
 
-    def _end_answer(self, dropped_length: int, timings: object) -> Iterator[JsonObject | None]:
+    def _end_answer(
+        self, dropped_length: int, usage: JsonObject | None
+    ) -> Iterator[JsonObject | None]:
         yield from self._release_chunks(dropped_length)
         chunk = self._held_chunks[0]
         held_text = "".join(_get_delta(chunk)["content"] for chunk in self._held_chunks)
@@ -64,14 +81,7 @@ class StopFilter(ChunkFilter):
             _get_delta(chunk)["content"], chunk["choices"][0]["finish_reason"] = text, None
             yield chunk
         last_chunk: JsonObject = {"choices": [{"index": 0, "delta": {}, "finish_reason": "stop"}]}
-        match timings:
-            case {"cache_n": int(cached), "prompt_n": int(computed), "predicted_n": int(generated)}:
-                last_chunk["usage"] = {
-                    "prompt_tokens": cached + computed,
-                    "completion_tokens": generated,
-                    "prompt_tokens_details": {"cached_tokens": cached},
-                }
-        yield last_chunk
+        yield last_chunk | {"usage": usage} if usage else last_chunk
         yield None
 
 

@@ -1,0 +1,17 @@
+# K452: with `tools`, llama-server dropped an answer's last `<`
+
+**Status:** partly fixed
+
+**Found by:** an independent model-run test on real engines
+
+**Symptom:** The answer `<` was empty, with 200.
+
+**Cause:** The engine's parser withholds text that begins the marker of a call, and does not release it at the end.
+
+**Fix:** The agent restores that text from the last reported token. Still open: it is lost if it has a whole token after the answer's first, as `<tool` does. The engine never sends such a token, and the agent cannot tell it from a template's closing syntax.
+
+**Test:** `test_last_text_that_begins_the_marker_is_delivered` in `tests/node/test_llama_tokens.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
+
+**Cost:** As for [K416](K416.md).
+
+**Failed attempts:** None.

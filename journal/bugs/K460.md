@@ -1,0 +1,17 @@
+# K460: an Ollama template without the role `tool` dropped tools' results
+
+**Status:** fixed
+
+**Found by:** an independent model-run test on real engines
+
+**Symptom:** The request got 200, with 54 prompt tokens instead of about 740.
+
+**Cause:** Such a template has branches only for other roles.
+
+**Fix:** If the `TEMPLATE` neither names that role nor prints `.Role`, a result is sent as a message of the user. A template without `.ToolCalls` still renders only the content of the message that made the call.
+
+**Test:** `test_result_has_a_role_that_the_template_renders` in `tests/node/test_ollama_tools.py`
+
+**Cost:** None.
+
+**Failed attempts:** None.

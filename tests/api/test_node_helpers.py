@@ -1,0 +1,42 @@
+"""The stream helper of the Node SDK assembles the stored completion's message."""
+
+import asyncio
+import json
+import subprocess
+
+import pytest
+
+from tests.e2e.test_node_sdk import SDK_DIRECTORY, requires_node_sdk
+from tests.support.api import API_KEY, MESSAGES, MODEL, build_chunk
+
+PRINT_RESULTS = """
+import OpenAI from "openai";
+const [baseURL, apiKey, request] = process.argv.slice(1);
+const stream = new OpenAI({ baseURL, apiKey }).chat.completions.stream(JSON.parse(request));
+let reasoning = "";
+stream.on("chunk", (chunk) => (reasoning += chunk.choices[0].delta.reasoning ?? ""));
+const { message } = (await stream.finalChatCompletion()).choices[0];
+process.stdout.write(JSON.stringify([message, reasoning]));
+"""
+CALL = {"id": "c", "type": "function", "function": {"name": "f", "arguments": "{}"}}
+
+
+@requires_node_sdk
+@pytest.mark.parametrize(
+    ("last_delta", "expected"),
+    [
+        ({"content": "b"}, {"content": "ab"}),
+        ({"reasoning": "3"}, {"reasoning": "123"}),
+        ({"tool_calls": [{"index": 0} | CALL]}, {"tool_calls": [CALL]}),
+    ],
+)
+async def test_node_sdk_assembles_the_whole_reasoning(port, service, last_delta, expected):
+    deltas = {"role": "assistant", "reasoning": "1"}, {"reasoning": "2"}
+    service.events = [*map(build_chunk, deltas), "a", build_chunk(last_delta, "stop")]
+    request = json.dumps({"model": MODEL, "messages": MESSAGES})
+    arguments = f"http://127.0.0.1:{port}/v1", API_KEY, request
+    command = ["node", "--input-type=module", "--eval", PRINT_RESULTS, *arguments]
+    output = await asyncio.to_thread(subprocess.check_output, command, cwd=SDK_DIRECTORY)
+    message, joined_reasoning = json.loads(output)
+    assert message.items() >= ({"content": "a", "reasoning": "12"} | expected).items()
+    assert joined_reasoning == message["reasoning"]
