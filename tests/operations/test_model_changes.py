@@ -36,6 +36,24 @@ def test_change_of_one_setting_keeps_the_others(tmp_path, monkeypatch, has_read_
     assert registry.models["m"] == expected
 
 
+@pytest.mark.parametrize("name", ["m", "other"])
+def test_metro_without_entries_does_not_reset_another_metros_file(tmp_path, monkeypatch, name):
+    registry = Registry()
+
+    def call_router(client, url, path, reply_type, body=None):
+        if body:
+            return decode_change(msgspec.json.encode(body), URL(path).query).apply(registry, 0.0)
+        has_file = client.name == "b"
+        return ModelList({"m": MODEL if has_file else Model()}, has_entries=has_file)
+
+    metros = [_admin.MetroClient(metro, ["url"], "") for metro in "ab"]
+    monkeypatch.setattr(_admin.MetroClient, "call_router", call_router)
+    monkeypatch.setattr(_admin, "_load_cluster", lambda _: metros)
+    invoke_command("model", "add", name, "--context-tokens", 8192, "--state-dir", tmp_path)
+    assert registry.models["m"].canaries == MODEL.canaries
+    assert registry.models[name].context_tokens == 8192
+
+
 async def test_log_of_a_registry_change_holds_no_canary(monkeypatch, caplog):
     monkeypatch.setattr(application, "check_change_scope", Mock())
     monkeypatch.setattr(application, "_describe_caller", lambda request: {})

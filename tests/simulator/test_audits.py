@@ -6,6 +6,7 @@ import json
 import pytest
 from msgspec.structs import replace
 
+from hearthline.journal.models import Model
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.scenario import Event, GpuClass, Metro, Tenant
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
@@ -205,3 +206,21 @@ def run_overload(is_bad_home_busy, seed=0):
 def test_examining_router_withholds_a_bad_home_while_the_other_homes_have_no_free_slot(seed):
     node_id, _, withheld_ids = run_overload(is_bad_home_busy=False, seed=seed)
     assert set().union(*withheld_ids) == {node_id}
+
+
+@pytest.mark.parametrize("was_served", [False, True])
+def test_new_entry_withholds_only_the_gpus_that_did_not_serve_before(was_served):
+    cluster = create_cluster(audits=True, metros=(Metro(METRO, nodes=2, routers=1),))
+
+    async def add_entry():
+        await cluster.wait_until_ready()
+        (router,) = (server.router for server in cluster.routers.values())
+        for entries in ({} if was_served else {"other": Model()}, router.catalogue.entries):
+            router.catalogue.set_entries(entries)
+            router.auditor.apply_changes()
+        gpus = router.auditor.list_audited_gpus()
+        assert {gpu.is_withheld for gpu in gpus} == {not was_served}
+        await asyncio.sleep(10)
+        assert {gpu.is_withheld for gpu in gpus} == {False}
+
+    cluster.scheduler.run(add_entry())

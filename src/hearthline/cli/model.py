@@ -3,6 +3,7 @@
 import functools
 import http.client
 import urllib.request
+from collections import ChainMap
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, get_args
@@ -65,7 +66,7 @@ def add_model(metros: list[MetroClient], name: str, replace: bool, **flags: Any)
     flags = {key: value for key, value in flags.items() if value is not None}
     load_config(None, Model, flags)
     lists = _fetch_lists(metros)
-    current = next((item.models[name] for item in lists if name in item.models), Model())
+    current = _collect_entries(lists).get(name, Model())
     settings = {} if replace else msgspec.to_builtins(current)
     model = load_config(None, Model, settings | flags)
     _set_model(metros, lists, name, model, None if replace else [*flags, "is_removed"])
@@ -171,16 +172,21 @@ def _read_canaries(path: Path) -> list[Canary]:
 def _fetch_lists(metros: list[MetroClient]) -> list[ModelList]:
     """Skip the metros that do not answer, which the change that follows reports.
 
-    Before the first entry none may be skipped, because the models that its homes claim would end.
+    While any lacks entries none may be skipped: its homes' claims or its file's settings would end.
     """
     results = _admin.call_concurrently(
         lambda metro: metro.call_any_router("/models", ModelList), metros
     )
     lists = [result for _, result in results if isinstance(result, ModelList)]
     causes = [f"{m.name}: {e.message}" for m, e in results if isinstance(e, _admin.AdminError)]
-    if causes and not any(item.has_entries for item in lists):
+    if causes and not (lists and all(item.has_entries for item in lists)):
         raise _admin.AdminError(f"cannot read the models, so nothing changed: {'; '.join(causes)}")
     return lists
+
+
+def _collect_entries(lists: list[ModelList]) -> dict[str, Model]:
+    """Return each catalogued model's entry in the first metro that has one."""
+    return dict(ChainMap(*(item.models for item in lists if item.has_entries)))
 
 
 def _set_model(
@@ -190,16 +196,21 @@ def _set_model(
     model: Model,
     changed_fields: list[str] | None = None,
 ) -> None:
-    claimed = sorted(
-        {key for item in lists if not item.has_entries for key in item.models} - {name}
-    )
+    """A registry's entry reaches every metro, so that of a claimed model copies any file's."""
+    entries = _collect_entries(lists)
+    names = {key for item in lists if not item.has_entries for key in item.models} - {name}
+    claimed = sorted(names - entries.keys())
     fields = {
         "name": name,
         "model": model,
         "claimed_names": claimed,
         "changed_fields": changed_fields,
     }
-    _admin.apply_change(metros, load_config(None, SetModel, fields))
+    change = load_config(None, SetModel, fields)
+    for key in sorted(names & entries.keys()):
+        _admin.apply_change(metros, SetModel(key, entries[key], change.claimed_names, ()))
+        click.echo(f"Copied {key} from a router's file, which no longer applies to it.", err=True)
+    _admin.apply_change(metros, change)
     if claimed:
         click.echo(f"Also catalogued the models that homes served until now: {claimed}", err=True)
 

@@ -96,6 +96,7 @@ class Auditor:
         self._audits: dict[tuple[str, int], _GpuAudit] = {}
         self._models: dict[str, Model] | None = None
         """The catalogue's entries at the last change. None until the registry has been read."""
+        self._had_entries = False
         self._sample_count = 0
         fleet.node_listeners.append(self._admit_node)
 
@@ -113,14 +114,17 @@ class Auditor:
         """Call this after each change of the catalogue or of the quarantines."""
         released_ids = self.quarantines.apply_registry()
         previous, self._models = self._models, self._catalogue.entries
+        had_entries, self._had_entries = self._had_entries, self._catalogue.has_entries
+        new_names = self._models.keys() - (previous or {}).keys() if had_entries else set()
         if previous != self._models:
             self.examiner.token_counter.failed_paths.clear()
             self.suspended_models.clear()
             self.unconfirmed_models.clear()
             self._passed_models.clear()
         for node in self._fleet.nodes.values():
-            is_unverified = previous is None or node.node_id in released_ids
+            is_node_unverified = previous is None or node.node_id in released_ids
             for gpu in node.gpus:
+                is_unverified = is_node_unverified or gpu.info.model in new_names
                 audit = self._audits.get((node.node_id, gpu.index))
                 if is_unverified or not audit or audit.model != self._models.get(gpu.info.model):
                     self._reset_audit(gpu, is_withheld=is_unverified or gpu.is_withheld)

@@ -1,0 +1,17 @@
+# K461: `model add` erased the settings in a router's file
+
+**Status:** fixed
+
+**Found by:** an independent model-run test. The fix of [K216](K216.md) extended it to entries.
+
+**Symptom:** With a model in one metro's files and an entry without `[models]`, any `model add` removed that model's canaries, capabilities and allowed fields. A home that gave junk was then not quarantined.
+
+**Cause:** The command stored an empty registry entry for every model that a metro without entries listed, and the registry overrides each file.
+
+**Fix:** It copies the file's entry instead, and says so. While any metro lacks entries, every metro must answer.
+
+**Test:** `tests/operations/test_model_changes.py::test_metro_without_entries_does_not_reset_another_metros_file`
+
+**Cost:** A copied entry no longer follows the file. Each copy is a change of its own, so a metro without entries lacks the later ones for a moment. With `--metro`, the other metros' files are not read.
+
+**Failed attempts:** By reasoning only: leaving such a model out would end its service in the metro without a file.
