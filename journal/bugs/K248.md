@@ -1,6 +1,6 @@
 # K248: Each router admitted a whole burst of a rate limit
 
-**Status:** partly fixed. While the granting router does not answer, and for routers of 0.7.0, each router still has the whole burst.
+**Status:** partly fixed. While neither the granting router nor its standby answers, and for routers of 0.7.0, each router still has the whole burst.
 That is an expected failure in `tests/known_issues/test_core_finds.py`.
 
 **Found by:** an independent model-run test
@@ -9,11 +9,12 @@ That is an expected failure in `tests/known_issues/test_core_finds.py`.
 
 **Cause:** In `RateLimits`, each router has the whole bucket, and learns of the others' requests a tick later.
 
-**Fix:** A request that passes that bucket also needs a grant from one router, chosen by rendezvous hashing of the tenant. See `router/cluster/rate_grants.py`.
+**Fix:** A request that passes that bucket also needs a grant from one router, chosen by rendezvous hashing of the tenant. If it does not answer, the next in that order grants.
+With one of four routers paused, 6 of 18 concurrent requests were accepted, and all 18 without that standby. See `router/cluster/rate_grants.py`.
 
 **Test:** `tests/simulator/test_rate_limits.py`
 
-**Cost:** One round trip within the metro for each request of a tenant with a limit, and up to 0.1 s while the granting router is slow. The first version caused [K394](K394.md).
+**Cost:** One round trip within the metro for each request of a tenant with a limit, and up to 0.14 s while the granting router is slow. The first version caused [K394](K394.md).
 
-**Failed attempts:** None. For the rest, a router cannot know what a silent one has granted. Refusing meanwhile would break the same promise the other way, with
+**Failed attempts:** None. For the rest, a router cannot know what a silent one has granted, so a router that answers only some calls and its standby can grant a burst each. Refusing meanwhile would break the same promise the other way, with
 `rate_limit_exceeded` below the limit.

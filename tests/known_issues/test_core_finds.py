@@ -1,16 +1,16 @@
 """Open bugs of moves, cancels, tool calls and admission."""
 
-import asyncio
+import itertools
 
 import pytest
 
 from hearthline.journal import keys
 from hearthline.journal.batches import decode_usage_batch
-from hearthline.router.admission.tenants import Tenants
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import GpuClass, Metro
-from tests.support.simulator import METRO, create_cluster, create_request
+from tests.simulator.test_rate_limits import count_burst_after_pause
+from tests.support.simulator import METRO, create_cluster
 
 GPU_CLASS = GpuClass("test", 1.0, 12, 8000, 30, 0.0, 50, 25)
 
@@ -59,18 +59,7 @@ def list_usage(cluster):
     ]
 
 
-@expect_failure("K248: without the granting router, each router has the whole burst")
-def test_burst_of_a_rate_limit_holds_just_after_any_router_is_paused(monkeypatch):
-    monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 5.0)
-
-    async def send_burst(cluster, paused_index):
-        await cluster.wait_until_ready()
-        router_ids, request = list(cluster.routers), create_request(0, 0, 1, 10)
-        await cluster.pause("router", router_ids.pop(paused_index))
-        calls = [submit_background(cluster, each, request) for each in router_ids * 6]
-        return await asyncio.gather(*calls)
-
-    for index in range(3):
-        cluster = create_metro(4, 3)
-        records = cluster.scheduler.run(send_burst(cluster, index))
-        assert list(map(get_error_code, records)).count(None) <= 7
+@expect_failure("K248: without the granting router and its standby, each has the whole burst")
+def test_burst_of_a_rate_limit_holds_just_after_any_two_routers_are_paused(monkeypatch):
+    for paused_indexes in itertools.combinations(range(4), 2):
+        assert count_burst_after_pause(monkeypatch, paused_indexes) <= 7

@@ -163,3 +163,24 @@ def test_request_that_overflows_to_another_metro_counts_once(monkeypatch, metro)
 
     codes = list(map(get_error_code, cluster.scheduler.run(send_request())))
     assert codes == [None, "rate_limit_exceeded"]
+
+
+def count_burst_after_pause(monkeypatch, paused_indexes):
+    """Return how many of 12 concurrent requests two running routers accept at 5 requests/s."""
+    monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 5.0)
+    cluster, request = create_metro(4, 2 + len(paused_indexes)), create_request(0, 0, 1, 10)
+
+    async def send_burst():
+        await cluster.wait_until_ready()
+        router_ids = list(cluster.routers)
+        for index in sorted(paused_indexes, reverse=True):
+            await cluster.pause("router", router_ids.pop(index))
+        calls = [submit_background(cluster, each, request) for each in router_ids * 6]
+        return await asyncio.gather(*calls)
+
+    return list(map(get_error_code, cluster.scheduler.run(send_burst()))).count(None)
+
+
+@pytest.mark.parametrize("router_index", range(3))
+def test_burst_of_a_rate_limit_holds_just_after_any_router_is_paused(monkeypatch, router_index):
+    assert 6 <= count_burst_after_pause(monkeypatch, [router_index]) <= 7

@@ -1,7 +1,7 @@
 """One router of the metro grants each request of a tenant with a rate limit.
 
 Routers hear of each other's requests only a tick later, so each alone would admit a whole burst.
-Their own buckets still apply first, and alone while the granting router does not answer.
+Their own buckets still apply first, and alone while neither that router nor its standby answers.
 """
 
 import asyncio
@@ -19,6 +19,8 @@ from hearthline.router.fleet.node_link import TICK_INTERVAL_S
 
 _TIMEOUT_S = 0.1
 """The wait counts against the request's deadline."""
+_STANDBY_TIMEOUT_S = 0.04
+"""Both timeouts together are below `TARGET_BUSY_REPLY_S`."""
 
 
 class RateGrants:
@@ -41,14 +43,15 @@ class RateGrants:
 
     async def acquire_grant(self, tenant: str) -> tuple[str | None, float]:
         """Return the granting router's address, if any, and after a denial the time to wait."""
-        address = self._select_address(tenant)
-        if not address:
+        if not (addresses := self._rank_addresses(tenant)):
             return None, 0.0
         if wait_s := self._rate_limits.get_wait_s(tenant, self._get_time()):
             return None, wait_s
-        try:
-            wait_s = await self._request_grant(address, tenant)
-        except (PeerUnavailableError, TimeoutError):
+        for address, timeout_s in zip(addresses, (_TIMEOUT_S, _STANDBY_TIMEOUT_S), strict=False):
+            with contextlib.suppress(PeerUnavailableError, TimeoutError):
+                wait_s = await self._request_grant(address, tenant, timeout_s)
+                break
+        else:
             return None, 0.0
         if wait_s:  # After one tick, this router's own bucket has the granted requests too.
             block_s = min(wait_s, TICK_INTERVAL_S)
@@ -70,10 +73,10 @@ class RateGrants:
     async def answer_invocation(self, payload: bytes) -> bytes:
         return msgspec.msgpack.encode(self._grant_request(payload.decode()))
 
-    async def _request_grant(self, address: str, tenant: str) -> float:
+    async def _request_grant(self, address: str, tenant: str, timeout_s: float) -> float:
         if address == self._link_address:
             return self._grant_request(tenant)
-        async with asyncio.timeout(_TIMEOUT_S):
+        async with asyncio.timeout(timeout_s):
             answer = await self._peers.invoke(address, Method.RATE_GRANT, tenant.encode())
         return msgspec.msgpack.decode(answer, type=float)
 
@@ -84,8 +87,8 @@ class RateGrants:
             self._granted.record_remote_requests({tenant: 1}, now)
         return wait_s
 
-    def _select_address(self, tenant: str) -> str | None:
-        """Choose by rendezvous hashing. Return None if no other router takes part."""
+    def _rank_addresses(self, tenant: str) -> list[str]:
+        """Rank by rendezvous hashing. Return none if no other router takes part."""
         addresses = {
             member.link_address
             for member in self._membership.members.values()
@@ -94,5 +97,6 @@ class RateGrants:
             and not self._peers.is_unreachable(member.link_address)
         }
         if addresses <= {self._link_address}:
-            return None
-        return max(addresses, key=lambda each: hashlib.sha256(f"{tenant} {each}".encode()).digest())
+            return []
+        digests = {each: hashlib.sha256(f"{tenant} {each}".encode()).digest() for each in addresses}
+        return sorted(addresses, key=digests.__getitem__, reverse=True)
