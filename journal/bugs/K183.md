@@ -18,3 +18,4 @@ frees them. Each flex request that a router starts also reserves space for its l
 32,768 tokens, to about 1,300 for each GiB of quota, or 160 with `logprobs`.
 
 **Failed attempts:** None was run for interactive requests. They cannot wait, so the same reservation would refuse them on a journal that has room for their actual outputs.
+At admission, a burst of short answers and one of long answers look the same. Failing the long ones later would break the promise that accepted requests finish.

@@ -13,6 +13,9 @@ and a delete that follows those keys recursively. It adds a key for each turn an
 The delete would also have to cross metros, and to remove single items, since the documentation of 0.7.0 lets a conversation continue
 after an early turn's delete. Existing snapshots do not say which turn an input item came from.
 
+Any fix also changes what 0.7.0 documents: that later turns store a copy, and that a delete affects at most the next eight. A program may therefore
+delete old turns to lower its share. Refusing its next turn would end its conversation, and removing the items would silently change its answers.
+
 **Test:** `tests/known_issues/test_storage.py`, expected to fail.
 
 **Cost:** None.

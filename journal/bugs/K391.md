@@ -10,11 +10,14 @@
 
 **Fix:** The reservation follows the token limit and `top_logprobs`.
 
-Still open: admission's estimate of the wait does not know the reservations. A burst with high or no token limits on a small journal is accepted,
-and can wait past its deadline.
+Admission also estimates the wait at the concurrency that the reservations allow. Of the same burst without a token limit, after one earlier completion,
+104 requests are now refused at once and 6 expire, instead of 110. In both cases 90 complete.
 
-**Test:** `tests/simulator/test_journal_shares.py::test_flex_reservation_follows_the_token_limit`; the open part in `tests/known_issues/test_partial_fixes.py`.
+Still open: that estimate is low on purpose, and a router that has completed no prompt of a similar size takes the output for empty.
+Assuming the token limit instead would refuse batches with short answers that fit.
 
-**Cost:** One more pass over the body at each start of a flex request.
+**Test:** `tests/simulator/test_journal_shares.py::test_flex_reservation_follows_the_token_limit` and the test after it; the open part in `tests/known_issues/test_partial_fixes.py`.
 
-**Failed attempts:** None was made for the open part.
+**Cost:** One more pass over the body at the admission and at each start of a flex request.
+
+**Failed attempts:** None.

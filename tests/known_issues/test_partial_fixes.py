@@ -107,6 +107,6 @@ def test_cancelled_prompt_with_1000_words_in_a_tool_costs_over_100_tokens():
     assert estimate_request(tools=[{"type": "function", "function": function}]) > 100
 
 
-@expect_failure("K391: the estimate of a flex request's wait ignores the journal's reservations")
+@expect_failure("K391: before its first completion, a router cannot know how long requests run")
 def test_flex_batch_that_its_reservations_delay_is_refused_or_completes(monkeypatch):
     assert set(run_logprob_batch(monkeypatch, max_tokens=8000)) == {"completed"}

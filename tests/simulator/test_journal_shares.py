@@ -133,7 +133,7 @@ def test_deletes_through_another_router_lower_the_writers_count(monkeypatch):
     run_script(cluster, submit_and_delete)
 
 
-def run_logprob_batch(monkeypatch, max_tokens):
+def run_logprob_batch(monkeypatch, max_tokens, has_earlier_completion=False):
     """Return the results of those of 48 flex requests of 2 s that an idle fleet accepts."""
     submit = RouterService.submit
 
@@ -154,6 +154,9 @@ def run_logprob_batch(monkeypatch, max_tokens):
 
     async def submit_batch():
         await cluster.wait_until_ready()
+        if has_earlier_completion:
+            await submit_background(cluster, router_id, request)
+            await asyncio.sleep(5)
         calls = [submit_background(cluster, router_id, request) for _ in range(48)]
         request_ids = [record.request_id for record in await asyncio.gather(*calls)]
         await asyncio.sleep(40)
@@ -164,6 +167,15 @@ def run_logprob_batch(monkeypatch, max_tokens):
 
 def test_flex_reservation_follows_the_token_limit(monkeypatch):
     assert run_logprob_batch(monkeypatch, max_tokens=60) == ["completed"] * 48
+
+
+@pytest.mark.parametrize(("max_tokens", "min_count"), [(8000, 14), (2000, 28), (60, 48)])
+def test_flex_requests_that_reservations_would_delay_past_their_deadline_are_refused(
+    monkeypatch, max_tokens, min_count
+):
+    results = run_logprob_batch(monkeypatch, max_tokens, has_earlier_completion=True)
+    assert results.count("completed") >= min_count
+    assert len(results) - results.count("completed") <= 3  # The estimate omits the round trips.
 
 
 @pytest.mark.parametrize("is_adopted", [False, True])

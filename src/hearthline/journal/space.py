@@ -139,6 +139,16 @@ class JournalSpace:
             return True
         return self._is_within_outcome_share(tenant, reserved_bytes)
 
+    def compute_reservable_bytes(self, tenant: str) -> float:
+        """Return the most `reserved_bytes` within the share, once the tenant's prompts are gone."""
+        outcome_bytes = self._get_outcome_bytes(tenant)
+        prompt_bytes = self._get_owned_prompt_bytes(tenant)
+        limits = (FREE_SPACE_MULTIPLE, self._free_bytes), (_RESERVE_MULTIPLE, self._max_free_bytes)
+        return max(
+            max(0.0, multiple * (free_bytes + prompt_bytes) - outcome_bytes) / (1 + multiple)
+            for multiple, free_bytes in limits
+        )
+
     def record_flex_outcome(self, tenant: str, outcome_bytes: int, replaced_bytes: int) -> None:
         growth_bytes = outcome_bytes - (1 + _MAX_GROWTH_FRACTION) * replaced_bytes
         if self._is_within_outcome_share(tenant):

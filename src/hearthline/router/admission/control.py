@@ -280,6 +280,8 @@ class AdmissionControl:
             return None
         metro_count = self._counters.flex_shares_by_model[demand.model].get_count(demand.tenant)
         wait_s = backlog.estimate_wait_s(pool, metro_count, deadline_s, now)
+        reservable_bytes = self._counters.compute_reservable_bytes(demand.tenant)
+        wait_s = max(wait_s, backlog.estimate_space_wait_s(reservable_bytes))
         return failures.describe_flex_wait(wait_s, deadline_s) if wait_s > deadline_s else None
 
     def _get_lag_ratio(self, now: float) -> float:

@@ -34,6 +34,7 @@ class MetroCounters:
         self.shares_by_model = shares_by_model
         self.flex_shares_by_model = defaultdict[str, SlotShares](SlotShares)
         self.rate_limits = rate_limits
+        self.compute_reservable_bytes = space.compute_reservable_bytes
         self.router_count = 1
         self._fleet = fleet
         self._space = space

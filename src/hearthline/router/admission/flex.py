@@ -22,6 +22,10 @@ class FlexBacklog:
     """The requests that no GPU has pulled yet."""
     unfinished_gpu_s: float = 0.0
     finished_gpu_s: float = 0.0
+    serial_duration_s: float = 0.0
+    """The sum of the unfinished requests' durations, each alone on a GPU."""
+    reservation_byte_s: float = 0.0
+    """The sum of each such duration times the journal space that its request reserves."""
 
     def estimate_wait_s(
         self, pool: Pool, metro_count: float, deadline_s: float, now: float
@@ -42,6 +46,15 @@ class FlexBacklog:
         served_gpu_s = self.finished_gpu_s + prior_gpu_s
         gpu_count = served_gpu_s / (prior_s + elapsed_s)
         return waiting_fraction * self.unfinished_gpu_s / gpu_count
+
+    def estimate_space_wait_s(self, reservable_bytes: float) -> float:
+        """Return a low estimate of that wait if only the journal limits the concurrency."""
+        if min(self.serial_duration_s, self.reservation_byte_s) <= 0:
+            return 0.0
+        mean_bytes = self.reservation_byte_s / self.serial_duration_s
+        running_count = int(min(1 + reservable_bytes / mean_bytes, self.request_count))
+        waiting_fraction = 1 - running_count / self.request_count
+        return waiting_fraction * self.serial_duration_s / running_count
 
 
 class CommitTurns:

@@ -3,7 +3,11 @@
 from collections.abc import Callable
 
 from hearthline.protocol import parameters
-from hearthline.protocol.engine_request import decode_output_limits, estimate_logprob_token_bytes
+from hearthline.protocol.engine_request import (
+    OutputLimits,
+    decode_output_limits,
+    estimate_logprob_token_bytes,
+)
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
 from hearthline.protocol.messages import Priority
 from hearthline.router.admission.budget import SharedBudget
@@ -39,11 +43,20 @@ def _indicates_full_metro(demand: Demand, now: float) -> bool:
     )
 
 
-def _estimate_max_output_bytes(demand: Demand, offer: Reservation) -> int:
-    limits, token_bytes = decode_output_limits(demand.prompt.body), _OUTPUT_BYTES_PER_TOKEN
+def _estimate_max_output_bytes(limits: OutputLimits, context_tokens: int) -> int:
+    token_bytes = _OUTPUT_BYTES_PER_TOKEN
     if limits.logprobs:
         token_bytes = estimate_logprob_token_bytes(limits.top_logprobs or 0)
-    return min(MAX_OUTPUT_BYTES, token_bytes * limits.limit_tokens(offer.gpu.info.context_tokens))
+    return min(MAX_OUTPUT_BYTES, token_bytes * limits.limit_tokens(context_tokens))
+
+
+def _estimate_reservation(pool: Pool, demand: Demand) -> tuple[int, float]:
+    """Return low estimates of the bytes that a flex request will reserve, and for how long."""
+    gpus, prompt_tokens = pool.reference, demand.prompt.token_count
+    limits = decode_output_limits(demand.prompt.body)
+    output_tokens = limits.limit_tokens(round(pool.estimate_output_tokens(prompt_tokens)))
+    duration_s = prompt_tokens / gpus.mean_prefill_rate + output_tokens / gpus.typical_decode_rate
+    return _estimate_max_output_bytes(limits, pool.min_context_tokens), duration_s
 
 
 class Holdings:
@@ -69,6 +82,7 @@ class Ticket:
     __slots__ = (
         "_byte_count",
         "_flex_gpu_s",
+        "_flex_reservation",
         "_has_slot",
         "_holdings",
         "_is_adopted",
@@ -101,12 +115,15 @@ class Ticket:
         self._has_slot = self._is_waiting = True
         self._starting_work = self._output_bytes = 0
         self._flex_gpu_s = 0.0
+        self._flex_reservation = 0, 0.0
         self._offered_at: float | None = None
         if demand.priority is Priority.NEW:
             self._starting_work = compute_work(byte_count)
             holdings.starting_work.add_amount(demand.tenant, self._starting_work)
         elif demand.priority is Priority.FLEX and pool.reference.slot_count:
             self._flex_gpu_s = estimate_gpu_s(pool, demand.prompt.token_count)
+            if not is_adopted:
+                self._flex_reservation = _estimate_reservation(pool, demand)
         shares.add_local_slots(demand.tenant, 1)
         self._add_holdings(1)
 
@@ -125,7 +142,8 @@ class Ticket:
             self._shares.record_failed_search(compute_slot_limit(self._pool.local.slot_count), now)
         is_flex = self.demand.priority is Priority.FLEX
         if offer and is_flex:
-            self._reserve_output(_estimate_max_output_bytes(self.demand, offer))
+            limits = decode_output_limits(self.demand.prompt.body)
+            self._reserve_output(_estimate_max_output_bytes(limits, offer.gpu.info.context_tokens))
         if offer and offer.gpu.node.is_local != self._has_slot and not is_flex:
             self._has_slot = not self._has_slot
             self._shares.add_local_slots(self.demand.tenant, 1 if self._has_slot else -1)
@@ -186,5 +204,8 @@ class Ticket:
             backlog.request_count += sign
             backlog.waiting_count += sign * self._is_waiting
             backlog.unfinished_gpu_s += sign * self._flex_gpu_s
+            reserved_bytes, duration_s = self._flex_reservation
+            backlog.serial_duration_s += sign * duration_s
+            backlog.reservation_byte_s += sign * reserved_bytes * duration_s
             if backlog.request_count:
                 holdings.flex_backlogs[key] = backlog

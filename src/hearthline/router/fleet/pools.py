@@ -29,6 +29,8 @@ class GpuSet:
         self.mean_prefill_rate = 1.0
         self.typical_output_rate = 1.0
         """Output tokens per second of a GPU whose slots are all in use."""
+        self.typical_decode_rate = 1.0
+        """The same for a GPU with one request."""
         self.flex_gpu_count = 0
         """GPUs whose agents support flex work."""
         self.fastest_state: GpuState | None = None
@@ -63,6 +65,7 @@ class GpuSet:
         self.mean_prefill_rate = self._cumulative_weights[-1] / len(gpus)
         _assign_reserve_ranks(gpus, self.mean_prefill_rate)
         self.typical_output_rate = statistics.median(map(_compute_output_rate, states))
+        self.typical_decode_rate = statistics.median([each.decode_tokens_per_s for each in states])
         self.flex_gpu_count = sum([gpu.node.link.version > 1 for gpu in gpus])
         self.typical_rtt_s = statistics.median([gpu.node.health.rtt_s for gpu in gpus])
         self.occupancy = sum([state.used_slots for state in states]) / self.slot_count
@@ -90,7 +93,7 @@ class Pool:
         self.neighbours = GpuSet()
         self.reference = self.local
         """The set whose speeds set deadlines and prices: `local`, unless that is empty."""
-        self.max_context_tokens = 0
+        self.min_context_tokens = self.max_context_tokens = 0
         self._gpus_by_context: dict[int, dict[Gpu, None]] = {}
         self._outputs_by_size: dict[int, tuple[float, int]] = {}
         """Mean output tokens and sample count, by the bit length of the prompt's token count."""
@@ -113,6 +116,7 @@ class Pool:
             del members[gpu]
         if not members:
             del self._gpus_by_context[context_tokens]
+        self.min_context_tokens = min(self._gpus_by_context, default=0)
         self.max_context_tokens = max(self._gpus_by_context, default=0)
         is_usable = is_member and not node.health.is_unresponsive
         gpus = self.local if node.is_local else self.neighbours
