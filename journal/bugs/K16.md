@@ -9,15 +9,17 @@
 **Cause:** Only completions stored their text.
 
 **Fix:** The owner answers a reference with the events that it has relayed, and a failed outcome of a stored response keeps them. At a move the owner
-also keeps the abandoned attempt's streamed events, up to 1 MiB in all, and stores them with the outcome. An adopter does not know which events its
+commits the abandoned attempt's streamed events, up to 1 MiB in all, under a key that an adopter reads and the outcome replaces.
+A router of 0.7.0 does not delete that key, so an entry of the text expiry, which both releases process, deletes it at the request's timeout. An adopter does not know which events its
 predecessor relayed, so it gives all that the node replays ([K329](K329.md)). That is no delivery: the text reaches only a model, as a billed prompt.
 
-The text is still empty if the attempt is lost and the request also changes owners before its outcome. Only the journal could keep it then. A key of its
-own would outlive an outcome that a router of 0.7.0 commits, and the record must stay small.
+The text is still empty if the owner and the attempt are both lost before a move commits. Then only the client has it. Keeping it would need a commit
+before each streamed token, and an error would break the chats that rely on the empty message, which 0.7.0 documents.
 
 **Test:** `tests/e2e/test_conversations.py::test_chat_goes_on_with_the_text_that_was_seen_of_a_stopped_answer`, which expected the empty message
-before. `tests/simulator/test_references.py` has the adoption and the move, and `tests/known_issues/test_references.py` both together.
+before. `tests/simulator/test_references.py` has the adoption, the move and one after the other, and `tests/known_issues/test_references.py` both at once.
 
 **Cost:** A stored response's cancelled or abandoned text stays in the journal for the retention period, and the latter in its owner's memory until the outcome.
+A move writes up to 1 MiB. If a router of 0.7.0 commits the outcome, a delete leaves that copy in the journal, unreadable, for up to an hour.
 
 **Failed attempts:** None.

@@ -5,11 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from hearthline.journal.requests import RequestJournal
 from hearthline.router.api.responses.conversations import Conversation
 from hearthline.router.service import RouterService
 from hearthline.testbed.scenario import Links
 from tests.simulator.test_bills import count_received_tokens
-from tests.support.simulator import create_cluster, make_call, submit_request
+from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 
 WAITS_S = {"running": 3, "completed": 120}
 
@@ -107,3 +108,55 @@ def test_reference_after_a_move_has_the_text_that_was_streamed(monkeypatch, stat
 
     referenced_count, received_count = cluster.scheduler.run(refer_after_move())
     assert referenced_count == received_count > 0
+
+
+def set_partition(cluster, is_partitioned):
+    for home in cluster.homes.values():
+        home.host.is_partitioned = is_partitioned
+
+
+def has_abandoned_outputs(cluster):
+    entries = cluster.journals[METRO].database.entries
+    return any(key.startswith(b"abandoned/") for key in entries)
+
+
+@pytest.mark.parametrize("ending", [None, "cancel", "fetch"])
+def test_reference_after_a_move_and_an_adoption_has_the_text_that_was_streamed(monkeypatch, ending):
+    store_responses(monkeypatch)
+    cluster = create_cluster()
+    owner, other, _ = cluster.routers.values()
+
+    async def refer_after_adoption():
+        record = await stream_until_fault(cluster, owner, lambda: set_partition(cluster, True))
+        received_count = count_received_tokens(record)
+        owner.kill()
+        set_partition(cluster, False)
+        if ending:
+            arguments = [WAITS_S["completed"]] if ending == "fetch" else []
+            await make_call(cluster, record, ending, other.host.name, *arguments)
+            assert not has_abandoned_outputs(cluster)
+        assert await count_referenced_tokens(other, record) == received_count > 0
+
+    cluster.scheduler.run(refer_after_adoption())
+
+
+def test_abandoned_text_expires_if_an_outcome_of_an_earlier_release_leaves_it(monkeypatch):
+    store_responses(monkeypatch)
+    commit_outcome = RequestJournal._commit_outcome
+
+    def commit_without_new_deletes(journal, current, outcome, write):
+        return commit_outcome(journal, current, outcome, replace(write, deletes=write.deletes[:2]))
+
+    monkeypatch.setattr(RequestJournal, "_commit_outcome", commit_without_new_deletes)
+    monkeypatch.setattr("hearthline.router.requests.table.REQUEST_TIMEOUT_S", 40)
+    cluster = create_cluster()
+    owner, other, _ = cluster.routers.values()
+
+    async def cancel_after_move():
+        record = await stream_until_fault(cluster, owner, lambda: set_partition(cluster, True))
+        await make_call(cluster, record, "cancel", other.host.name)
+        assert has_abandoned_outputs(cluster)
+        await asyncio.sleep(45)
+        assert not has_abandoned_outputs(cluster)
+
+    cluster.scheduler.run(cancel_after_move())

@@ -28,7 +28,7 @@ _ENCODED_KEY_PREFIXES = (
     *(keys.SESSION, keys.CLOCK, keys.RECORD, keys.WORK, keys.OUTCOME, keys.PACK, keys.TEXT),
     *(keys.TEXT_EXPIRY, keys.IDEMPOTENCY, keys.CLAIM_BUCKET, keys.PENDING_USAGE, keys.USAGE_BATCH),
     *(keys.EXPIRY_BATCH, keys.NEXT_BATCH, keys.FORMAT_1_REGISTRY, keys.FORMAT_1_DEFERRED_USAGE),
-    *(keys.ROSTER, keys.GENERATION, keys.TAKEOVER, keys.EARLY_RECEIPT),
+    *(keys.ROSTER, keys.GENERATION, keys.TAKEOVER, keys.EARLY_RECEIPT, keys.ABANDONED_OUTPUTS),
 )
 """Of the keys whose values are results of `encode_value` in every release."""
 _compressor = zstandard.ZstdCompressor(level=-1000, write_checksum=True)

@@ -24,6 +24,9 @@ WORK = b"work/"
 EARLY_RECEIPT = b"received/"
 """By request ID: the furthest `Receipt` of an unfinished request, for its next owner."""
 
+ABANDONED_OUTPUTS = b"abandoned/"
+"""Format 2, by request ID: the `AttemptOutput` values of an unfinished request."""
+
 OUTCOME = b"outcome/"
 """By request ID: an `Outcome` that is not in a pack."""
 
@@ -34,7 +37,7 @@ TEXT = b"text/"
 """Format 2, by request ID: the `Outcome` of a `store: false` request, which hides its tombstone."""
 
 TEXT_EXPIRY = b"text-expiry/"
-"""By journal time: the `TEXT` keys, or in format 1 the `OUTCOME` key, to delete at that time."""
+"""By journal time: the `TEXT`, `ABANDONED_OUTPUTS` or, in format 1, `OUTCOME` keys to delete."""
 
 IDEMPOTENCY = b"idempotency/"
 """By `RequestInfo.idempotency_hash`: an `IdempotencyClaim` that is not in a bucket."""

@@ -3,7 +3,7 @@
 | Transition | Condition                                 | Writes                              |
 |------------|-------------------------------------------|-------------------------------------|
 | create     | session; no record, outcome or claim      | record, work, idempotency claim     |
-| update     | session; record's revision                | record                              |
+| update     | session; record's revision                | record; abandoned outputs at a move |
 | claim      | session; record's revision; owner is gone | record                              |
 | finalize   | session; record's revision                | outcome, usage; deletes the rest    |
 
@@ -13,12 +13,14 @@ The methods that return a future start at once, and use no task.
 """
 
 import asyncio
+import math
 from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
 from hearthline.journal import claims, keys, packs
+from hearthline.journal.batches import get_batch_key
 from hearthline.journal.corruption import decode_entry
 from hearthline.journal.generation import check_registration, predates_restore
 from hearthline.journal.operations import Operation, start_operation
@@ -30,6 +32,7 @@ from hearthline.journal.outcomes import (
     is_later_version,
 )
 from hearthline.journal.records import (
+    AttemptOutput,
     CorruptValueError,
     IdempotencyClaim,
     Outcome,
@@ -84,6 +87,8 @@ class VersionedRecord(msgspec.Struct, frozen=True):
     """After a creation or a claim: the stored size of the `Work`."""
     receipt: Receipt | None = None
     """After a claim: what an earlier owner gave to `store_receipt`."""
+    abandoned_outputs: tuple[AttemptOutput, ...] = ()
+    """After a claim: what an earlier owner gave to `commit_move`."""
     is_adopted: bool = False
     """For `finalize_request`: the owner got the request by a claim."""
 
@@ -126,6 +131,26 @@ class RequestJournal(OutcomeStore):
         operation = _update_record(current, record, self.state.cluster_id, is_forced=is_forced)
         return start_operation(self._store, operation)
 
+    def commit_move(
+        self,
+        current: VersionedRecord,
+        tenant: str,
+        outputs: Sequence[AttemptOutput],
+        expires_at_journal_s: float,
+    ) -> asyncio.Future[VersionedRecord]:
+        """Write `current.record`, and keep `outputs` for later owners until the outcome.
+
+        An outcome of release 0.7.0 does not delete them, so they also expire with the request.
+        """
+        name = _encode_id(current.request_id)
+        key = keys.ABANDONED_OUTPUTS + name
+        expiry_key = get_batch_key(keys.TEXT_EXPIRY, math.ceil(expires_at_journal_s)) + b"/" + name
+        puts = [(key, encode_value(outputs)), (expiry_key, encode_value([key]))]
+        operation = _update_record(
+            current, current.record, self.state.cluster_id, puts, tenant, is_forced=False
+        )
+        return start_operation(self._store, operation)
+
     def store_receipt(
         self, info: RequestInfo, receipt: Receipt, session_id: str
     ) -> asyncio.Future[Result]:
@@ -157,6 +182,8 @@ class RequestJournal(OutcomeStore):
         """
         name, idempotency_hash = _encode_id(current.request_id), outcome.info.idempotency_hash
         deletes = [keys.RECORD + name, keys.WORK + name, keys.EARLY_RECEIPT + name]
+        if outcome.history and current.record.abandoned_attempts:
+            deletes.append(keys.ABANDONED_OUTPUTS + name)
         if should_release_key and idempotency_hash:
             deletes.append(keys.IDEMPOTENCY + idempotency_hash)
             idempotency_hash = b""  # This outcome's expiry must not delete the key's next claim.
@@ -188,6 +215,9 @@ class RequestJournal(OutcomeStore):
         key = keys.WORK + _encode_id(orphan.request_id)
         receipt_key = keys.EARLY_RECEIPT + _encode_id(orphan.request_id)
         reads, is_bulk = [key, receipt_key, keys.GENERATION], bool(orphan.record.large_work_bytes)
+        outputs_key = keys.ABANDONED_OUTPUTS + _encode_id(orphan.request_id)
+        if orphan.record.abandoned_attempts:
+            reads.append(outputs_key)
         result = await self._store.transact(Transaction(reads=reads, is_bulk=is_bulk))
         entry = result.find_entry(key)
         work = decode_entry(entry, Work) if entry else None
@@ -198,6 +228,9 @@ class RequestJournal(OutcomeStore):
             if entry and work and not is_restored:
                 stored = result.find_entry(receipt_key)
                 receipt = decode_entry(stored, Receipt) if stored else None
+                if stored := result.find_entry(outputs_key):
+                    outputs = decode_entry(stored, tuple[AttemptOutput, ...])
+                    current = replace(current, abandoned_outputs=outputs or ())
                 return replace(current, work_bytes=len(entry.value), receipt=receipt), work
         request_id = orphan.request_id.encode(errors="replace").decode()
         info = work.info if work else build_unknown_info(request_id, "")
@@ -370,14 +403,24 @@ class RequestJournal(OutcomeStore):
 
 
 def _update_record(
-    current: VersionedRecord, record: Record, cluster_id: int, *, is_forced: bool
+    current: VersionedRecord,
+    record: Record,
+    cluster_id: int,
+    other_puts: Sequence[tuple[bytes, bytes]] = (),
+    tenant: str = "",
+    *,
+    is_forced: bool,
 ) -> Operation[VersionedRecord]:
     key, value = keys.RECORD + _encode_id(current.request_id), encode_value(record)
     conditions = [_require_session(record), (key, current.revision)]
     if record.owner != current.record.owner and not is_forced:
         conditions.append((keys.SESSION + current.record.owner.encode(), ABSENT))
     result = yield Transaction(
-        conditions, [(key, value)], conflict_reads=[key], is_quota_exempt=True
+        conditions,
+        [(key, value), *other_puts],
+        conflict_reads=[key],
+        is_quota_exempt=True,
+        tenant=tenant,
     )
     if cluster_id not in (0, result.cluster_id):
         raise OwnershipLostError  # The lost commits may have used the attempt's number.

@@ -25,7 +25,7 @@ from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.reservations import Reservation
 from hearthline.router.placement.search import Cancellable
 from hearthline.router.requests import events
-from hearthline.router.requests.abandoned_outputs import select_abandoned_outputs
+from hearthline.router.requests.abandoned_outputs import select_abandoned_outputs, set_claim_size
 from hearthline.router.requests.attempt import Attempt, Cancellation
 from hearthline.router.requests.cancels import wait_for_stop
 from hearthline.router.requests.dependencies import Dependencies
@@ -176,6 +176,11 @@ class OwnedRequest:
         if state.phase < Phase.CONFIRMING or state.failure is failures.NEVER_ACKNOWLEDGED:
             raise OwnershipLostError
         self.handle_event(events.ClientSeen())
+
+    def load_claim(self, current: VersionedRecord) -> None:
+        """Take over what `claim_request` has read."""
+        self._abandoned_outputs = current.abandoned_outputs
+        self.set_work_bytes(current.work_bytes)
 
     def set_work_bytes(self, size_bytes: int) -> None:
         """Count the stored prompt in its tenant's share of the journal, until this owner closes."""
@@ -506,9 +511,16 @@ class OwnedRequest:
         self._start_write(send, self._handle_record)
 
     def _update_record(self, effect: events.UpdateRecord, now: float) -> None:
-        record = self.state.record
-        current = VersionedRecord(self.info.request_id, record, self.state.revision)
-        send = functools.partial(self._dependencies.journal.update_record, current, record)
+        state, journal, outputs = self.state, self._dependencies.journal, self._abandoned_outputs
+        has_outputs = outputs and state.phase is Phase.ABANDONING
+        if has_outputs:
+            state.record = set_claim_size(state.record, self._work_bytes, outputs)
+        current = VersionedRecord(self.info.request_id, state.record, state.revision)
+        send = functools.partial(journal.update_record, current, state.record)
+        if has_outputs:
+            send = functools.partial(
+                journal.commit_move, current, self.info.tenant, outputs, state.expires_at_journal_s
+            )
         self._start_write(send, self._handle_record)
 
     def _handle_record(self, current: VersionedRecord) -> None:

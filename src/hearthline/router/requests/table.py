@@ -148,7 +148,7 @@ class RequestTable:
         is_ordered = info.mode is Mode.BACKGROUND and not current.record.has_receipts
         receipt = Receipt() if is_ordered else current.receipt
         request = OwnedRequest(dependencies, self.by_id, work, state, ticket, receipt=receipt)
-        request.set_work_bytes(current.work_bytes)
+        request.load_claim(current)
         request.handle_event(events.Adopted())
 
     def disown_requests(self) -> None:
