@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from hearthline.node import main as node_main
 from hearthline.node.config import EngineConfig, NodeConfig
-from hearthline.node.engine_record import Phase
+from hearthline.node.engine_record import AgentPhase, Phase
 from hearthline.node.kinds.ollama import OllamaAdapter
 from hearthline.node.panel import HttpPanel
 from hearthline.node.state_files import AGENT_PID_FILE, lock_pid_file, map_engine_record
@@ -60,7 +60,9 @@ def test_suspended_engine_with_a_charged_call_runs_after_a_clean_exit(tmp_path, 
         wait_until(lambda: not watched.is_stopped(), timeout_s=10)
 
 
-async def stop_watchdog_beside_orphaned_call(tmp_path, monkeypatch, active_counts, budget_watts):
+async def stop_watchdog_beside_orphaned_call(
+    tmp_path, monkeypatch, active_counts, budget_watts, agent_phase=AgentPhase.RUNNING
+):
     """Return whether the owner's engine stays stopped. Its gauge repeats the last count."""
 
     async def watch_budget(panel, handle_confirmation):
@@ -78,7 +80,7 @@ async def stop_watchdog_beside_orphaned_call(tmp_path, monkeypatch, active_count
     engine = build_engine_config(kind="llama-server", pid_path=tmp_path / "engine.pid")
     config = build_node_config(state_directory=tmp_path, engines=(engine,), watchdog="external")
     record = map_engine_record(tmp_path, engine)
-    record.charged_count = 1
+    record.charged_count, record.agent_phase = 1, agent_phase
     (tmp_path / AGENT_PID_FILE).touch()
     with (
         subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process,
@@ -109,6 +111,14 @@ async def test_engine_that_drops_a_call_after_the_agents_exit_outlives_the_watch
     assert (
         await stop_watchdog_beside_orphaned_call(tmp_path, monkeypatch, counts, 1e4) == is_stopped
     )
+
+
+@pytest.mark.parametrize(("budget_watts", "is_stopped"), [(1e4, False), (0, True)])
+async def test_engine_that_ignores_a_cancel_is_killed_at_the_last_exit_only_under_a_lease(
+    tmp_path, monkeypatch, budget_watts, is_stopped
+):
+    arguments = (tmp_path, monkeypatch, [1], budget_watts, AgentPhase.EXITED)
+    assert await stop_watchdog_beside_orphaned_call(*arguments) == is_stopped
 
 
 @pytest.mark.parametrize(

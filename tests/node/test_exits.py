@@ -26,6 +26,11 @@ from tests.support.waiting import wait_until
 NODE_ID = "local-node-0"
 MODEL = "mock-ollama"
 SCRIPT_PATH = Path(__file__).parents[1] / "support" / "mock_engine.py"
+AS_OTHER_USER = (
+    *("setpriv", "--reuid=65534"),
+    *("--inh-caps=+dac_override", "--ambient-caps=+dac_override"),  # To read Python's files.
+)
+WITHOUT_CAP_KILL = ("setpriv", "--bounding-set=-kill", "--inh-caps=-kill")
 
 EXITS = [
     # watchdog, engine, its work, steps, its final state
@@ -61,7 +66,7 @@ EXITS = [
 class Home:
     """Takes the identity and the panel of the cluster's home."""
 
-    def __init__(self, cluster, directory, stack, watchdog_mode, is_managed):
+    def __init__(self, cluster, directory, stack, watchdog_mode, is_managed, has_other_user=False):
         self.cluster, self.stack, self.has_call = cluster, stack, False
         table = tomllib.loads((cluster.state_directory / NODE_ID / "node.toml").read_text())
         url, program = table["engines"][0]["url"], directory / "ollama"
@@ -71,7 +76,9 @@ class Home:
         if is_managed:
             engine |= {"model_path": str(SCRIPT_PATH), "program": str(program)}
         else:
-            process = self.start_process("env", f"OLLAMA_HOST={url}", program, "serve")
+            process = self.start_process(
+                "env", f"OLLAMA_HOST={url}", *AS_OTHER_USER * has_other_user, program, "serve"
+            )
             (directory / "engine.pid").write_text(f"{process.pid}\n")
             engine["pid_path"] = str(directory / "engine.pid")
         table |= {
@@ -87,7 +94,7 @@ class Home:
         )
         cluster.set_power(NODE_ID, 1000)
         command = (sys.executable, "-m", "hearthline", "node", "--config", config_path)
-        self.agent = self.start_process(*command)
+        self.agent = self.start_process(*WITHOUT_CAP_KILL * has_other_user, *command)
         if watchdog_mode == "external":
             self.start_process(*command, "watchdog")
         wait_until(
@@ -206,3 +213,24 @@ def test_external_watchdog_renews_the_lease_of_an_agent_that_is_draining(cluster
         wait_until(lambda: home.record.lease_asked_at > deadline or has_exited(home.watchdog))
         assert not has_exited(home.engine)
         home.stop_watchdog()
+
+
+@pytest.mark.parametrize(
+    ("steps", "expected_state"),
+    [
+        ("stop_watchdog wait_for_timer stop_agent", "running"),
+        ("cut_power stop_watchdog stop_agent", "running"),
+        ("cut_power stop_watchdog", "stopped"),
+        ("cut_power stop_watchdog kill_agent", "stopped"),
+    ],
+)
+def test_state_of_another_users_engine_after_exits(cluster, tmp_path, steps, expected_state):
+    if subprocess.run([*AS_OTHER_USER, "true"], check=False).returncode:
+        pytest.skip("changing the user needs root with CAP_DAC_OVERRIDE")
+    with contextlib.ExitStack() as stack:
+        home = Home(cluster, tmp_path, stack, "external", is_managed=False, has_other_user=True)
+        home.start_work("abandoned")
+        for step in steps.split():
+            getattr(home, step)()
+        home.wait_for_timer()
+        assert wait_until(home.get_engine_state) == expected_state

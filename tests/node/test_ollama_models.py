@@ -53,11 +53,22 @@ async def start_paused_agent(runtime, monkeypatch, **engine_keys):
     return agent, engines, adapter.load_model
 
 
+@pytest.mark.parametrize("keys", [{}, {"model_path": Path("model")}])
 @with_home()
-async def test_paused_home_leaves_the_owners_model_unloaded(home, monkeypatch):
-    agent, engines, load_model = await start_paused_agent(home.runtime, monkeypatch)
+async def test_paused_home_leaves_the_model_unloaded(home, monkeypatch, keys):
+    agent, engines, load_model = await start_paused_agent(home.runtime, monkeypatch, **keys)
     assert not load_model.called
     assert not _build_status(agent, engines, home.runtime).gpus[0].has_failed
     agent.set_pause_reason(None)
     await sleep(5)
     assert load_model.called
+
+
+@with_home()
+async def test_model_that_waits_for_power_is_no_failure(home, monkeypatch):
+    agent, engines, load_model = await start_paused_agent(home.runtime, monkeypatch)
+    monkeypatch.setattr(type(agent.lease), "get_newest_watts", lambda *_: 0)
+    agent.set_pause_reason(None)
+    await sleep(5)
+    assert not load_model.called
+    assert not _build_status(agent, engines, home.runtime).gpus[0].has_failed

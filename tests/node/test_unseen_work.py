@@ -15,6 +15,7 @@ from hearthline.node import main as node_main
 from hearthline.node.calls import CallTable
 from hearthline.node.engine_record import EngineRecord, Phase
 from hearthline.node.health import HealthMonitor
+from hearthline.node.kinds.ollama import OllamaAdapter
 from hearthline.node.status import _build_status
 from hearthline.node.watchdog.processes import ExternalEngine
 from hearthline.protocol.messages import Priority, Pull, StopReason
@@ -405,10 +406,17 @@ async def test_gauge_that_recovers_ends_abandoned_work_without_a_cut(home):
     assert not home.engine.record.get_unverified_count()
 
 
+@pytest.mark.parametrize("kind", ["ollama", None])
 @with_home()
-async def test_partial_cut_spares_the_stream_of_an_ollama_that_fits(node):
+async def test_partial_cut_spares_the_stream_of_an_ollama_that_fits(node, monkeypatch, kind):
     home = WatchedHome(node.runtime)
-    home.engine_config = build_engine_config(kind="ollama")
+    home.engine_config = config = build_engine_config(kind=kind)
+    health, adapter = HealthMonitor(config, home.engine.record, node.runtime), OllamaAdapter(config)
+    health.adapter, adapter.check_health = adapter, Mock()
+    adapter.fetch_limits = AsyncMock(return_value=health.offered_limits)
+    monkeypatch.setattr("hearthline.node.health.detect_adapter", AsyncMock(return_value=adapter))
+    monkeypatch.setattr("hearthline.node.health.fetch_body", AsyncMock())
+    await health._inspect_engine()
     home.start_watchdog()
     await sleep(1)
     calls = create_calls(home)

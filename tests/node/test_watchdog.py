@@ -377,3 +377,20 @@ async def test_managed_engine_never_continues_calls_that_have_moved(home):
     assert home.engine.signals == [SIGSTOP]
     await home.set_budget(FULL_WATTS, 1)
     assert (home.engine.start_count, home.engine.signals) == (2, [SIGSTOP, SIGKILL])
+
+
+@pytest.mark.parametrize("has_loaded", [False, True])
+@with_busy_home
+async def test_load_of_an_owners_engine_is_under_the_lease_after_a_kill(home, has_loaded):
+    await home.set_budget(0, 2.25)
+    home.cancel_calls(home.engine)
+    await sleep(1)
+    await home.set_budget(FULL_WATTS, 1)
+    home.engine.set_counts(0, 0)
+    home.engine.process_id = 101
+    await sleep(1)
+    if has_loaded:
+        home.engine.record.loaded_at = home.engine.record.ready_at = home.runtime.get_time()
+    await home.set_budget(0, 2.9)
+    await home.set_budget(FULL_WATTS, 10)
+    assert home.engine.signals == [SIGSTOP, SIGKILL] + [SIGSTOP, SIGCONT] * (not has_loaded)

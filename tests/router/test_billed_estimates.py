@@ -84,7 +84,16 @@ def test_text_that_a_template_may_drop_in_a_tool_turn_is_not_counted():
         {"role": "tool", "content": "result", "tool_call_id": "a"},
     ]
     tools = [{"type": "function", "function": function}]
-    assert estimate_request(messages=messages, tools=tools) == 2
+    assert estimate_request(messages=messages, tools=tools) == 1
+
+
+@pytest.mark.parametrize(
+    ("roles", "expected_count"),
+    [("system user", 2), ("user system user", 2), ("system user assistant", 2)],
+)
+def test_system_message_counts_only_where_templates_render_it(roles, expected_count):
+    messages = [{"role": role, "content": "word"} for role in roles.split()]
+    assert estimate_request(messages=messages) == expected_count
 
 
 def test_pattern_reads_a_bounded_part_of_a_large_prompt(monkeypatch):

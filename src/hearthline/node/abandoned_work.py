@@ -6,15 +6,15 @@ from hearthline.node.config import EngineConfig
 from hearthline.node.engine_record import EngineRecord
 
 
-def stops_at_disconnect(engine: EngineConfig) -> bool:
+def stops_at_disconnect(engine: EngineConfig, record: EngineRecord) -> bool:
     """Ollama ends a stream, but not a prefill, at the close (measured in journal/bugs/K283.md)."""
-    return engine.kind == "ollama"
+    return engine.kind == "ollama" or bool(record.is_ollama)
 
 
 def count_abandoned_slots(engine: EngineConfig, record: EngineRecord, now: float) -> int:
     """Return the slots that unverified calls may use in addition to the charged ones."""
     slot_count = record.get_unverified_count()
-    if stops_at_disconnect(engine):
+    if stops_at_disconnect(engine, record):
         return min(slot_count, int(now < record.hidden_work_until < math.inf))
     return slot_count
 

@@ -150,7 +150,8 @@ class CallTable:
 
     def can_free_power(self, engine: EngineConfig) -> bool:
         """Return whether the cancel of a stream frees the power of its slot."""
-        return bool(self._gauge) or stops_at_disconnect(engine) or not self._record.checked_at
+        record = self._record
+        return bool(self._gauge) or stops_at_disconnect(engine, record) or not record.checked_at
 
     def get_cancel_age_s(self, now: float) -> float:
         """Return the time since the oldest cancel of a charged call, or 0."""

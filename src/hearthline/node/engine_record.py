@@ -4,6 +4,9 @@ import ctypes
 import enum
 from pathlib import Path
 
+WAITING_FOR_POWER = "the engine waits for a power lease that covers its start, outside a pause"
+"""An error that ends with this is no failure."""
+
 _ERROR_BYTES = 600
 
 
@@ -100,6 +103,10 @@ class EngineRecord(ctypes.Structure):
     """Agent: when an inspection last showed that the engine loads no model by itself."""
     agent_phase: int
     """Agent: an `AgentPhase`."""
+    is_ollama: int
+    """Agent: whether its last inspection found Ollama, which a configuration need not name."""
+    killed_at: float
+    """Watchdog: when it last killed the engine, which makes the next process load the model."""
 
     _fields_ = (
         ("boot_id", ctypes.c_char * 40),
@@ -138,6 +145,8 @@ class EngineRecord(ctypes.Structure):
         ("has_agent_exited", ctypes.c_int64),
         ("loaded_at", ctypes.c_double),
         ("agent_phase", ctypes.c_int64),
+        ("is_ollama", ctypes.c_int64),
+        ("killed_at", ctypes.c_double),
     )
 
     def get_unverified_count(self) -> int:

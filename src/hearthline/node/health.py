@@ -6,11 +6,12 @@ import logging
 from collections.abc import Callable
 
 from hearthline.node.config import EngineConfig
-from hearthline.node.engine_record import EngineRecord, Phase, encode_error
+from hearthline.node.engine_record import WAITING_FOR_POWER, EngineRecord, Phase, encode_error
 from hearthline.node.http import HttpPoller, fetch_body
 from hearthline.node.interfaces import HealthHandler
 from hearthline.node.kinds import create_adapter, detect_adapter
 from hearthline.node.kinds.generic import QUERY_TIMEOUT_S, EngineLimits
+from hearthline.node.kinds.ollama import OllamaAdapter
 from hearthline.runtime import Runtime
 
 _HEALTHY_INTERVAL_S = 1.0
@@ -32,7 +33,7 @@ class HealthMonitor:
         """What the agent tells the routers. The engine is unhealthy while its own differ."""
         self.has_other_limits = asyncio.Event()
         self.has_power: Callable[[], bool] = lambda: True
-        """Returns whether the lease covers this GPU at work."""
+        """Returns whether the lease covers this GPU at work, and the home is not paused."""
         self._config = config
         self._record = record
         self._runtime = runtime
@@ -80,6 +81,7 @@ class HealthMonitor:
         record, adapter = self._record, await detect_adapter(self._config)
         if type(adapter) is not type(self.adapter):
             self.adapter = adapter
+        record.is_ollama = isinstance(adapter, OllamaAdapter)
         await self._require_model()
         record.is_load_requested, record.loaded_at = False, self._runtime.get_time()
         record.slots, record.context_tokens = limits = await self.adapter.fetch_limits()
@@ -98,7 +100,7 @@ class HealthMonitor:
         body = await fetch_body(adapter.health_url, QUERY_TIMEOUT_S)
         try:
             adapter.check_health(body)
-        except ValueError:
+        except ValueError as error:
             # No model is loading. `is_load_requested` covers the load below.
             self._record.loaded_at = self._runtime.get_time()
             await asyncio.sleep(self._next_load_at - self._runtime.get_time())
@@ -106,7 +108,7 @@ class HealthMonitor:
                 adapter.check_import(self._record.process_id)
             await adapter.fetch_limits()
             if not self.has_power():
-                raise
+                raise ValueError(f"{error}: {WAITING_FOR_POWER}") from error
             self._next_load_at = self._runtime.get_time() + _LOAD_RETRY_INTERVAL_S
             self._record.is_load_requested = True
             try:

@@ -1,6 +1,7 @@
 """The node agent on real sockets and processes."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 
@@ -26,6 +27,7 @@ from hearthline.node.state_files import (
 )
 from hearthline.node.status import publish_status
 from hearthline.node.tracked_engine import TrackedEngine
+from hearthline.node.watchdog.exit_handover import HandoverReceiver
 from hearthline.node.watchdog.exits import record_agent_exit, release_unwatched_engine
 from hearthline.node.watchdog.launcher import WatchdogLauncher
 from hearthline.node.watchdog.main import check_engines
@@ -47,6 +49,9 @@ async def serve_node(config: NodeConfig) -> None:
         for record in records:
             record.has_agent_exited, record.agent_phase = False, AgentPhase.RUNNING
         runtime = Runtime()
+        handover = HandoverReceiver()
+        if config.watchdog == "external":
+            handover.open_socket(config.state_directory)
         launcher = WatchdogLauncher(config, runtime) if config.watchdog == "spawn" else None
         if launcher:
             runtime.spawn_task(launcher.supervise())
@@ -56,7 +61,8 @@ async def serve_node(config: NodeConfig) -> None:
                 network = _create_network(config)
                 _logger.info("restarting the agent to announce an engine's slots and context")
         finally:
-            await _finish_exit(config, records, runtime, launcher)
+            with contextlib.closing(handover):
+                await _finish_exit(config, records, runtime, launcher, handover)
 
 
 async def _finish_exit(
@@ -64,6 +70,7 @@ async def _finish_exit(
     records: list[EngineRecord],
     runtime: Runtime,
     launcher: WatchdogLauncher | None,
+    handover: HandoverReceiver,
 ) -> None:
     """Apply the agent's part of the rule in `watchdog.exits`."""
     for record in records:
@@ -79,7 +86,7 @@ async def _finish_exit(
     finally:
         for record in owner_records:
             if has_stopped_watchdog or not record.checked_at:
-                release_unwatched_engine(record)
+                release_unwatched_engine(record, handover)
 
 
 async def _run_agent(config: NodeConfig, records: list[EngineRecord], network: TlsNetwork) -> None:
@@ -121,7 +128,7 @@ def _create_agent(
     def has_power(gpu_index: int) -> bool:
         if records[gpu_index].process_error:
             return False  # The watchdog could not stop the load.
-        if agent.pause_reason and not config.engines[gpu_index].is_managed:
+        if agent.pause_reason:
             return False
         now = runtime.get_time()
         counts = [

@@ -13,6 +13,7 @@ import msgspec
 from hearthline.config import ConfigError
 from hearthline.node.agent import Agent
 from hearthline.node.config import NodeConfig
+from hearthline.node.engine_record import WAITING_FOR_POWER
 from hearthline.node.gpu import Gpu
 from hearthline.node.kinds.ollama import UNLOADED_MODEL_ERROR
 from hearthline.node.power import compute_draw_watts
@@ -114,9 +115,11 @@ def format_status(status: NodeStatus) -> str:
 
 
 def _has_engine_failed(engine: TrackedEngine, *, is_paused: bool) -> bool:
-    """A paused agent does not load a model that the engine's owner has unloaded."""
+    """No engine starts or loads its model without power, or during a pause."""
     failure = engine.get_failure()
-    return failure is not None and not (is_paused and failure.endswith(UNLOADED_MODEL_ERROR))
+    if failure is None or failure.endswith(WAITING_FOR_POWER):
+        return False
+    return not (is_paused and failure.endswith(UNLOADED_MODEL_ERROR))
 
 
 def _describe_blocking_calls(gpu: Gpu, now: float) -> str | None:

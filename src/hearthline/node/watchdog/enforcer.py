@@ -7,6 +7,7 @@ other goes -> DRAINING once all of its work is cancelled, and -> RUNNING once th
 is killed if it keeps the work.
 
 An engine is also suspended if the agent hangs while it has calls, whose requests will have moved.
+During a pause, no managed engine starts, or continues a suspended load.
 
 Hidden work counts as one slot: the loading of a model, and a prefill that no gauge would show.
 Cancelled calls whose end nothing has verified count until a gauge reads 0 or the process changes.
@@ -21,7 +22,7 @@ from typing import Protocol
 
 from hearthline.node.abandoned_work import add_abandoned_slots, count_abandoned_slots
 from hearthline.node.config import EngineConfig, NodeConfig
-from hearthline.node.engine_record import EngineRecord, Phase
+from hearthline.node.engine_record import WAITING_FOR_POWER, EngineRecord, Phase
 from hearthline.node.interfaces import Announcement, ConfirmationHandler, Panel
 from hearthline.node.power import PowerLease, compute_spare_watts, compute_work_watts
 from hearthline.node.time_budget import (
@@ -87,6 +88,8 @@ class _EngineState:
     found_at: float = 0.0
     has_process: bool = False
     suspended_at: float = 0.0
+    load_deferred_at: float = 0.0
+    """When the engine was last unhealthy only because the agent requested no model load."""
     call_count: int = 0
     unverified_count: int = 0
     abandoned_count: int = 0
@@ -113,7 +116,9 @@ class _EngineState:
         self.call_count = self.unverified_count = self.abandoned_count = 0
 
     def is_loading(self) -> bool:
-        return self.config.is_managed and self.record.ready_at < self.found_at
+        """The load of an owner's engine is the node's work only after a kill by the watchdog."""
+        is_own_start = self.config.is_managed or self.record.ready_at < self.record.killed_at
+        return is_own_start and self.record.ready_at < self.found_at
 
     def has_only_abandoned_work(self) -> bool:
         record = self.record
@@ -139,11 +144,13 @@ class Enforcer:
         panel: Panel,
         engines: Sequence[WatchedEngine],
         is_agent_alive: Callable[[], bool],
+        is_paused: Callable[[], bool] = lambda: False,
     ) -> None:
         self._config = config
         self._get_time = runtime.get_time
         self._panel = panel
         self._is_agent_alive = is_agent_alive
+        self._is_paused = is_paused
         self._states = [
             _EngineState(index, config.engines[index], engine, engine.record, runtime.get_time())
             for index, engine in enumerate(engines)
@@ -174,6 +181,13 @@ class Enforcer:
                 await self._check_engines(now)
                 await asyncio.sleep(max(0.001, due_at - self._get_time()))
 
+    def kill_if_covered(self, index: int) -> bool:
+        """Kill that engine and return True, if the newest lease covers the load of its restart."""
+        state = self._states[index]
+        if is_covered := self._is_covered(state, 1, self._get_time()):
+            self._change_phase(state, Phase.DRAINING, signal.SIGKILL)
+        return is_covered
+
     async def _verify_abandoned_work(self, state: _EngineState) -> None:
         """Free the slots that the agent withholds, once a gauge that had failed works again."""
         record = state.record
@@ -202,7 +216,7 @@ class Enforcer:
         for state in self._states:
             if not state.has_process:
                 is_due = state.config.is_managed and state.engine.is_start_due()
-                if is_due and self._acquire_power(state, 1, now):
+                if is_due and not self._is_paused() and self._acquire_power(state, 1, now):
                     state.record.is_loading = True
                     state.engine.start_process()
                     self._read_record(state, now)
@@ -341,8 +355,10 @@ class Enforcer:
             return
         has_calls = record.charged_count > 0
         should_kill = record.has_ignored_cancel or (state.config.is_managed and has_calls)
-        # Abandoned work takes no power from other engines, which would take it back in a loop.
         is_load = state.is_loading() or record.is_load_requested
+        if is_load and state.config.is_managed and self._is_paused():
+            return
+        # Abandoned work takes no power from other engines, which would take it back in a loop.
         is_abandoned = record.get_unverified_count() or state.suspended_hidden_work_s > 0
         has_priority = should_kill or is_load or not is_abandoned
         check_power = self._acquire_power if has_priority else self._is_covered
@@ -363,9 +379,13 @@ class Enforcer:
     def _is_hung(self, state: _EngineState, now: float) -> bool:
         timeout_s = LOAD_TIMEOUT_S if state.is_loading() else HANG_TIMEOUT_S
         record = state.record
+        is_waiting = record.health_error.endswith(WAITING_FOR_POWER.encode())
+        if is_waiting and not record.is_load_requested:
+            state.load_deferred_at = now
         failing_since = record.failing_since if record.failing_since > record.ready_at else now
         since = min(record.unhealthy_since or now, record.cancelled_at or now, failing_since)
-        return now - max(since, state.resumed_at) > timeout_s and self._is_agent_alive()
+        since = max(since, state.resumed_at, state.load_deferred_at)
+        return now - since > timeout_s and self._is_agent_alive()
 
     def _extend_stop_deadlines(self, now: float) -> None:
         """Apply a renewal before the agent gets it, or the stop timer could precede its cancels.
@@ -392,6 +412,8 @@ class Enforcer:
     def _change_phase(self, state: _EngineState, phase: Phase, number: signal.Signals) -> None:
         # The phase comes first, so that the agent does not take a kill for a crash.
         state.record.phase = phase
+        if number is signal.SIGKILL:
+            state.record.killed_at = self._get_time()
         state.engine.send_signal(number)
         details = {"node": self._config.node_id, "gpu": state.index, "signal": number.name}
         _logger.warning("the watchdog signalled an engine", extra=details)

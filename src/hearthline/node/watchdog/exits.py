@@ -5,7 +5,8 @@ cleanly, and whichever exits last continues it. Each records its own exit before
 other's, so at least one sees both. If either is killed, the stop timer stays armed.
 
 The exception is a call that the engine visibly computes after the agent's exit: it stays under
-the lease until `release_orphaned_calls` has released it.
+the lease until `release_orphaned_calls` has released it. A watchdog that cannot wait for that kills
+the engine, if the lease covers its restart.
 """
 
 import contextlib
@@ -16,6 +17,7 @@ import psutil
 from hearthline.node.config import EngineConfig
 from hearthline.node.engine_record import AgentPhase, EngineRecord, Phase
 from hearthline.node.time_budget import HIDDEN_WORK_TIMEOUT_S, NOTICE_S
+from hearthline.node.watchdog.exit_handover import HandoverReceiver
 from hearthline.node.watchdog.listeners import is_alive
 from hearthline.node.watchdog.processes import continue_engine
 
@@ -29,7 +31,7 @@ def record_agent_exit(record: EngineRecord, now: float) -> None:
     record.agent_phase = AgentPhase.EXITED
 
 
-def release_unwatched_engine(record: EngineRecord) -> None:
+def release_unwatched_engine(record: EngineRecord, handover: HandoverReceiver) -> None:
     """Continue an engine whose watchdog has exited. Blocks for at most `NOTICE_S`."""
     timer_process_id, record.timer_process_id = record.timer_process_id, 0
     if timer_process_id:  # The timer can expire before it reads the cancel.
@@ -37,6 +39,7 @@ def release_unwatched_engine(record: EngineRecord) -> None:
     elif record.phase != Phase.SUSPENDED:
         return
     if not record.timer_process_id:  # Otherwise a new watchdog has taken over.
+        handover.continue_engine(record)
         continue_engine(record)
 
 

@@ -1,10 +1,12 @@
 """Linux facilities that act without any process being scheduled. Python has no module for them."""
 
+import contextlib
 import ctypes
 import fcntl
 import os
 import signal
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 _PR_SET_PDEATHSIG = 1
@@ -49,24 +51,41 @@ class DeathSignal:
     ends of a pipe use signal-driven I/O (fcntl(2)), so the closing of either one sends the signal.
     """
 
-    def __init__(self, number: signal.Signals) -> None:
-        self._descriptors = os.pipe()
-        for descriptor in self._descriptors:
+    def __init__(self, number: signal.Signals, *, is_armed: bool = True) -> None:
+        self.descriptors = os.pipe()
+        for descriptor in self.descriptors:
             fcntl.fcntl(descriptor, fcntl.F_SETSIG, number)
-            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
+            if is_armed:
+                arm_signal(descriptor)
 
     def set_target(self, target: int) -> None:
         """`target` is as in kill(2). The caller's effective user must be root or the target's."""
-        for descriptor in self._descriptors:
+        for descriptor in self.descriptors:
             fcntl.fcntl(descriptor, fcntl.F_SETOWN, target)
 
     def send_now(self) -> None:
-        for descriptor in self._descriptors:
+        for descriptor in self.descriptors:
             os.close(descriptor)
 
     def cancel(self) -> None:
         self.set_target(0)
         self.send_now()
+
+
+def arm_signal(descriptor: int) -> None:
+    """Without this, closing the descriptors of a `DeathSignal` sends nothing."""
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
+
+
+@contextlib.contextmanager
+def use_user_id(user_id: int) -> Iterator[None]:
+    """Take an effective user that may set a target of `user_id`. This needs `CAP_SETUID`."""
+    own_user_id = os.geteuid()
+    os.seteuid(user_id if own_user_id else 0)
+    try:
+        yield
+    finally:
+        os.seteuid(own_user_id)
 
 
 def confine_child() -> None:

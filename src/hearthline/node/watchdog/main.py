@@ -12,6 +12,7 @@ from hearthline.node.engine_record import AgentPhase
 from hearthline.node.http import parse_endpoint
 from hearthline.node.lease_relay import open_relay
 from hearthline.node.panel import HttpPanel
+from hearthline.node.pauses import read_pause_reason
 from hearthline.node.state_files import (
     AGENT_PID_FILE,
     WATCHDOG_PID_FILE,
@@ -21,6 +22,7 @@ from hearthline.node.state_files import (
     lock_pid_file,
     map_engine_record,
 )
+from hearthline.node.time_budget import STOP_TIMEOUT_S
 from hearthline.node.watchdog.enforcer import Enforcer
 from hearthline.node.watchdog.exits import needs_agent_exit, needs_spawned_watchdog
 from hearthline.node.watchdog.managed_engine import ManagedEngine, find_engine_user
@@ -110,6 +112,19 @@ async def _watch_home(
 ) -> NodeConfig | None:
     """Return the configuration with which to start again, or None when the home is gone."""
     runtime, directory = Runtime(read_lease_clock), config.state_directory
+    latest_config = config
+
+    def reload_config() -> NodeConfig:
+        """A change of `quiet_hours` applies without a restart of the engines."""
+        nonlocal latest_config
+        return (latest_config := load_config())
+
+    def is_paused() -> bool:
+        try:
+            return read_pause_reason(latest_config, runtime.get_wall_time()) is not None
+        except OSError:
+            return False
+
     with contextlib.ExitStack() as stack:
         is_file_current = stack.enter_context(lock_pid_file(directory / WATCHDOG_PID_FILE))
         engines: list[EngineProcess] = []
@@ -121,7 +136,12 @@ async def _watch_home(
         panel = HttpPanel(config.panel_url, runtime)
         relay_confirmation = stack.enter_context(open_relay(directory))
         enforcer = Enforcer(
-            config, runtime, panel, engines, lambda: is_locked(directory / AGENT_PID_FILE)
+            config,
+            runtime,
+            panel,
+            engines,
+            lambda: is_locked(directory / AGENT_PID_FILE),
+            is_paused,
         )
         async with asyncio.TaskGroup() as tasks:
             enforcing = tasks.create_task(enforcer.run(relay_confirmation))
@@ -130,9 +150,14 @@ async def _watch_home(
                 for each in engines
             ]
             try:
-                next_config = await _wait_for_change(config, load_config, engines, is_file_current)
+                next_config = await _wait_for_change(
+                    config, reload_config, engines, is_file_current
+                )
             except asyncio.CancelledError:
-                await _wait_for_orphaned_calls(config, engines, enforcing)
+                try:
+                    await _wait_for_orphaned_calls(config, engines, enforcing)
+                except TimeoutError:
+                    await _kill_busy_engines(engines, enforcer)
                 raise
             for task in (enforcing, *releasing):
                 task.cancel()
@@ -144,12 +169,20 @@ async def _wait_for_orphaned_calls(
 ) -> None:
     """For calls that stay charged, the stop timer would suspend an owner's engine for good."""
     external_engines = [engine for engine in engines if isinstance(engine, ExternalEngine)]
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(_ORPHAN_EXIT_TIMEOUT_S):
-            while not (enforcing.done() or is_locked(config.state_directory / AGENT_PID_FILE)):
-                if not any(engine.has_orphaned_calls() for engine in external_engines):
-                    return
-                await asyncio.sleep(_FILE_CHECK_INTERVAL_S)
+    async with asyncio.timeout(_ORPHAN_EXIT_TIMEOUT_S):
+        while not (enforcing.done() or is_locked(config.state_directory / AGENT_PID_FILE)):
+            if not any(engine.has_orphaned_calls() for engine in external_engines):
+                return
+            await asyncio.sleep(_FILE_CHECK_INTERVAL_S)
+
+
+async def _kill_busy_engines(engines: list[EngineProcess], enforcer: Enforcer) -> None:
+    """Its service manager restarts a killed engine, but nothing continues a suspended one."""
+    for index, engine in enumerate(engines):
+        if isinstance(engine, ExternalEngine) and engine.has_orphaned_calls():
+            is_busy = await engine.fetch_active_count(STOP_TIMEOUT_S)
+            if is_busy and engine.record.agent_phase == AgentPhase.EXITED:
+                engine.record.has_agent_exited |= enforcer.kill_if_covered(index)
 
 
 def _is_needed_without_agent(config: NodeConfig, engines: list[EngineProcess]) -> bool:

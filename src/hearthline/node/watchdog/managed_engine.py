@@ -15,12 +15,11 @@ import psutil
 
 from hearthline.config import ConfigError
 from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.node.engine_record import WAITING_FOR_POWER
 from hearthline.node.kinds.ollama import needs_separate_store
 from hearthline.node.watchdog.kernel import DeathSignal, confine_child
 from hearthline.node.watchdog.processes import EngineProcess
 from hearthline.runtime import Runtime
-
-WAITING_FOR_POWER = "the engine waits for a power lease that covers its start"
 
 _MIN_RESTART_DELAY_S = 1.0
 _MAX_RESTART_DELAY_S = 60.0

@@ -16,6 +16,7 @@ from hearthline.node.http import parse_endpoint
 from hearthline.node.kinds import create_adapter
 from hearthline.node.state_files import map_engine_record
 from hearthline.node.time_budget import NOTICE_S
+from hearthline.node.watchdog.exit_handover import send_continue_signals
 from hearthline.node.watchdog.listeners import (
     holds_listeners,
     is_alive,
@@ -163,6 +164,9 @@ class ExternalEngine(EngineProcess):
         record = self.record
         if self._resolve_task:
             self._resolve_task.cancel()
+        if self.process:  # The agent must have these when it sees this exit in the record.
+            with contextlib.suppress(OSError, psutil.Error):
+                send_continue_signals(record, _list_targets(self.process), self._user_id)
         super().close(is_record_current=is_record_current)
         if record.has_agent_exited:
             self._timer.cancel()

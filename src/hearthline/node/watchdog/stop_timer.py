@@ -5,6 +5,7 @@ timer expires, the kernel kills this process and sends `SIGSTOP` to the engine. 
 lets a watchdog survive a pause, and lets its successor take over within the lease.
 """
 
+import contextlib
 import mmap
 import os
 import select
@@ -21,7 +22,7 @@ from hearthline.node.time_budget import (
     LEASE_CHECK_INTERVAL_S,
     START_WINDOW_S,
 )
-from hearthline.node.watchdog.kernel import DeathSignal, KillTimer
+from hearthline.node.watchdog.kernel import DeathSignal, KillTimer, use_user_id
 
 _MIN_POLL_INTERVAL_S = 0.005
 
@@ -66,15 +67,11 @@ class StopTimer:
 
 def _run_timer(record: EngineRecord, stops_idle_engine: int, user_id: int, *targets: int) -> None:
     os.read(sys.stdin.fileno(), 1)  # `timer_process_id` has been written.
-    timer, own_user_id = KillTimer(), os.geteuid()
+    timer = KillTimer()
     death_signals = [DeathSignal(signal.SIGSTOP) for _ in targets]
-    os.seteuid(user_id if own_user_id else 0)
     for death_signal, target in zip(death_signals, targets, strict=True):
-        try:
+        with use_user_id(user_id), contextlib.suppress(ProcessLookupError):
             death_signal.set_target(target)
-        except ProcessLookupError:
-            continue
-    os.seteuid(own_user_id)
     record.armed_process_id = os.getpid()
     while record.timer_process_id == os.getpid():
         now, deadline = time.clock_gettime(time.CLOCK_BOOTTIME), record.stop_at

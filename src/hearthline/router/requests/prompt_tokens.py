@@ -2,7 +2,7 @@
 
 Tokenizers split text at white space and after at most three digits, and never merge across those
 points. The template and media are not counted, nor what a template may drop: tools, messages with
-tool calls, and replayed reasoning.
+tool calls, tools' results, replayed reasoning, and some system messages.
 """
 
 import re
@@ -54,8 +54,12 @@ def estimate_billed_tokens(prompt: Prompt) -> int:
 
 
 def _list_rendered_texts(request: _Request) -> Iterator[str]:
-    for message in request.messages:
-        if message.tool_calls:
+    for index, message in enumerate(request.messages):
+        is_rendered = message.role in ("user", "assistant") and not message.tool_calls
+        if message.role in ("system", "developer"):
+            # Some templates render only the first, and inside a final message of the user.
+            is_rendered = index == 0 and request.messages[-1].role == "user"
+        if not is_rendered:
             continue
         content = message.content or ""
         if isinstance(content, list):

@@ -30,7 +30,8 @@ class ReplicaDescription(msgspec.Struct):
 
 class EngineDescription(msgspec.Struct):
     url: str
-    pid: int
+    pid: int | None
+    """None for a managed engine that waits for the end of a pause."""
     slots: int
 
 

@@ -5,6 +5,7 @@ import os
 import pwd
 import shlex
 import shutil
+import time
 from pathlib import Path
 from typing import Any
 
@@ -12,10 +13,11 @@ from msgspec.structs import replace
 
 from hearthline.config import ConfigError
 from hearthline.node.config import EngineConfig, EngineKind, NodeConfig
+from hearthline.node.engine_record import WAITING_FOR_POWER
 from hearthline.node.kinds.ollama import MISSING_TEMPLATE_ERROR
+from hearthline.node.pauses import read_pause_reason
 from hearthline.node.state_files import map_engine_record
 from hearthline.node.status import read_status
-from hearthline.node.watchdog.managed_engine import WAITING_FOR_POWER
 from hearthline.router.config import ModelConfig, RouterConfig
 
 _POLL_INTERVAL_S = 0.05
@@ -63,10 +65,13 @@ def substitute_engine(engine: EngineConfig, member_id: str, config: Any) -> Any:
     return replace(config, engines=engines, engine_user=pwd.getpwuid(os.geteuid()).pw_name)
 
 
-async def wait_for_managed_engines(config: NodeConfig) -> list[tuple[int, int]]:
-    """Return each engine's process ID and slots once it serves, or raise `ConfigError`."""
+async def wait_for_managed_engines(config: NodeConfig) -> list[tuple[int | None, int]]:
+    """Return each engine's process ID and slots once it serves or is paused.
+
+    Raises `ConfigError`.
+    """
     records = [map_engine_record(config.state_directory, engine) for engine in config.engines]
-    while not _is_serving(config):
+    while not (_is_serving(config) or read_pause_reason(config, time.time())):
         for record in records:
             if record.checked_at and record.process_error not in (b"", WAITING_FOR_POWER.encode()):
                 cause = record.process_error.decode(errors="replace")
@@ -76,7 +81,7 @@ async def wait_for_managed_engines(config: NodeConfig) -> list[tuple[int, int]]:
             if record.checked_at and MISSING_TEMPLATE_ERROR in cause:
                 raise ConfigError(f"{config.node_id}: {cause}")
         await asyncio.sleep(_POLL_INTERVAL_S)
-    return [(record.process_id, record.slots) for record in records]
+    return [(None if r.process_error else r.process_id or None, r.slots) for r in records]
 
 
 def _is_serving(config: NodeConfig) -> bool:
