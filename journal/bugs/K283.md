@@ -1,6 +1,6 @@
 # K283: A partial cut stops all streams of an engine without a gauge
 
-**Status:** fixed for `kind = "ollama"`; open for other servers without a gauge
+**Status:** fixed for Ollama; open for other servers without a gauge
 
 **Found by:** an independent model-run test
 
@@ -8,7 +8,7 @@
 
 **Cause:** A cancel recorded all of the engine's calls as unverified, even those that then finished. Only a restart lowers that count, and a suspension stops the whole engine.
 
-**Fix:** Only cancelled calls count. On Ollama, closed streams add no slot to the live calls: in five runs of 0.24.0 on a CPU, with one or three streams, its CPU time stopped rising within 0.2 s of the close. A cancelled prefill adds one slot, and a cut that covers no slot still suspends it.
+**Fix:** Only cancelled calls count. On Ollama, closed streams add no slot to the live calls: in five runs of 0.24.0 on a CPU, with one or three streams, its CPU time stopped rising within 0.2 s of the close. A cancelled prefill adds one slot, and a cut that covers no slot still suspends it. If the configuration has no `kind`, the agent tells the watchdog that it has detected Ollama.
 
 For an unknown server no fix is possible. One that obeys a disconnect and one that ignores it send the same bytes, so sparing the first lets the second exceed the lease ([K277](K277.md)), and a signal cannot stop a single stream.
 

@@ -16,4 +16,4 @@ A stopped process can only be continued or killed. Continuing it runs its old wo
 
 **Cost:** A model load.
 
-**Failed attempts:** None.
+**Failed attempts:** The prototype of [K404](K404.md) killed an owner's engine. Its service manager then chooses the time of the load, which ran outside the lease. Since continuing it exceeds the lease too, no fix is possible that keeps the lease. Nor can a longer allowance for a cancel help: an engine is killed only if it still computed when the lease ended.

@@ -1,6 +1,6 @@
 # K388: An external watchdog that exits with or before the agent leaves the owner's engine stopped
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -10,9 +10,9 @@
 
 **Fix:** One rule, in `node/watchdog/exits.py`: an owner's engine is under the lease until both have exited cleanly, and whichever exits last continues it. An external watchdog also waits for an agent that begins to stop within 1 s of it, which lets that agent's streams finish.
 
-Still open: an agent that is stopped later cannot signal an engine of another user. `CAP_KILL` would let the process that faces the network signal every process of the home.
+An agent that is stopped later may not signal an engine of another user, and `CAP_KILL` would let the process that faces the network signal every process of the home. So an exiting watchdog passes it pipes that signal only that engine, with the credentials of the process that set their target (`node/watchdog/exit_handover.py`). An agent that is killed loses them, and the engine then waits for a watchdog.
 
-**Test:** `tests/node/test_exits.py` is a table of exits on real processes. The open part is in `tests/known_issues/test_homes.py`.
+**Test:** `tests/node/test_exits.py` is a table of exits on real processes, also with two users.
 
 **Cost:** While an engine may have work, an external watchdog's exit takes 1 s longer, or up to 70 s beside an agent that drains. A second signal ends the wait.
 

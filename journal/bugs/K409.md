@@ -1,6 +1,6 @@
 # K409: A paused home loads the model
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -8,12 +8,10 @@
 
 **Cause:** The load depended only on the lease.
 
-**Fix:** A paused agent requests no load from an owner's engine, and `node status` does not count the missing model as a failure.
+**Fix:** A paused agent requests no load, and `node status` does not count the missing model as a failure. The watchdog reads the pause and `quiet_hours` itself, because it can start before the agent. During either, it starts no managed engine and continues no suspended load. A load that the agent defers is no hang. `hearthline up` does not wait for a paused home's engines.
 
-Still open: a managed engine that starts during a pause loads its model. The watchdog knows of no pause, and would restart an engine without a model as hung.
+**Test:** `tests/node/test_paused_starts.py`, and `test_paused_home_leaves_the_model_unloaded` in `tests/node/test_ollama_models.py`. It was also run on a real Ollama and llama-server.
 
-**Test:** `test_paused_home_leaves_the_owners_model_unloaded` in `tests/node/test_ollama_models.py`. The open part is in `tests/known_issues/test_homes.py`.
-
-**Cost:** After such a pause, the GPU takes work one load later.
+**Cost:** After such a pause, the GPU takes work one load later. A load that is running when the pause begins finishes.
 
 **Failed attempts:** None.

@@ -1,6 +1,6 @@
 # K43: An accepted request starts late behind a stalled engine
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the project's records, and an independent model-run test
 
@@ -9,8 +9,12 @@
 **Cause:** The node checks the deadline only when it sends the call, and the 200 does not wait for the engine. The late starts without a stall are not
 traced, and the simulator has none.
 
-**Fix:** None.
+**Fix:** A pull waits for an immediate health check of its engine, so an engine that has already stalled gets no request. Before, the next periodic check took up to 3 s to fail. On real processes, with two homes, about 900 requests and 15 stalls of 1.5 s, late first tokens fell from 21 to 2 in one run each, without a refusal.
 
-**Test:** `tests/known_issues/test_time_limits.py::test_request_behind_a_stalled_engine_is_refused_or_starts_in_time` shows the stall only.
+Still open: a stall that begins after that check, or that leaves the engine's HTTP server answering; a server whose check always takes over 10 ms, for which no pull waits; and the late starts in an overload. Only a 200 that waits for the engine's output could exclude them, which is the failed attempt below.
+
+**Test:** `tests/simulator/test_stalled_engines.py` and `tests/node/test_pull_checks.py`. A stall after the pull is in `tests/known_issues/test_time_limits.py`.
+
+**Cost:** Up to one HTTP request to the engine for each pull. Its median was 0.2 to 0.7 ms on a real llama-server and Ollama, idle or busy, and its maximum 6 ms. A server whose health check is slow only under load loses requests to other homes then.
 
 **Failed attempts:** A prototype withheld the 200 until the attempt's output (two tokens) arrived, and refused the request at the grant's time limit. It passed this test, but only turns the late start into a refusal, which took up to 1.0 s on lossy links ([K58](K58.md)), against the promised 0.8 s. It also puts the record's commit after the first token, and would refuse every buffered tool call. The node protocol has no earlier sign that an engine has started. It was not kept.

@@ -14,4 +14,4 @@
 
 **Cost:** None.
 
-**Failed attempts:** None was run.
+**Failed attempts:** None was run, because each case lacks something that no code on the node can supply. An agent that signalled engines with "off" would not cover its own hang, and a second process that does is the watchdog. A hook before a suspend to RAM would not cover a hypervisor's pause, which gives no notice. A GPU's own sensor could replace the meter, but that needs a GPU to test it on.

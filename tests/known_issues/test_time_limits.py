@@ -1,7 +1,5 @@
 """Open bugs of deadlines, refusals and the isolation of tenants, in virtual time."""
 
-import asyncio
-
 from msgspec.structs import replace
 
 from hearthline.journal.records import Mode
@@ -13,6 +11,7 @@ from hearthline.testbed.scenario import Event, Links, Metro, Tenant
 from tests.known_issues.test_core_finds import expect_failure
 from tests.simulator.test_bills import ENTRY_ROUTER, create_fleet, submit
 from tests.simulator.test_fairness import LIGHT, simulate_tenants
+from tests.simulator.test_stalled_engines import is_refused_or_on_time
 from tests.support.simulator import (
     METRO,
     create_cluster,
@@ -30,21 +29,9 @@ def list_late_starts_ms(records):
     return [get_ttft_ms(each) for each in accepted if get_ttft_ms(each) > each.deadline_ms]
 
 
-@expect_failure("K43: the 200 does not wait until the engine has taken the call")
+@expect_failure("K43: the stall begins after the pull")
 def test_request_behind_a_stalled_engine_is_refused_or_starts_in_time():
-    cluster = create_cluster(metros=(Metro(METRO, nodes=1, routers=1),))
-    (home,) = cluster.homes.values()
-
-    async def submit_during_stall():
-        await cluster.wait_until_ready()
-        for engine in home.engines:
-            engine.pause()
-            asyncio.get_running_loop().call_later(1.5, engine.resume)
-        return await submit_request(cluster, ROUTER_ID, 2)
-
-    record = cluster.scheduler.run(submit_during_stall())
-    (call,) = record.calls
-    assert call.http_status != 200 or call.first_token_at - call.started_at <= 0.8
+    assert is_refused_or_on_time(stalls_after_pull=True)
 
 
 @expect_failure("K58: a lost segment delays the grant of an accepted request")

@@ -106,6 +106,9 @@ class ScriptedEngine:
         self.calls.append(ScriptedCall(self, listener))
         return self.calls[-1]
 
+    def defer_until_checked(self, callback) -> bool:
+        return False
+
     async def watch_health(self, handle_health) -> None:
         self.set_health = handle_health
         handle_health(True)

@@ -43,6 +43,7 @@ from hearthline.protocol.messages import (
     Grant,
     Hello,
     Ping,
+    Pull,
     Release,
     Report,
     Reserve,
@@ -212,9 +213,28 @@ class Agent:
         self._pull_queued(now)
         self._announcer.prepare_reply(link)
         reply = self.ledger.reserve_slot(link, message, now)
-        link.send(reply)
+        self._send_reply(link, reply)
         if isinstance(reply, Decline) and reply.is_queued:
             self._pull_queued(now)
+
+    def _send_reply(self, link: Link, reply: Pull | Decline) -> None:
+        """A pull gets the request accepted, so it waits for proof that the engine responds."""
+        route = link, reply.handle
+        reservation = self.ledger.find_reservation(route)
+        if reservation is None or isinstance(reply, Decline):
+            link.send(reply)
+            return
+
+        def send_after_check() -> None:
+            states = self.ledger.get_states(self._runtime.get_time())
+            if reservation.gpu.is_healthy:
+                link.send(replace(reply, states=states))
+            else:
+                self.ledger.release_reservation(route)
+                link.send(Decline(reply.handle, False, states))
+
+        if not self._engines[reservation.gpu.index].defer_until_checked(send_after_check):
+            link.send(reply)
 
     def _handle_grant(self, link: Link, grant: Grant, now: float) -> None:
         grant = replace(grant, body=read_grant_body(grant), is_compressed=False)
@@ -297,7 +317,7 @@ class Agent:
 
     def _pull_queued(self, now: float) -> None:
         for link, reply in self.ledger.pull_queued(now):
-            link.send(reply)
+            self._send_reply(link, reply)
         self._schedule_timer(self.ledger.get_next_pull_time(), now)
 
     def _report_unclaimed(self, now: float) -> None:

@@ -341,6 +341,9 @@ class HttpEngine:
 
         self._runtime.spawn_task(wait_for_probe())
 
+    def defer_until_checked(self, callback: Callable[[], None]) -> bool:
+        return self.health.defer_until_checked(callback)
+
     async def watch_health(self, handle_health: HealthHandler) -> None:
         await self.health.watch_health(handle_health)
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from hearthline.node.config import EngineConfig
 from hearthline.node.engine_record import WAITING_FOR_POWER, EngineRecord, Phase, encode_error
@@ -17,6 +17,7 @@ from hearthline.runtime import Runtime
 _HEALTHY_INTERVAL_S = 1.0
 _UNHEALTHY_INTERVAL_S = 0.25
 _LOAD_RETRY_INTERVAL_S = 5.0
+_FAST_CHECK_S = 0.01
 _logger = logging.getLogger(__name__)
 
 
@@ -40,6 +41,10 @@ class HealthMonitor:
         self._handle_health: HealthHandler = lambda _: None
         self._is_healthy = False
         self._next_load_at = 0.0
+        self._is_polling = self._has_fast_check = False
+        self._is_check_requested = asyncio.Event()
+        self._callbacks: list[Callable[[], None]] = []
+        """One for each hold that began during the check, which `QUERY_TIMEOUT_S` bounds."""
 
     async def watch_health(self, handle_health: HealthHandler) -> None:
         self._handle_health = handle_health
@@ -48,12 +53,22 @@ class HealthMonitor:
                 process_id = self._record.process_id
                 await self._inspect_engine()
                 with contextlib.closing(HttpPoller(self.adapter.health_url)) as poller:
+                    self._is_polling = True
                     while self._is_healthy and self._record.process_id == process_id:
-                        await asyncio.sleep(self._runtime.add_jitter(_HEALTHY_INTERVAL_S))
-                        self.adapter.check_health(await poller.fetch_body(QUERY_TIMEOUT_S))
+                        await self._run_next_check(poller)
             except (OSError, ValueError) as error:
                 self.report_error(error)
+            self._is_polling = False
+            self._run_callbacks()
             await asyncio.sleep(self._runtime.add_jitter(_UNHEALTHY_INTERVAL_S))
+
+    def defer_until_checked(self, callback: Callable[[], None]) -> bool:
+        """Return False if the check is always slow, as on a server that generates a token in it."""
+        if not (self._is_polling and self._has_fast_check):
+            return False
+        self._callbacks.append(callback)
+        self._is_check_requested.set()
+        return True
 
     async def has_crashed(self) -> bool:
         """Return whether the engine is gone or reports its death, without the watchdog's doing."""
@@ -76,6 +91,25 @@ class HealthMonitor:
         self._is_healthy = False
         self._handle_health(False)
 
+    async def _run_next_check(self, poller: HttpPoller) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._runtime.add_jitter(_HEALTHY_INTERVAL_S)):
+                await self._is_check_requested.wait()
+        self.adapter.check_health(await self._time_check(poller.fetch_body(QUERY_TIMEOUT_S)))
+        self._run_callbacks()
+
+    async def _time_check(self, request: Awaitable[bytes]) -> bytes:
+        started_at = self._runtime.get_time()
+        body = await request
+        self._has_fast_check |= self._runtime.get_time() - started_at < _FAST_CHECK_S
+        return body
+
+    def _run_callbacks(self) -> None:
+        self._is_check_requested.clear()
+        callbacks, self._callbacks = self._callbacks, []
+        for callback in callbacks:
+            callback()
+
     async def _inspect_engine(self) -> None:
         """Mark the engine as healthy, or raise `OSError` or `ValueError` with the cause."""
         record, adapter = self._record, await detect_adapter(self._config)
@@ -97,7 +131,8 @@ class HealthMonitor:
 
     async def _require_model(self) -> None:
         adapter = self.adapter
-        body = await fetch_body(adapter.health_url, QUERY_TIMEOUT_S)
+        self._has_fast_check = False
+        body = await self._time_check(fetch_body(adapter.health_url, QUERY_TIMEOUT_S))
         try:
             adapter.check_health(body)
         except ValueError as error:

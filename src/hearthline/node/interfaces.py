@@ -104,5 +104,8 @@ class Engine(Protocol):
     def start_call(self, body: bytes, listener: EngineListener) -> EngineCall:
         """Start one generation for `Grant.body`. Never calls `listener` before it returns."""
 
+    def defer_until_checked(self, callback: Callable[[], None]) -> bool:
+        """Call `callback` once an immediate health check has ended, or return False instead."""
+
     async def watch_health(self, handle_health: HealthHandler) -> None:
         """Report whether the engine can take work, until cancelled. It starts as unhealthy."""

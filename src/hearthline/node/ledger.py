@@ -174,6 +174,9 @@ class SlotLedger:
             self._remove_reservation(reservation)
         return reservation
 
+    def find_reservation(self, route: Route) -> Reservation | None:
+        return self._reservations.get(route)
+
     def release_reservation(self, route: Route) -> None:
         if reservation := self._reservations.get(route):
             self._remove_reservation(reservation)

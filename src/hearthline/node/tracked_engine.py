@@ -25,6 +25,7 @@ class TrackedEngine:
         config_digest: int = 0,
     ) -> None:
         self.calls = CallTable(engine, record, gauge, runtime)
+        self.defer_until_checked = engine.defer_until_checked
         self._engine = engine
         self._record = record
         self._runtime = runtime

@@ -264,6 +264,7 @@ class EngineClient:
     def __init__(self, engine: SimulatedEngine, process: Process) -> None:
         self._engine = engine
         self._process = process
+        self._check_callbacks: list[Callable[[], None]] = []
 
     def start_call(self, body: bytes, listener: EngineListener) -> EngineConnection:
         deliveries = (
@@ -274,9 +275,19 @@ class EngineClient:
         call.start(body)
         return call
 
+    def defer_until_checked(self, callback: Callable[[], None]) -> bool:
+        """A running engine answers in no time."""
+        if self._engine.process.state is ProcessState.RUNNING:
+            return False
+        self._check_callbacks.append(callback)
+        return True
+
     async def watch_health(self, handle_health: Callable[[bool], None]) -> None:
         def check_health() -> None:
             handle_health(self._engine.process.state is ProcessState.RUNNING)
+            callbacks, self._check_callbacks = self._check_callbacks, []
+            for callback in callbacks:
+                callback()
 
         def schedule_check() -> None:
             self._process.call_later(_HEALTH_CHECK_DELAY_S, check_health)
