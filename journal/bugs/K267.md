@@ -13,7 +13,7 @@ answer was also delivered, as an abandoned attempt.
 relays nothing before the outcome. The events still reach the router, so its stall timeouts and a home's rank work as before. With an exact grammar,
 an answer no longer fails only because of a limit of the check: `1e999`, a lone surrogate, its depth or its step count.
 
-**What remains:** Two ways around an exact grammar are closed too. A template that passes raw arguments makes strict tools provisional ([K326](K326.md)); on the real llama-server it had violated an `enum` and a `maxLength`. An answer that ends within its reasoning is a billed completion with the finish reason `length`; llama-server b9222 did not allow that even with a bias toward the end token, and no reasoning model was run on Ollama. A streamed answer still fails unbilled if a faulty engine ignores an exact grammar. Closing that needs every checked answer withheld. Since [K432](K432.md)'s fix, it also fails unbilled if it has a truncated copy of a message's integer, which a tenant can ask for: the real llama-server streamed such an answer whole before its `invalid_output`. A router or a home of 0.7.0 does not know the field.
+**What remains:** Two ways around an exact grammar are closed too. A template that passes raw arguments makes strict tools provisional ([K326](K326.md)); on the real llama-server it had violated an `enum` and a `maxLength`. An answer that ends within its reasoning is a billed completion with the finish reason `length`; llama-server b9222 did not allow that even with a bias toward the end token, and no reasoning model was run on Ollama. A streamed answer still fails unbilled if a faulty engine ignores an exact grammar. Closing that needs every checked answer withheld. Since [K432](K432.md)'s fix, it also fails unbilled if it has a truncated integer ([K415](K415.md)) or an unknown indentation ([K416](K416.md)), which a tenant can ask for: the real llama-server streamed such an answer whole before its `invalid_output`. Any answer can have those, so a fix would end the streaming of JSON and calls, bill a failure, or deliver a wrong value. A router or a home of 0.7.0 does not know the field.
 
 **Test:** `tests/simulator/test_schema_violations.py`, `tests/node/test_structured_output.py`, `tests/node/test_llama_templates.py`. On both real engines, a violating stream got no text, a valid
 one got all of it at once, and one with an exact grammar was streamed. The remainder is in `tests/known_issues/test_late_refusals.py`.

@@ -12,6 +12,6 @@
 
 **Test:** `tests/node/test_long_integers.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
 
-**Cost:** An intended integer of 19 digits that the request lacks, such as 2^60, is a violation too. JSON mode took 2.5 s instead of 2.1 s without any grammar, for 53 tokens on a CPU.
+**Cost:** An intended integer of 19 digits that the request lacks, such as 2^60, is a violation too. So is a model's endless repetition of digits, which SmolLM2 gave in 2 of 30 random requests. JSON mode took 2.5 s instead of 2.1 s without any grammar, for 53 tokens on a CPU.
 
 **Failed attempts:** Both engines refused the bound 2^63 - 1, which they take for no bound. Bounds in tools lengthened the prompt (K431), and withholding the answer for the check ended streaming (K432). Bounds only for prompts with a long integer left computed ones truncated.

@@ -1,6 +1,6 @@
 # K417: Valid images crash an engine or take gigabytes of its memory
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -8,12 +8,10 @@
 
 **Cause:** The container check passed any BMP, and nothing bounded the pixels.
 
-**Fix:** The check reads a BMP's header. The agent refuses a request whose PNG, JPEG, GIF, BMP and WebP images have over 67,108,864 pixels together.
+**Fix:** The check reads a BMP's header. The agent refuses a request whose PNG, JPEG, GIF, BMP and WebP images have over 67,108,864 pixels together. It also refuses an image whose size it cannot read.
 
-Still open: other formats that an engine decodes, such as TGA, PNM and TIFF, are not counted, nor is a JPEG whose frame follows 16,384 segments or padding bytes.
+**Test:** `tests/node/test_image_sizes.py`.
 
-**Test:** `tests/node/test_image_sizes.py`. The open part is in `tests/known_issues/test_homes.py`.
-
-**Cost:** Larger images get 400. The agent decodes each image's base64 once more.
+**Cost:** Larger images get 400, as do other formats, such as TGA, PNM, TIFF and AVIF. The agent decodes each image's base64 once more.
 
 **Failed attempts:** None.

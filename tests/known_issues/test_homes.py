@@ -10,7 +10,6 @@ from hearthline.node.engine import HttpEngine
 from hearthline.node.engine_record import AgentPhase, EngineRecord
 from hearthline.protocol.messages import Pull
 from tests.node.test_engine_lifecycle import stop_watchdog_beside_orphaned_call
-from tests.node.test_image_sizes import is_refused
 from tests.node.test_learning import serve_short_requests
 from tests.node.test_unseen_work import create_calls, with_idle_home
 from tests.node.test_watchdog import with_busy_home
@@ -90,9 +89,3 @@ async def test_owners_engine_never_continues_calls_that_have_moved(home):
     await sleep(1.5)
     await home.set_budget(10_000, 1)
     assert SIGCONT not in home.engine.signals
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K417: its header is not read")
-@with_home()
-async def test_image_of_a_rare_format_with_many_pixels_is_refused(home):
-    assert await is_refused(home.runtime, [b"P5 18000 18000 255 "])

@@ -60,3 +60,13 @@ def test_only_an_uncompressed_bmp_is_intact(mode):
     assert not has_intact_container(image[:20])
     for compression in (1, 2, 4, 5):
         assert not has_intact_container(image[:30] + bytes([compression]) + image[31:])
+
+
+@pytest.mark.parametrize(
+    "image",
+    [b"P5 18000 18000 255 ", b"P5 #    WEBP\n18000 18000 255 ", b"\xff\xd8" + b"\xff" * 20_000],
+    ids=["pnm", "comment", "padding"],
+)
+@with_home()
+async def test_image_whose_pixels_cannot_be_counted_is_refused(home, image):
+    assert await is_refused(home.runtime, [image])

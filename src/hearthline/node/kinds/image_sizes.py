@@ -13,6 +13,8 @@ from hearthline.node.kinds.image_containers import (
 )
 
 MAX_PIXEL_COUNT = 1 << 26
+_MIN_HEADER_BYTES = 12
+"""No format declares a large image in fewer."""
 _NON_BASE64_BYTES = bytes(set(range(256)) - set(f"{ascii_letters}{digits}+/".encode()))
 _FRAME_MARKERS = frozenset(range(0xC0, 0xD0)) - {0xC4, 0xC8, 0xCC}
 
@@ -39,7 +41,7 @@ def _decode_url(url: str) -> bytes:
 
 
 def _count_pixels(image: bytes) -> int:
-    """Return 0 for a truncated header, or a format other than PNG, JPEG, GIF, BMP and WebP."""
+    """Return 0 for a truncated header. Raise `EngineError` if the size cannot be read."""
     try:
         width, height = _read_size(image)
     except struct.error:
@@ -54,13 +56,17 @@ def _read_size(image: bytes) -> tuple[int, ...]:
         return struct.unpack_from("<HH", image, 6)
     if image.startswith(b"BM"):
         return read_bmp_header(image)[:2]
-    if image.startswith(b"WEBP", 8):
+    if image.startswith(b"RIFF") and image.startswith(b"WEBP", 8):
         return _read_webp_size(image)
     if image.startswith(b"\xff\xd8"):
         for marker, offset in iterate_jpeg_segments(image):
             if marker in _FRAME_MARKERS:
                 return struct.unpack_from(">HH", image, offset + 5)
-    return 0, 0
+    if len(image) < _MIN_HEADER_BYTES:
+        return 0, 0
+    raise create_refusal(
+        "the pixels of an `image_url` cannot be counted, expected PNG, JPEG, GIF, BMP or WebP"
+    )
 
 
 def _read_webp_size(image: bytes) -> tuple[int, ...]:
