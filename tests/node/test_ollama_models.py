@@ -72,3 +72,13 @@ async def test_model_that_waits_for_power_is_no_failure(home, monkeypatch):
     await sleep(5)
     assert not load_model.called
     assert not _build_status(agent, engines, home.runtime).gpus[0].has_failed
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("kind", ["ollama", None])
+def test_import_spares_the_model_of_the_owners_ollama(tmp_path, kind, order):
+    managed = build_engine_config(kind="ollama", model_path=Path("a"), url="http://h:1")
+    engines = (managed, build_engine_config(kind=kind))[::order]
+    user_name = pwd.getpwuid(os.geteuid()).pw_name
+    config = build_node_config(state_directory=tmp_path, engines=engines, engine_user=user_name)
+    assert "OLLAMA_MODELS" in ManagedEngine(config, managed, Runtime())._environment

@@ -1,4 +1,4 @@
-"""llama-server's counter of steps separates a silent generation from a hang."""
+"""An engine's counter of steps, or its `logprobs`, separates a silent generation from a hang."""
 
 import json
 from asyncio import sleep
@@ -76,3 +76,53 @@ async def test_hung_call_reports_no_progress(
     listener.reset_mock()
     await sleep(400)
     assert not listener.method_calls
+
+
+async def start_tool_call(home, monkeypatch, kind, fetch_body):
+    """Return the call and its listener, after an inspection that `fetch_body` answers."""
+    for module in ("gauge", "health", "kinds.generic"):
+        monkeypatch.setattr(f"hearthline.node.{module}.fetch_body", fetch_body)
+    monkeypatch.setattr(EngineConnection, "send_request", AsyncMock())
+    config = build_engine_config(kind=kind, model="m")
+    engine, listener = HttpEngine(config, EngineRecord(), home.runtime), Mock()
+    await engine.health._inspect_engine()
+    return engine.start_call(json.dumps(build_request(tools=TOOLS)).encode(), listener), listener
+
+
+async def has_progress(listener):
+    listener.reset_mock()
+    await sleep(5)
+    return listener.handle_progress.called
+
+
+@pytest.mark.parametrize(("version", "is_hang_visible"), [("0.24.0", True), ("0.13.0", False)])
+@with_home()
+async def test_ollamas_logprobs_separate_a_buffered_call_from_a_hang(
+    home, monkeypatch, version, is_hang_visible
+):
+    reply = {"version": version, "models": [{"name": "m"}], "capabilities": ["tools"]}
+    fetch_body = AsyncMock(return_value=json.dumps(reply | {"model_info": {}}).encode())
+    call, listener = await start_tool_call(home, monkeypatch, "ollama", fetch_body)
+    call.connection.data_received(b"HTTP/1.1 200 OK\r\n\r\n")
+    for _ in range(30):
+        call.connection.data_received(b'{"logprobs": [{"token": "a", "logprob": 0}]}\n')
+        assert await has_progress(listener)
+    await sleep(30)
+    assert await has_progress(listener) != is_hang_visible
+
+
+@pytest.mark.parametrize("generation_s", [0, 100, 1000])
+@with_home()
+async def test_vllms_counter_separates_a_buffered_call_from_a_hang(home, monkeypatch, generation_s):
+    hangs_at = home.runtime.get_time() + generation_s
+
+    async def fetch_body(url, *_):
+        token_count = min(home.runtime.get_time(), hangs_at)
+        metrics = f'vllm:generation_tokens_total{{engine="0"}} {token_count}\n'.encode()
+        return metrics if url.endswith("/metrics") else b'{"data": [{"id": "m"}]}'
+
+    _, listener = await start_tool_call(home, monkeypatch, "vllm", fetch_body)
+    for _ in range(min(generation_s, 295) // 5):
+        assert await has_progress(listener)
+    await sleep(31)
+    assert not await has_progress(listener)

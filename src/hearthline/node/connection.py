@@ -31,6 +31,8 @@ class EngineConnection(asyncio.Protocol):
     def __init__(self, request: bytes, decoder: StreamDecoder, listener: EngineListener) -> None:
         self.suspect = Suspect.NOTHING
         """Of the failure that the listener receives."""
+        self.silent_check_count = 0
+        """The owner of the connection raises it, and any data from the engine resets it."""
         self._request = request
         self._listener = listener
         self._parser = httptools.HttpResponseParser(self)
@@ -99,6 +101,7 @@ class EngineConnection(asyncio.Protocol):
         self._request = b""
 
     def data_received(self, data: bytes) -> None:
+        self.silent_check_count = 0
         try:
             self._parser.feed_data(data)
         except PARSER_ERRORS as error:

@@ -23,7 +23,7 @@ _SILENCE_CHECK_INTERVAL_S = 1.0
 _STEP_QUERY_TIMEOUT_S = 30.0
 """llama-server answers between two batches."""
 _UNCONFIRMED_TOOL_SILENCE_S = 30.0
-"""Replaces `MAX_TOOL_SILENCE_S` for an engine whose steps would show that it still generates."""
+"""Replaces `MAX_TOOL_SILENCE_S` for an engine whose steps or bytes show that it generates."""
 _MAX_HIDDEN_OUTPUT_S = 100.0
 """Without tools. It is below a router's `STALL_TIMEOUT_S`."""
 _PREFILL_OVERHEAD_S = 1.0
@@ -109,9 +109,16 @@ class _Call:
         """Return whether the call has awaited output for a whole check interval."""
         return self.silent_check_count > 1 and not (self.is_settled or self.is_cancelled)
 
+    def may_buffer_call(self) -> bool:
+        silence_s = self.silent_check_count * _SILENCE_CHECK_INTERVAL_S
+        return self.has_tools and not self.is_settled and silence_s < MAX_TOOL_SILENCE_S
+
     def handle_hidden_step(self) -> None:
         """The engine has run a step during the silence, as it does for invalid UTF-8."""
         if not (prompt_tokens := self.connection.get_prompt_tokens()):
+            # Such an engine reports no end of a prefill, so the step may be this call's.
+            if self._engine.health.adapter.hides_prefills and self.may_buffer_call():
+                self.handle_progress()
             return
         now = self._runtime.get_time()
         self._hidden_output_since = min(self._hidden_output_since, now)
@@ -404,14 +411,16 @@ class HttpEngine:
         """Report progress for a call that is buffering a tool call."""
         self._silence_timer = None
         has_step_counter = self.health.has_step_counter
-        max_silence_s = _UNCONFIRMED_TOOL_SILENCE_S if has_step_counter else MAX_TOOL_SILENCE_S
         for call in list(self._calls):
             if call.is_cancelled and call.has_tools:
                 call.cancel()  # It may have been deferred for a prefill that is now over.
             call.silent_check_count += 1
-            is_explained = call.has_tools and not call.is_settled
-            is_within_limit = call.silent_check_count * _SILENCE_CHECK_INTERVAL_S < max_silence_s
-            if is_explained and is_within_limit and not self._record.unhealthy_since:
+            call.connection.silent_check_count += 1
+            check_count = call.silent_check_count if has_step_counter else 0
+            if self.health.adapter.streams_buffered_tokens:
+                check_count = call.connection.silent_check_count
+            is_within_limit = check_count * _SILENCE_CHECK_INTERVAL_S < _UNCONFIRMED_TOOL_SILENCE_S
+            if call.may_buffer_call() and is_within_limit and not self._record.unhealthy_since:
                 call.handle_progress()
             is_watched = self._step_task and not self._step_task.done()
             if has_step_counter and call.is_silent() and not is_watched:

@@ -124,7 +124,7 @@ class EngineAdapter:
     default_metric: ClassVar[str | None] = None
     """The `active_requests_metric` of this kind."""
     step_metric: ClassVar[str | None] = None
-    """A counter of steps, each of which generates a token for every call after its prefill."""
+    """It rises with each step, which generates a token for every call after its prefill."""
     hides_prefills: ClassVar[bool] = False
     """Whether a prefill may be running although the gauge does not count it."""
     defers_cancel: ClassVar[bool] = False
@@ -138,6 +138,8 @@ class EngineAdapter:
         metric = config.active_requests_metric or (config.kind and self.default_metric)
         self.gauge = ActivityGauge(config.url, metric) if metric else None
         """It depends on `config` alone, because the watchdog does not detect an engine's kind."""
+        self.streams_buffered_tokens = False
+        """Whether the engine goes on sending bytes while it buffers a tool call."""
         self.configured_limits = EngineLimits(
             config.slots or DEFAULT_SLOTS, config.context_tokens or DEFAULT_CONTEXT_TOKENS
         )
@@ -168,7 +170,7 @@ class EngineAdapter:
         metric = self.step_metric
         if not (metric and (samples := await fetch_samples(self._root_url, metric, timeout_s))):
             raise ValueError("the engine has no counter of its steps")
-        return samples[0].value
+        return sum(sample.value for sample in samples)
 
     def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
         """Return the body for a validated `request`, and the decoder of its response.

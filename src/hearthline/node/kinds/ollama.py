@@ -179,6 +179,7 @@ class OllamaAdapter(EngineAdapter):
         if isinstance(length := model.model_info.get(f"{architecture}.context_length"), int):
             context_tokens = min(context_tokens, length)
         self._capabilities, self._context_tokens = model.capabilities, context_tokens
+        self.streams_buffered_tokens = release >= (0, 24)  # As `logprobs`. No older one was run.
         self._has_projector = bool(model.projector_info)
         self._drops_tool_results = model.drops_tool_results()
         self._parser, self._sampler_probe = model.get_parser(), SamplerProbe()
@@ -285,17 +286,18 @@ class OllamaAdapter(EngineAdapter):
         return body | extra_fields | fixed_fields
 
 
-def needs_separate_store(engine: EngineConfig, earlier_engines: Sequence[EngineConfig]) -> bool:
+def needs_separate_store(engine: EngineConfig, engines: Sequence[EngineConfig]) -> bool:
     """Return whether the import of a managed `engine` would replace another one's model."""
 
     def get_name(config: EngineConfig) -> str:
         return config.model.lower().removesuffix(":latest")
 
-    return any(
-        other.kind == engine.kind == "ollama"
+    return engine.kind == "ollama" and any(
+        other.kind in ("ollama", None)
         and get_name(other) == get_name(engine)
-        and other.model_path not in (None, engine.model_path)
-        for other in earlier_engines
+        and other.model_path != engine.model_path
+        and (index < engines.index(engine) or not other.is_managed)
+        for index, other in enumerate(engines)
     )
 
 

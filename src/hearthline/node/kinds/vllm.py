@@ -53,6 +53,7 @@ class _TruncatedCallFilter(ChunkFilter):
 
 class VllmAdapter(EngineAdapter):
     default_metric = "vllm:num_requests_running"
+    step_metric = "vllm:generation_tokens_total"
     hides_prefills = True  # It updates the gauge only after a step.
     _engine_context_tokens: float = math.inf
 

@@ -43,7 +43,7 @@ class ManagedEngine(EngineProcess):
             environment["CUDA_VISIBLE_DEVICES"] = str(index)
         environment |= {"HOME": user.pw_dir, "USER": user.pw_name}
         environment |= command.environment | config.environment
-        if needs_separate_store(config, node.engines[:index]):
+        if needs_separate_store(config, node.engines):
             store = environment.get("OLLAMA_MODELS", f"{environment['HOME']}/.ollama/models")
             environment["OLLAMA_MODELS"] = f"{store}/engine-{index}"
         self._environment = environment
