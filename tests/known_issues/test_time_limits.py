@@ -78,7 +78,8 @@ def test_admitted_prompts_fit_in_1_gib():
     """Only the sizes are submitted, so that the test needs no such memory."""
     cluster, byte_count = create_cluster(), 4 << 20
     admission = cluster.routers[ROUTER_ID].router.service._admission
-    prompt = build_prompt("tenant", {"messages": [{"role": "user", "content": "a"}]}, b"{}")
+    body = b'{"messages":[{"role":"user","content":"a"}]}'
+    prompt = build_prompt("tenant", {"messages": [{"role": "user", "content": "a"}]}, body)
 
     async def admit_requests():
         await cluster.wait_until_ready()
