@@ -10,7 +10,7 @@
 
 **Fix:** An owner asks every metro of the current routing that has not settled on a routing which the table still has. A metro that the table does not
 name yet looks in its own journal before it forwards a keyed request. `forwarding set` adds a metro to an existing table unasked only once it answers, so that one which is not up
-yet blocks no key.
+yet blocks no key. Before that, an owner asks a configured metro outside the table while one of its routers is ready.
 
 **Test:** `tests/journal/test_routing.py::test_metro_that_joins_later_is_asked_for_the_keys_that_it_had_before`, and
 `tests/simulator/test_forwarding.py::test_metro_that_the_table_does_not_name_finds_its_own_keys`
@@ -20,5 +20,5 @@ yet blocks no key.
 **Failed attempts:** Asking every configured metro was rejected: pushing the file of a new metro would refuse all keyed requests until that metro
 runs.
 
-**What remains:** Until a `forwarding set` adds a later metro to the table, its earlier keys are found only through that metro.
+**What remains:** Until a `forwarding set` adds a later metro to the table, its earlier keys are not found while it is unready or unreachable. It then looks like a metro that has never run.
 `tests/known_issues/test_metros.py::test_key_of_a_metro_outside_the_table_does_not_run_again` shows it.

@@ -43,9 +43,11 @@ def test_key_of_a_lost_metro_does_not_run_again():
     assert {each.request_id for each in repeats} <= {None, *(each.request_id for each in first)}
 
 
-@expect_failure("K202: no owner asks a metro that the table does not name")
+@expect_failure("K202: no owner waits for a metro that the table does not name")
 def test_key_of_a_metro_outside_the_table_does_not_run_again():
-    first_ids, repeat_ids = repeat_keys_of_west(ForwardingTable.from_seed({"east": 1.0}))
+    first_ids, repeat_ids = repeat_keys_of_west(
+        ForwardingTable.from_seed({"east": 1.0}), is_west_down=True
+    )
     assert set(repeat_ids) <= {None, *first_ids}
 
 

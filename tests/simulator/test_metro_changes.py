@@ -81,7 +81,7 @@ def build_first_table(weights):
         return forwarding._build_table(metros, weights, {}, (), states)
 
 
-def repeat_keys_of_west(table):
+def repeat_keys_of_west(table, is_west_down=False):
     """Return the IDs from west before any table, and those of the repeats through east."""
     metros = (Metro("east", nodes=2, routers=1), Metro("west", nodes=2, routers=1))
     cluster, requests = create_cluster(metros=metros), create_requests(2, output_tokens=2)
@@ -90,6 +90,8 @@ def repeat_keys_of_west(table):
         await cluster.wait_until_ready()
         first = await submit_keyed(cluster, requests, "west-router-0")
         cluster.routers["east-router-0"].router.forwarding.merge_table(table)
+        if is_west_down:
+            await cluster.kill("router", "west-router-0")
         await asyncio.sleep(10)
         return first, await submit_keyed(cluster, requests, "east-router-0")
 
@@ -101,6 +103,7 @@ def repeat_keys_of_west(table):
     ("build_table", "weights"),
     [
         (ForwardingTable.from_seed, {"east": 1.0, "west": 0.0}),
+        (ForwardingTable.from_seed, {"east": 1.0}),
         (build_first_table, {"east": "1", "west": "0"}),
         (build_first_table, {"east": "1"}),
     ],

@@ -160,6 +160,7 @@ class SlotLedger:
         try:
             if reservation.pulled_at is None:
                 raise GrantRejectedError(f"handle {grant.handle} has not pulled")
+            self._displace_waiting_holds(reservation, now)
             if not self._has_capacity(reservation, now):
                 raise GrantRejectedError(f"GPU {gpu.index} has no slot for this request any more")
             if job.is_flex:
@@ -235,6 +236,18 @@ class SlotLedger:
             states,
             preempts_flex=displaces_flex and not job.is_flex,
         )
+
+    def _displace_waiting_holds(self, granted: Reservation, now: float) -> None:
+        """Let a grant that has outlasted its hold take the slot of a later hold of waiting work.
+
+        That hold's grant follows an equally slow commit, so otherwise neither would start.
+        """
+        if granted in self._holds:
+            return
+        priorities = {granted.message.priority} & {Priority.ACCEPTED, Priority.FLEX}
+        for hold in sorted(self._holds, key=lambda each: each.gpu is not granted.gpu):
+            if hold.message.priority in priorities and not self._has_capacity(granted, now):
+                self._remove_hold(hold)
 
     def _has_capacity(self, reservation: Reservation, now: float) -> bool:
         """Apply every rule of a pull except those about time. Its own hold does not count."""

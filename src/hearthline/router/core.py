@@ -197,6 +197,7 @@ class Router:
             self.forwarding,
             self._metros,
             rate_grants,
+            self.catalogue,
         )
         self._metros.needs_forwarding = self.service.needs_forwarding
         self._replication = RegistryReplication(

@@ -4,15 +4,20 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Coroutine, Sequence
+from http import HTTPStatus
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from hearthline.journal.records import IdempotencyClaim, Outcome, Receipt, RequestInfo
 from hearthline.journal.requests import OwnershipLostError
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
+from hearthline.router.admission.control import check_context
 from hearthline.router.admission.tenants import Tenants
+from hearthline.router.capabilities import check_capabilities
+from hearthline.router.catalogue import Catalogue
 from hearthline.router.cluster.forwarding.forwarder import Forwarder
 from hearthline.router.cluster.forwarding.metros import RemoteMetros
 from hearthline.router.cluster.forwarding.owner import CountedRefusalError
@@ -34,6 +39,8 @@ from hearthline.router.requests.outcomes import was_refused
 from hearthline.router.requests.readers import Stream, find_cursor_conflict
 from hearthline.router.requests.table import RequestTable
 
+_FINAL_STATUSES = (HTTPStatus.BAD_REQUEST, HTTPStatus.NOT_FOUND)
+"""No retry follows these, so the key is always looked up. The API limits refused bodies."""
 _MIN_OUTAGE_S = 0.5
 _OUTAGE_RETRY_RANGE_S = (2.0, 3.0)
 
@@ -49,6 +56,7 @@ class RouterService:
         replica: TableReplica,
         metros: RemoteMetros,
         rate_grants: RateGrants,
+        catalogue: Catalogue,
     ) -> None:
         self.submitted_at = -math.inf
         """When the latest request arrived."""
@@ -65,6 +73,7 @@ class RouterService:
         self._requests = requests
         self._resolver = resolver
         self._rate_grants = rate_grants
+        self._catalogue = catalogue
         self.forwarder = Forwarder(metro, dependencies, tenants, replica, metros, resolver, self)
 
     @property
@@ -183,11 +192,14 @@ class RouterService:
         request = (
             self._admission.describe_rate_limit(submission.rate_wait_s)
             if submission.rate_wait_s
-            else self._requests.submit_request(submission, idempotency_hash, conditions)
+            else (submission.needs_confirmation and self._check_catalogue(submission))
+            or self._requests.submit_request(submission, idempotency_hash, conditions)
         )
         lookup = None
         if key is not None and (
-            isinstance(request, OwnedRequest) or self._lookup_budget.take_budget()
+            isinstance(request, OwnedRequest)
+            or request.status in _FINAL_STATUSES
+            or self._lookup_budget.take_budget()
         ):
             lookup = self._create_lookup(submission, idempotency_hash)
         try:
@@ -217,6 +229,23 @@ class RouterService:
             self._metrics.record_reply(found)
         error = self._create_refusal(self._delay_retry(found), submission.tenant)
         raise (CountedRefusalError if refused_id else RequestError)(error.failure)
+
+    def list_served_models(self) -> list[str]:
+        catalogue, fleet = self._catalogue, self._fleet
+        names = catalogue.entries if catalogue.has_entries else fleet.list_models()
+        return [name for name in names if fleet.get_pool(name)]
+
+    def _check_catalogue(self, submission: Submission) -> Failure | None:
+        """The router that forwarded `submission` lacks the entries of this router's file."""
+        try:
+            model = self._catalogue.get_model(submission.model)
+            if model.capabilities is not None:
+                check_capabilities(msgspec.json.decode(submission.prompt.body), model)
+        except RequestError as error:
+            return error.failure
+        if not model.context_tokens:
+            return None
+        return check_context(submission.prompt, model.context_tokens)
 
     def _create_lookup(self, submission: Submission, idempotency_hash: bytes) -> KeyLookup:
         """A refusal's time includes the wait behind a stall, and the loop's lag until the reply."""

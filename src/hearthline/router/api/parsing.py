@@ -1,12 +1,11 @@
 """The parts of a creation request that Chat Completions and Responses share."""
 
-from collections.abc import Iterator
 from typing import Annotated, Any, Literal, TypeAlias
 
 import msgspec
 from msgspec import Meta
 
-from hearthline.journal.models import Capability, Model
+from hearthline.journal.models import Model
 from hearthline.journal.records import Mode
 from hearthline.protocol.engine_request import (
     ModelName,
@@ -14,14 +13,8 @@ from hearthline.protocol.engine_request import (
     rebuild_request,
 )
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
-from hearthline.protocol.validation import create_invalid_request_error, create_unsupported_error
-
-_PART_CAPABILITIES: dict[str, Capability] = {
-    "image_url": "image",
-    "audio_url": "audio",
-    "input_audio": "audio",
-    "video_url": "video",
-}
+from hearthline.protocol.validation import create_invalid_request_error
+from hearthline.router.capabilities import check_capabilities
 
 Label: TypeAlias = Annotated[str, Meta(max_length=512)]
 Metadata: TypeAlias = Annotated[
@@ -66,35 +59,10 @@ def build_engine_request(chat_fields: dict[str, Any], model: Model) -> dict[str,
     request = rebuild_request(chat_fields, model.allowed_fields)
     if not request.get("tools") and chat_fields.get("tool_choice") not in (None, "auto", "none"):
         raise create_invalid_request_error("`tool_choice` demands a call without `tools`.", "tools")
-    if model.capabilities is not None:
-        for capability, param in _list_required_capabilities(request):
-            if capability not in model.capabilities:
-                advice = f"The model {request['model']!r} lacks the capability `{capability}`."
-                raise create_unsupported_error(param, advice)
+    check_capabilities(request, model)
     if request.get("logprobs"):
         _limit_logprob_output(request)
     return request
-
-
-def _list_required_capabilities(request: dict[str, Any]) -> Iterator[tuple[Capability, str]]:
-    """Yield each capability that `request` needs, with the field that needs it."""
-    if request.get("tools") and request.get("tool_choice") != "none":
-        yield "tools", "tools"
-    if "response_format" in request and request["response_format"]["type"] != "text":
-        yield "structured_output", "response_format"
-    if request.get("logprobs"):
-        yield "logprobs", "logprobs"
-    if request.get("reasoning_effort", "none") != "none":
-        yield "reasoning", "reasoning_effort"
-    if any(
-        each not in (False, "none") for each in request.get("chat_template_kwargs", {}).values()
-    ):
-        yield "reasoning", "chat_template_kwargs"
-    for index, message in enumerate(request["messages"]):
-        if isinstance(parts := message.get("content"), list):
-            for part in parts:
-                if capability := _PART_CAPABILITIES.get(part["type"]):
-                    yield capability, f"messages[{index}].content"
 
 
 def _limit_logprob_output(request: dict[str, Any]) -> None:

@@ -119,8 +119,17 @@ class CostModel:
         if not gpu.node.is_local:
             gpu_fraction = SPILL_RESERVE_FACTOR * parameters.MAX_RESERVE_FRACTION
             slot_fraction = SPILL_RESERVE_FACTOR * parameters.MAX_SLOT_RESERVE_FRACTION
+        elif self.demand.is_starved and self._is_underused(gpu):
+            return 0, False  # It may be the only GPU that fits, and no slot needs to become free.
         kept_slots = math.ceil(slot_fraction * gpu.state.allowed_slots - gpu.reserve_rank)
         return max(0, kept_slots), gpu.reserve_rank < gpu_fraction
+
+    def _is_underused(self, gpu: Gpu) -> bool:
+        state = gpu.state
+        is_half_free = (
+            2 * state.used_slots < state.allowed_slots and self.pool.local.occupancy < 0.5
+        )
+        return not state.used_slots or (is_half_free and not state.backlog_ms)
 
     def has_ample_room(self, gpu: Gpu, now: float) -> bool:
         """Return whether the granted work that `gpu` reports cannot explain a decline."""

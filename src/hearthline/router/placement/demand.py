@@ -42,6 +42,8 @@ class Demand:
     """The tenant holds its fair share of this metro's slots, so only neighbours are asked."""
     is_tenant_overloaded: bool = False
     """This tenant is being refused, so a round without an offer ends the search."""
+    is_starved: bool = False
+    """Several searches of this moved request have failed."""
     min_context_tokens: int = 0
     """The least context that is worth trying, if an engine has already found its own too small."""
     waited_s: float = 0.0

@@ -124,6 +124,7 @@ class Placer:
             deadline_at=now + deadline_s + _MOVE_QUEUE_S,
             is_above_share=False,
             is_tenant_overloaded=False,
+            is_starved=waiter.search_count**2 > _MAX_MOVE_DEADLINE_FACTOR,
             waited_s=0.0,
             reply_delay_s=0.0,
         )

@@ -29,6 +29,7 @@ class Reservation:
         "gpu",
         "handle",
         "is_answered",
+        "offered_at",
         "pull",
         "sent_at",
     )
@@ -37,7 +38,7 @@ class Reservation:
         """The caller sends the `Reserve` with `handle`."""
         self.gpu = gpu
         self.handle = gpu.node.start_probe(now)
-        self.sent_at = now
+        self.sent_at = self.offered_at = now
         self.due_at = due_at
         """The time of the first token that the node was asked for."""
         self.cost = 0.0

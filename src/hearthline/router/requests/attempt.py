@@ -62,6 +62,7 @@ class Attempt:
         "events",
         "gpu_index",
         "has_schema",
+        "is_grant_late",
         "may_have_been_streamed",
         "node",
         "number",
@@ -92,6 +93,8 @@ class Attempt:
         self.number = 0
         self.has_schema = False
         """Otherwise `Events.is_provisional` is ignored, or a node could delay any stream."""
+        self.is_grant_late = False
+        """Whether a slow commit has outlasted the hold, so that the node may reject the grant."""
         self._is_provisional = False
         self.age_at_adoption_s = 0.0
         self.may_have_been_streamed = False

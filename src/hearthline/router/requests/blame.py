@@ -74,7 +74,8 @@ class Blame:
         if loss.cause in _NODE_FAULTS:
             reputation.record_fault(now)
         elif loss.stop_reason in (StopReason.REJECTED, StopReason.OUTPUT_TOO_LARGE):
-            reputation.record_rejection(now)
+            if not attempt.is_grant_late:
+                reputation.record_rejection(now)
         elif loss.stop_reason is not StopReason.PREEMPTED:
             reputation.record_loss(attempt.started_at, now)
         return replace(loss, is_tenant_blocked=self.is_tenant_blocked(info.tenant, now))

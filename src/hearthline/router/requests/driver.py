@@ -22,7 +22,7 @@ from hearthline.protocol.messages import Adopt, Confirm, Grant, Priority
 from hearthline.router import failures
 from hearthline.router.admission.tickets import Ticket
 from hearthline.router.placement.demand import Demand
-from hearthline.router.placement.reservations import Reservation
+from hearthline.router.placement.reservations import HOLD_S, Reservation
 from hearthline.router.placement.search import Cancellable
 from hearthline.router.requests import events
 from hearthline.router.requests.abandoned_outputs import select_abandoned_outputs, set_claim_size
@@ -377,6 +377,7 @@ class OwnedRequest:
         if failure:
             self.handle_event(events.Failed(failure))
         elif offer:
+            offer.offered_at = now
             journal_time_s = dependencies.journal.state.time_s
             self.handle_event(events.Offered(offer.gpu.node.node_id, send_by, journal_time_s))
 
@@ -388,6 +389,7 @@ class OwnedRequest:
         self._attempt = Attempt(node, offer.handle, self, get_time, now, predicted_at)
         self._attempt.stall_detector.affects_reputation = not info.is_flex
         self._attempt.gpu_index = offer.gpu.index
+        self._attempt.is_grant_late = now - offer.offered_at > HOLD_S
         interval_ms, offset_ms = self._dependencies.flush_schedule.assign_stream(
             node.health.rtt_s, now
         )

@@ -106,6 +106,14 @@ class RemoteMetros:
         """Return the configured addresses, and those that a router of `metro` has reported."""
         return list(self._routers.get(metro, ()))
 
+    def list_ready_joining_metros(self) -> list[str]:
+        """An unready one may have no journal yet, so waiting for it could block every key."""
+        return [
+            metro
+            for metro in self._list_joining_metros()
+            if any(router.is_ready and router.status for router in self._routers[metro].values())
+        ]
+
     def is_router_ready(self, metro: str, address: str) -> bool:
         router = self._routers.get(metro, {}).get(address)
         return router is not None and router.is_ready
@@ -241,8 +249,21 @@ class RemoteMetros:
         routing = self._replica.routing
         is_used = self._runtime.get_time() - self.used_at < _IDLE_TIMEOUT_S
         return routing is not None and (
-            is_used or not routing.weights.get(self._metro) or self.needs_forwarding()
+            is_used
+            or not routing.weights.get(self._metro)
+            or self.needs_forwarding()
+            or bool(self._list_joining_metros())
         )
+
+    def _list_joining_metros(self) -> list[str]:
+        """Return the configured metros outside the table that may hold idempotency keys."""
+        if not (table := self._replica.table):
+            return []
+        settled_ids, metros = (
+            self._replica.settled_ids,
+            self._routers.keys() - table.current.weights.keys(),
+        )
+        return sorted(each for each in metros if settled_ids.get(each, "") < min(table.routings))
 
     def _should_poll(self, router: RemoteRouter) -> bool:
         """A router of an unused metro, such as another entry, is polled only after a failure."""

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from hearthline.journal.records import IdempotencyClaim, Outcome, RequestInfo
 from hearthline.journal.registry import RegistryError
+from hearthline.journal.routing import ForwardingTable
 from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
@@ -51,6 +52,8 @@ class CountedRefusalError(RequestError):
 class LocalService(RequestService, Protocol):
     @property
     def is_locally_ready(self) -> bool: ...
+
+    def list_served_models(self) -> list[str]: ...
 
     async def submit_locally(
         self, submission: Submission, conditions: Sequence[tuple[bytes, int]] = ()
@@ -135,7 +138,7 @@ class Owner:
         """Look for the submission's idempotency key in every metro that may hold it."""
         tenant, route, metros = submission.tenant, submission.route, [self._metro]
         if table := self._replica.table:
-            metros = table.list_earlier_owners(tenant, route, self._replica.settled_ids)
+            metros = self._list_earlier_owners(table, submission)
             metros.append(table.current.rank_metros(tenant, route)[0])
             # The client's reference may name any metro.
             metros = [
@@ -147,7 +150,7 @@ class Owner:
         return await self._find_earlier_claim(submission, metros)
 
     async def find_own_repeat(self, submission: Submission) -> RequestHandle | None:
-        """No owner asks a metro that the table does not name, so it looks for its own keys."""
+        """Look for this metro's keys if the table does not name it, as an owner may not ask."""
         table = self._replica.table
         if not table or self._metro in table.current.weights:
             return None
@@ -156,6 +159,11 @@ class Owner:
         claim = await self._find_earlier_claim(submission, [self._metro])
         return await self._service.open_repeat(submission, claim) if claim else None
 
+    def _list_earlier_owners(self, table: ForwardingTable, submission: Submission) -> list[str]:
+        settled_ids = self._replica.settled_ids
+        owners = table.list_earlier_owners(submission.tenant, submission.route, settled_ids)
+        return sorted({*owners, *self._metros.list_ready_joining_metros()})
+
     async def _submit_keyed(self, submission: Submission) -> RequestHandle:
         """Create or repeat a request with an idempotency key, or raise `TABLE_CHANGED`."""
         condition = await self._commit_table()
@@ -163,7 +171,7 @@ class Owner:
         if table:
             if table.current.rank_metros(tenant, route)[0] != self._metro:
                 raise RequestError(failures.TABLE_CHANGED)
-            owners = table.list_earlier_owners(tenant, route, self._replica.settled_ids)
+            owners = self._list_earlier_owners(table, submission)
             if owners and (claim := await self._find_earlier_claim(submission, owners)):
                 return await self._service.open_repeat(submission, claim)
         return await self._service.submit_locally(submission, [condition])
@@ -236,10 +244,10 @@ class Owner:
         return failures.describe_unavailable_metro(metro)
 
     def _get_status(self) -> RouterStatus:
-        members, fleet = self._dependencies.membership.members.values(), self._dependencies.fleet
+        members = self._dependencies.membership.members.values()
         return RouterStatus(
             self._service.is_locally_ready,
-            [name for name in fleet.list_models() if fleet.get_pool(name)],
+            self._service.list_served_models(),
             sorted({member.link_address for member in members}),
             self._replica.settled_ids.get(self._metro, ""),
         )

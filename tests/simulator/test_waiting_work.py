@@ -1,0 +1,69 @@
+"""Accepted work that waits for a GPU starts on an idle one."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.testbed.simulator import cluster as cluster_module
+from tests.support.background_requests import (
+    create_uniform_metro,
+    list_runs,
+    read_records,
+    submit_background,
+)
+from tests.support.simulator import METRO
+
+
+@pytest.mark.parametrize("large_index", range(6))
+def test_moved_prompts_use_the_only_gpu_that_fits_them(monkeypatch, large_index):
+    build_node_config = cluster_module.build_node_config
+
+    def build_config_with_context(plan, home, settings):
+        config = build_node_config(plan, home, settings)
+        context_tokens = 32_768 if home.node_id == list(plan.homes)[large_index] else 3000
+        return replace(config, engines=(replace(config.engines[0], context_tokens=context_tokens),))
+
+    monkeypatch.setattr(cluster_module, "build_node_config", build_config_with_context)
+    cluster = create_uniform_metro(6, 1)
+    (router_id,), large_id = cluster.routers, list(cluster.homes)[large_index]
+
+    async def cut_power():
+        await cluster.wait_until_ready()
+        for index in range(10):
+            record = await submit_background(cluster, router_id, 3000, 4000, text_key=str(index))
+            assert record.request_id
+            await asyncio.sleep(8)
+        for node_id in cluster.homes:
+            await cluster.set_budget(node_id, 10_000 if node_id == large_id else 100)
+        await cluster.kill("node", large_id)  # A cached prompt would fit the reserve.
+        await asyncio.sleep(5)
+        await cluster.restart("node", large_id, "intact")
+        await asyncio.sleep(300)
+
+    cluster.scheduler.run(cut_power())
+    assert not read_records(cluster)
+
+
+@pytest.mark.parametrize("is_flex", [False, True])
+@pytest.mark.parametrize("commit_s", [1.2, 2.5])
+def test_commit_that_outlasts_the_hold_starts_waiting_work(is_flex, commit_s):
+    cluster = create_uniform_metro(7, 2, slot_count=4)
+    idle_id, *other_ids = cluster.homes
+
+    async def delay_journal():
+        await cluster.wait_until_ready()
+        for node_id in cluster.homes if is_flex else [idle_id]:
+            await cluster.set_budget(node_id, 0)
+        await asyncio.sleep(3)
+        for router_id in [*cluster.routers] * 8:
+            assert (await submit_background(cluster, router_id, 200, is_flex=is_flex)).request_id
+        delays_s = dict.fromkeys(cluster.routers, commit_s)
+        cluster.journals[METRO].reply_delay_s_by_host.update(delays_s)
+        for node_id in other_ids:
+            await cluster.set_budget(node_id, 0)
+        await cluster.set_budget(idle_id, 10_000)
+        await asyncio.sleep(70)
+
+    cluster.scheduler.run(delay_journal())
+    assert sum(not run.is_cancelled for run in list_runs(cluster)) == 16
