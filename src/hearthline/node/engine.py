@@ -415,9 +415,9 @@ class HttpEngine:
             if call.is_cancelled and call.has_tools:
                 call.cancel()  # It may have been deferred for a prefill that is now over.
             call.silent_check_count += 1
-            call.connection.silent_check_count += 1
             check_count = call.silent_check_count if has_step_counter else 0
             if self.health.adapter.streams_buffered_tokens:
+                call.connection.silent_check_count += 1
                 check_count = call.connection.silent_check_count
             is_within_limit = check_count * _SILENCE_CHECK_INTERVAL_S < _UNCONFIRMED_TOOL_SILENCE_S
             if call.may_buffer_call() and is_within_limit and not self._record.unhealthy_since:
