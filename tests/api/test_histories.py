@@ -241,6 +241,30 @@ async def test_requests_of_a_tenant_share_a_limit_on_concurrent_reads(
         assert responses.read_count < 60 * request_count
 
 
+@pytest.mark.parametrize("service_tier", ["default", "flex"])
+async def test_burst_of_turns_is_read_in_order(http, service, monkeypatch, service_tier):
+    """A flex turn outlasts the others' limit, which would otherwise refuse every waiting one."""
+    max_wait_s = 0 if service_tier == "flex" else 60
+    monkeypatch.setattr("hearthline.router.api.connection._MAX_READ_WAIT_S", max_wait_s)
+    responses, latest_id, read_ids = Responses(), None, []
+    for _ in range(8):
+        latest_id, *_ = await responses.add_turn(latest_id, [build_question("a")])
+
+    async def read_output(tenant, response_id, key_hash):
+        read_ids.append(response_id)
+        await asyncio.sleep(0.5 if len(read_ids) <= MAX_CONCURRENT_READS else 0.01)
+        return await responses.read_state(response_id)
+
+    async def send_request():
+        body = {"model": MODEL, "input": "a", "previous_response_id": latest_id}
+        async with http.post("/v1/responses", json=body | {"service_tier": service_tier}) as reply:
+            return reply.status
+
+    service.read_output = read_output
+    assert set(await asyncio.gather(*(send_request() for _ in range(96)))) == {200}
+    assert set(read_ids[:96]) != {latest_id}
+
+
 async def test_request_is_refused_only_for_reads_of_other_requests(http, service, monkeypatch):
     monkeypatch.setattr("hearthline.router.api.connection._QUERY_SLOT_TIMEOUT_S", 60)
     responses, blocked_ids, is_released = Responses(), [], asyncio.Event()

@@ -171,3 +171,15 @@ async def test_history_outlasts_the_turns_that_need_it(
             await expire_batches(store, ExpiryBound(age_s))
             counts.append(bool(await journal.read_outcome("r1", "acme")))
     assert counts == expected_counts
+
+
+async def test_history_gets_the_margin_of_a_raised_retention(tmp_path):
+    async with open_store_with_sessions(tmp_path) as store:
+        journal, work = create_journal(store), build_work()
+        outcome, usage = build_ending(work)
+        current = await journal.create_request(work, RECORD, b"")
+        await journal.finalize_request(current, replace(outcome, history=b"[]"), usage)
+        await batch_usage(store)
+        for age_s, is_expected in ((RETENTION_S / 2, True), (2 * RETENTION_S, False)):
+            await expire_batches(store, ExpiryBound(age_s, margin_s=RETENTION_S))
+            assert bool(await journal.read_outcome("r1", "acme")) == is_expected

@@ -138,6 +138,16 @@ async def test_restore_refuses_any_flipped_bit_or_truncation(path):
     assert path.read_bytes() == before
 
 
+async def test_backup_without_a_digest_may_hold_a_plain_value_with_a_checksum(path):
+    async with open_journal(path) as store:
+        await store.transact(Transaction(puts=[(b"verified-cluster", b"7")]))
+    (copy_path := path.with_name("copy")).write_bytes(path.read_bytes())
+    restore_sqlite(copy_path, path, may_replace=True)
+    async with open_journal(path) as store:
+        result = await store.transact(Transaction(reads=[b"verified-cluster"]))
+    assert result.entries[0].value == b"7"
+
+
 async def test_backup_without_a_digest_is_checked_by_its_values(path):
     content, copy_path = path.read_bytes(), path.with_name("copy")
     value = ENTRIES[b"key/0300"]

@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
+from aiohttp import web
 from yarl import URL
 
 from hearthline.cli import _admin
@@ -52,6 +53,28 @@ def test_metro_without_entries_does_not_reset_another_metros_file(tmp_path, monk
     invoke_command("model", "add", name, "--context-tokens", 8192, "--state-dir", tmp_path)
     assert registry.models["m"].canaries == MODEL.canaries
     assert registry.models[name].context_tokens == 8192
+
+
+def test_first_entry_keeps_the_claims_of_a_metro_that_is_not_addressed(tmp_path, monkeypatch):
+    registry = Registry()
+
+    def call_router(client, url, path, reply_type, body=None):
+        if body:
+            return decode_change(msgspec.json.encode(body), URL(path).query).apply(registry, 0.0)
+        return ModelList({f"model-{client.name}": Model()}, has_entries=False)
+
+    metros = [_admin.MetroClient(metro, ["url"], "") for metro in "ab"]
+    monkeypatch.setattr(_admin.MetroClient, "call_router", call_router)
+    monkeypatch.setattr(_admin, "_load_cluster", lambda _: metros)
+    invoke_command("model", "add", "m", "--metro", "a", "--state-dir", tmp_path)
+    assert registry.models.keys() == {"m", "model-a", "model-b"}
+
+
+async def test_starting_router_does_not_list_its_homes_claims():
+    router = Mock(registry=AsyncMock(), readiness=Mock(is_starting=True))
+    router.catalogue = Mock(has_entries=False, list_models=lambda: ModelList({}, False))
+    with pytest.raises(web.HTTPServiceUnavailable):
+        await application._Endpoints._get_models(Mock(_router=router), Mock())
 
 
 async def test_log_of_a_registry_change_holds_no_canary(monkeypatch, caplog):

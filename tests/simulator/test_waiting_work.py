@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from hearthline.protocol.messages import StopReason
 from hearthline.testbed.simulator import cluster as cluster_module
 from tests.support.background_requests import (
     create_uniform_metro,
@@ -12,7 +13,7 @@ from tests.support.background_requests import (
     read_records,
     submit_background,
 )
-from tests.support.simulator import METRO
+from tests.support.simulator import METRO, make_call
 
 
 @pytest.mark.parametrize("large_index", range(6))
@@ -67,3 +68,30 @@ def test_commit_that_outlasts_the_hold_starts_waiting_work(is_flex, commit_s):
 
     cluster.scheduler.run(delay_journal())
     assert sum(not run.is_cancelled for run in list_runs(cluster)) == 16
+
+
+@pytest.mark.parametrize("is_other_faulty", [False, True])
+def test_one_faulty_home_does_not_use_up_the_attempts(is_other_faulty):
+    cluster = create_uniform_metro(2, 1)
+    (router_id,) = cluster.routers
+
+    def fail_run(body, connection):
+        connection.refuse(StopReason.ENGINE_FAILED, "status 500")
+
+    async def cut_power():
+        await cluster.wait_until_ready()
+        record = await submit_background(cluster, router_id, 300)
+        await asyncio.sleep(2)
+        idle_id, busy_id = sorted(
+            cluster.homes, key=lambda k: len(cluster.homes[k].engines[0].outputs)
+        )
+        for node_id in (idle_id, busy_id) if is_other_faulty else (idle_id,):
+            cluster.homes[node_id].engines[0].start_run = fail_run
+        await cluster.set_budget(busy_id, 0)
+        await asyncio.sleep(60)
+        await cluster.set_budget(busy_id, 10_000)
+        await asyncio.sleep(30)
+        return await make_call(cluster, record, "fetch", router_id, 1)
+
+    expected_code = "attempts_exhausted" if is_other_faulty else None
+    assert cluster.scheduler.run(cut_power()).error_code == expected_code

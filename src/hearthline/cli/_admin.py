@@ -118,12 +118,18 @@ def metro_options(command: Callable[..., None]) -> Callable[..., None]:
                 raise click.UsageError("Pass either --state-dir or --admin-config, not both.")
             config_path = None
         metros = _load_deployment(config_path) if config_path else _load_cluster(state_directory)
+        click.get_current_context().meta[__name__] = metros
         command([find_metro(metros, name) for name in dict.fromkeys(names)] or metros, **options)
 
     return run_command
 
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+
+
+def list_all_metros() -> list[MetroClient]:
+    """Return the metros of a command with `metro_options`, whatever its `--metro`."""
+    return list(click.get_current_context().meta[__name__])
 
 
 def find_metro(metros: Sequence[MetroClient], name: str) -> MetroClient:

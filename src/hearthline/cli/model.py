@@ -65,7 +65,7 @@ def add_model(metros: list[MetroClient], name: str, replace: bool, **flags: Any)
     flags["allowed_fields"] = flags["allowed_fields"] or None
     flags = {key: value for key, value in flags.items() if value is not None}
     load_config(None, Model, flags)
-    lists = _fetch_lists(metros)
+    lists = _fetch_lists()
     current = _collect_entries(lists).get(name, Model())
     settings = {} if replace else msgspec.to_builtins(current)
     model = load_config(None, Model, settings | flags)
@@ -77,8 +77,10 @@ def add_model(metros: list[MetroClient], name: str, replace: bool, **flags: Any)
 @_admin.metro_options
 def remove_model(metros: list[MetroClient], name: str) -> None:
     """Refuse new requests for the model NAME. Accepted requests finish."""
-    lists = _fetch_lists(metros)
-    if len(lists) == len(metros) and not any(name in item.models for item in lists):
+    lists = _fetch_lists()
+    if len(lists) == len(_admin.list_all_metros()) and not any(
+        name in item.models for item in lists
+    ):
         raise _admin.AdminError(f"no metro serves a model {name!r}; see `hearthline model list`")
     _set_model(metros, lists, name, Model(is_removed=True))
 
@@ -169,13 +171,13 @@ def _read_canaries(path: Path) -> list[Canary]:
         raise ConfigError(f"{path} is not a JSON array of canaries: {error}") from error
 
 
-def _fetch_lists(metros: list[MetroClient]) -> list[ModelList]:
-    """Skip the metros that do not answer, which the change that follows reports.
+def _fetch_lists() -> list[ModelList]:
+    """Read every metro, because a change replicates to all. Skip those that do not answer.
 
     While any lacks entries none may be skipped: its homes' claims or its file's settings would end.
     """
     results = _admin.call_concurrently(
-        lambda metro: metro.call_any_router("/models", ModelList), metros
+        lambda metro: metro.call_any_router("/models", ModelList), _admin.list_all_metros()
     )
     lists = [result for _, result in results if isinstance(result, ModelList)]
     causes = [f"{m.name}: {e.message}" for m, e in results if isinstance(e, _admin.AdminError)]

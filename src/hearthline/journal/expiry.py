@@ -22,6 +22,8 @@ class ExpiryBound(NamedTuple):
     format_1_wall_time: float = -math.inf
     """The bound on `finished_at` for values of release 0.6.0, which have no journal time."""
     max_batch_revision: float = math.inf
+    margin_s: float = 0.0
+    """Of the present retention. New turns rely on it, also if a batch stored a shorter one."""
 
     def has_expired(self, journal_time_s: float | None, finished_at: float) -> bool:
         if journal_time_s is None:
@@ -34,7 +36,8 @@ async def expire_batches(store: Store, bound: ExpiryBound) -> None:
     entry, _ = await find_first_batch(store, keys.EXPIRY_BATCH)
     while entry and entry.revision <= bound.max_batch_revision:
         batch = decode_entry(entry, ExpiryBatch) or ExpiryBatch(0.0, [], -math.inf)
-        batch_bound = bound._replace(journal_time_s=bound.journal_time_s - batch.margin_s)
+        margin_s = batch.margin_s and max(batch.margin_s, bound.margin_s)
+        batch_bound = bound._replace(journal_time_s=bound.journal_time_s - margin_s)
         if not batch_bound.has_expired(batch.created_journal_s, batch.last_finished_at):
             return
         # A bucket that still has the batch's revision holds no claim of a later batch.

@@ -11,6 +11,7 @@ from typing import BinaryIO
 
 from hearthline.config import ConfigError
 from hearthline.journal import keys
+from hearthline.journal.checksums import remove_valid_trailer
 from hearthline.journal.records import CorruptValueError, decode_value
 from hearthline.journal.sqlite_file import replace_journal
 from hearthline.journal.store import StoreUnavailableError, select_prefix
@@ -106,7 +107,7 @@ def _verify_backup(path: Path) -> None:
             return
         for key, value in backup.execute("SELECT key, value FROM entries"):
             try:
-                if not key.startswith(keys.CORRUPT):
+                if not key.startswith(keys.CORRUPT) and remove_valid_trailer(key, value) is None:
                     decode_value(value, object)
             except (CorruptValueError, TypeError, AttributeError) as error:
                 raise sqlite3.DatabaseError(f"key {key!r} of table entries: {error}") from error

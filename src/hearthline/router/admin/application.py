@@ -129,6 +129,8 @@ class _Endpoints:
 
     async def _get_models(self, request: web.Request) -> web.Response:
         await self._router.registry.refresh()
+        if self._router.readiness.is_starting and not self._router.catalogue.has_entries:
+            raise web.HTTPServiceUnavailable(text="the router is starting, and lacks homes' claims")
         return _create_response(self._router.catalogue.list_models())
 
     async def _get_quarantines(self, request: web.Request) -> web.Response:

@@ -7,6 +7,8 @@ from collections import OrderedDict
 from collections.abc import Callable
 from typing import Protocol
 
+from hearthline.router.api.read_slots import ReadSlots
+
 CPU_FRACTION = 0.25
 """Of one core, for each kind of work: refusals, queries, and large or refused request bodies."""
 MAX_CONCURRENT_QUERIES = 16
@@ -133,7 +135,7 @@ class Account:
         creations.free_slots = MAX_STARTING_CREATIONS
         self.connections: dict[Connection, None] = {}
         """Those whose latest call was this tenant's, least recently used first."""
-        self.read_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
+        self.read_slots = ReadSlots(MAX_CONCURRENT_READS)
         self.held_bytes = 0
         self.extra_reader_count = 0
         self.call_counts: dict[bytes, int] = {}

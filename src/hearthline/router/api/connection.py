@@ -49,6 +49,8 @@ _QUERY_SLOT_TIMEOUT_S = 1.0
 """A query that runs longer is waiting for a failed router, not reading an outcome."""
 _MAX_READ_WAIT_S = 0.5
 """Leaves the reads that have begun 300 ms to end before the refusal is due."""
+_MAX_FLEX_READ_WAIT_S = 10.0
+"""Replaces it for a flex request, whose reads therefore yield to the others."""
 _MAX_DISCARDED_BYTES = 64 << 20
 """Most clients read a refusal only after they have sent the whole body."""
 _UNTIMED_BODY_BYTES = 16 << 10
@@ -232,19 +234,19 @@ class ClientConnection(asyncio.Protocol):
                 raise RequestError(failure)
 
     @contextlib.asynccontextmanager
-    async def hold_read_slot(self, started_at: float) -> AsyncIterator[None]:
+    async def hold_read_slot(self, started_at: float, *, is_flex: bool) -> AsyncIterator[None]:
         """Take one of the tenant's `MAX_CONCURRENT_READS`, for at most `_QUERY_SLOT_TIMEOUT_S`.
 
         Raise a 429 instead of waiting beyond `_MAX_READ_WAIT_S` after the request's `started_at`.
         """
         slots = self._account.read_slots
+        timeout_at = started_at + (_MAX_FLEX_READ_WAIT_S if is_flex else _MAX_READ_WAIT_S)
         try:
-            async with asyncio.timeout(started_at + _MAX_READ_WAIT_S - self._gate.get_time()):
-                await slots.acquire()
+            await slots.acquire_slot(timeout_at, self._gate.get_time())
         except TimeoutError:
             raise RequestError(READS_OVER_BUDGET) from None
         with contextlib.ExitStack() as stack:
-            stack.callback(slots.release)
+            stack.callback(slots.release_slot)
             timer = asyncio.get_running_loop().call_later(_QUERY_SLOT_TIMEOUT_S, stack.close)
             stack.callback(timer.cancel)
             yield

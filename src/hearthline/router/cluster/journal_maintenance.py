@@ -16,6 +16,7 @@ from hearthline.journal.clock import MAX_STEP_S, JournalClock
 from hearthline.journal.expiry import ExpiryBound, expire_batches, expire_texts
 from hearthline.journal.format_1_usage import expire_deferred_usage
 from hearthline.journal.outcomes import OutcomeStore
+from hearthline.journal.records import HISTORY_MARGIN_FRACTION
 from hearthline.journal.scans import SLICE_DURATION_S, select_created, split_prefix
 from hearthline.journal.sessions import Membership
 from hearthline.journal.store import Store, StoreUnavailableError, Transaction
@@ -158,7 +159,8 @@ class JournalMaintenance:
         format_1_bound = math.inf if clock.format_1_seen_s + MAX_STEP_S < bound_s else -math.inf
         if self._has_format_1_member:
             format_1_bound = now - self._retention_s
-        bound = ExpiryBound(bound_s, format_1_bound, max_batch_revision)
+        margin_s = HISTORY_MARGIN_FRACTION * self._retention_s
+        bound = ExpiryBound(bound_s, format_1_bound, max_batch_revision, margin_s)
         with _log_unexpected_error():
             await expire_texts(self._store, clock.time_s)
         with _log_unexpected_error():

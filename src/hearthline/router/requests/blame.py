@@ -14,7 +14,12 @@ from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.events import AttemptLost, Completed
-from hearthline.router.requests.retries import CRASH_CAUSES, is_refusal, list_crashes
+from hearthline.router.requests.retries import (
+    CRASH_CAUSES,
+    MAX_STARTED_ATTEMPTS,
+    is_refusal,
+    list_crashes,
+)
 
 MAX_TENANT_CRASH_COUNT = 2.5
 """The count decays, so the third crashing request within a few minutes exceeds this."""
@@ -123,7 +128,7 @@ class Blame:
             groups.append(self._list_reserved_nodes(demand.model, restarting_id))
         if not has_waited:
             groups.append([lost.node_id or "" for lost in history if lost.cause in _AVOIDED_CAUSES])
-        node_ids: tuple[str, ...] = ()
+        node_ids = self._list_sole_faulty_node(demand, record)
         for group in groups:
             if group and self.has_other_node(demand, (*node_ids, *group), must_be_usable=True):
                 node_ids += tuple(group)
@@ -155,6 +160,15 @@ class Blame:
             if demand.allows_node(node.node_id, node.is_local)
             for info in node.gpus
         )
+
+    def _list_sole_faulty_node(self, demand: Demand, record: Record) -> tuple[str, ...]:
+        """Keep the last attempt for another node, also for one that lacks power at present."""
+        history = record.abandoned_attempts
+        node_ids = [lost.node_id or "" for lost in history if lost.cause in _NODE_FAULTS]
+        is_sole = len(node_ids) > 1 and len(set(node_ids)) == 1
+        if is_sole and record.started_count >= MAX_STARTED_ATTEMPTS - 1:
+            return (node_ids[0],) * self.has_other_node(demand, node_ids, must_be_usable=False)
+        return ()
 
     def _list_reserved_nodes(self, model: str, restarting_id: str | None) -> list[str]:
         """Return the nodes that stay open for new work, which a twice suspected request blocks.

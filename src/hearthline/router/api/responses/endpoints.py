@@ -45,6 +45,8 @@ class ResponsesEndpoints(Endpoints):
     async def _parse_request(
         self, request: Request, tenant: str, build: BuildSubmission
     ) -> ParseResult:
+        is_flex = False
+
         async def read_state(response_id: str) -> PartialOutput | Outcome:
             state = await self._service.read_output(tenant, response_id, hash_api_key(request))
             hold_state(request, state)
@@ -53,12 +55,14 @@ class ResponsesEndpoints(Endpoints):
         @contextlib.asynccontextmanager
         async def hold_read_slot() -> AsyncIterator[None]:
             """With `own_slots`, only other requests' reads can get this request refused."""
-            async with own_slots, connection.hold_read_slot(started_at):
+            async with own_slots, connection.hold_read_slot(started_at, is_flex=is_flex):
                 yield
 
         def parse_body(body: bytes) -> tuple[Conversation, bytes | dict[str, Any]]:
             """The body stays encoded while other responses are read, as `Conversation` explains."""
+            nonlocal is_flex
             options = parse_options(fields := decode_body(body))
+            is_flex = options.service_tier == "flex"
             parent_id, items = options.previous_response_id, options.list_items()
             conversation = Conversation(parent_id, items, read_state, hold_read_slot)
             return conversation, body if conversation.has_references else fields

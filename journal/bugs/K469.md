@@ -1,0 +1,17 @@
+# K469: A burst of turns got 429 on an idle fleet
+
+**Status:** partly fixed. A burst of interactive turns beyond about 500 reads a second from a metro 60 ms away still gets 429.
+
+**Found by:** an independent model-run test. The fixes of [K352](K352.md) and [K379](K379.md) caused it.
+
+**Symptom:** Of 170 simultaneous ninth turns, 8 were accepted through an entry, and about 60 in the owning metro, also as flex work. Release 0.7.0 accepted all.
+
+**Cause:** Read slots went in order of arrival, so first reads used up the 0.5 s and were wasted. Flex requests had the same limit.
+
+**Fix:** Slots go to the request with the earliest timeout, and a flex request may wait 10 s.
+
+**Test:** `tests/api/test_histories.py::test_burst_of_turns_is_read_in_order`. The open part is in `tests/known_issues/test_turn_bursts.py`.
+
+**Cost:** A flex turn's acknowledgement or refusal can take 10 s.
+
+**Failed attempts:** By reasoning only: more slots for small outcomes would undo K352, because a size is known only after the read.
