@@ -18,7 +18,6 @@ no request and no usage passes, and has nothing to bill twice.
 **Test:** `tests/journal/test_usage_restores.py` and `tests/journal/test_legacy_journals.py`.
 
 **Cost:** The metro is unavailable until the right backup is restored. A metro that is renamed during its upgrade looks the same, and is
-refused until one router of this release has run under the old name. The journal keeps that name, so the same step follows
-each later restore or forced recovery. No release documents the renaming of a metro.
+refused until one router of this release has run under the old name. [K477](K477.md) records a later renaming.
 
 **Failed attempts:** The first version checked only after a restore that it had noticed, to allow such a renaming.

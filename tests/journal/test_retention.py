@@ -20,7 +20,12 @@ from hearthline.journal.records import (
 from hearthline.journal.scans import split_prefix
 from hearthline.journal.store import KeyRange, Transaction, select_prefix
 from hearthline.journal.stores import open_store
-from hearthline.journal.usage_export import UsageReader, discard_usage, read_usage_backlog
+from hearthline.journal.usage_export import (
+    UsageReader,
+    discard_usage,
+    read_backlog_age_s,
+    read_usage_backlog,
+)
 from hearthline.protocol.request_ids import format_request_id
 from tests.support.records import (
     NOW,
@@ -183,3 +188,25 @@ async def test_history_gets_the_margin_of_a_raised_retention(tmp_path):
         for age_s, is_expected in ((RETENTION_S / 2, True), (2 * RETENTION_S, False)):
             await expire_batches(store, ExpiryBound(age_s, margin_s=RETENTION_S))
             assert bool(await journal.read_outcome("r1", "acme")) == is_expected
+
+
+@pytest.mark.parametrize("is_first_empty", [False, True])
+async def test_backlog_ages_from_the_creation_of_its_first_batch(tmp_path, is_first_empty):
+    async def read_age_s():
+        return await read_backlog_age_s(store, await read_usage_backlog(store), wall_time)
+
+    async with open_store_with_sessions(tmp_path) as store:
+        journal = create_journal(store)
+        for work in (build_work("r1"), build_work("r2")):
+            outcome, usage = build_ending(work)
+            current = await journal.create_request(work, RECORD, b"")
+            await journal.finalize_request(current, outcome, usage)
+            await batch_usage(store)
+        if is_first_empty:
+            key = get_batch_key(keys.USAGE_BATCH, 0)
+            await store.transact(Transaction(puts=[(key, encode_value([]))]))
+        wall_time = usage.finished_at + 10_000
+        await set_journal_time(store, 30)
+        assert await read_age_s() == 30
+        await expire_batches(store, ExpiryBound(30))
+        assert await read_age_s() == 10_000

@@ -14,7 +14,13 @@ from msgspec.structs import replace
 from hearthline.cli.usage import command
 from hearthline.config import ConfigError
 from hearthline.journal import keys
-from hearthline.journal.generation import ForeignJournalError, register_generation
+from hearthline.journal.checked_store import CheckedStore
+from hearthline.journal.generation import (
+    ForeignJournalError,
+    predates_restore,
+    register_generation,
+)
+from hearthline.journal.state import JournalState
 from hearthline.journal.store import Transaction, select_prefix
 from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
 from hearthline.router.admin.application import convert_errors
@@ -187,6 +193,23 @@ async def test_backup_of_another_metro_is_neither_served_nor_exported(store, ope
         await register_generation(store, sessions, 0, "denver")
     assert "backup of the metro boulder" in (await operator.run_export()).stderr
     assert not operator.sum_tokens()
+
+
+async def test_renamed_metro_restores_its_later_backups(store, operator):
+    sessions = select_prefix(keys.SESSION, 10)
+    await register_generation(store, sessions, 0, "boulder")
+    await store.transact(Transaction(puts=[(b"before", b"")]))
+    operator.back_up_journal()
+    await operator.restore_journal()
+    await register_generation(store, sessions, 0, "boulder")
+    await store.transact(Transaction(puts=[(b"after", b"")]))
+    await CheckedStore(store, JournalState(metro="denver")).transact(Transaction())
+    result = await store.transact(Transaction(reads=[keys.GENERATION, b"before", b"after"]))
+    assert predates_restore(result.find_entry(b"before"), result)
+    assert not predates_restore(result.find_entry(b"after"), result)
+    operator.back_up_journal()
+    await operator.restore_journal()
+    await register_generation(store, sessions, 0, "denver")
 
 
 @pytest.mark.parametrize("change", ["line ends", "older checkpoint"])

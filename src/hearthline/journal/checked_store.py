@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from hearthline.journal import keys
-from hearthline.journal.generation import check_metro, is_registered
+from hearthline.journal.generation import check_metro, is_registered, record_renaming
 from hearthline.journal.state import JournalState
 from hearthline.journal.store import Result, Store, StoreStatus, StoreUnavailableError, Transaction
 
@@ -35,6 +35,7 @@ class CheckedStore:
         reads = [*transaction.reads, keys.GENERATION]
         result = await self._store.transact(replace(transaction, reads=reads))
         if is_registered(result):
+            await record_renaming(self._store, result, self._state.metro)
             self._checked_cluster_id = result.cluster_id
         return replace(result, entries=[e for e in result.entries if e.key != keys.GENERATION])
 

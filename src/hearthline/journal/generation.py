@@ -10,6 +10,8 @@ Routers of release 0.7.0 register nothing, and may serve a restored journal for 
 accepted is then older than the key too, so `Generation.restored_revision` replaces its revision.
 """
 
+from msgspec.structs import replace
+
 from hearthline.journal import keys
 from hearthline.journal.batches import decode_position, decode_usage_batch, get_batch_key
 from hearthline.journal.corruption import decode_entry
@@ -84,6 +86,16 @@ async def check_metro(store: Store, metro: str) -> int:
     result = await store.transact(Transaction(reads=[keys.GENERATION, keys.NEXT_BATCH]))
     await _check_origin(store, result, metro)
     return result.cluster_id
+
+
+async def record_renaming(store: Store, result: Result, metro: str) -> None:
+    """Give a registered journal its metro's new name. The write changes the key's revision."""
+    generation, revision = decode_generation(result), result.get_revision(keys.GENERATION)
+    if generation and metro and generation.metro not in ("", metro):
+        if generation.restored_revision is None:
+            generation = replace(generation, restored_revision=revision)
+        puts = [(keys.GENERATION, encode_value(replace(generation, metro=metro)))]
+        await store.transact(Transaction([(keys.GENERATION, revision)], puts, is_quota_exempt=True))
 
 
 async def _check_origin(store: Store, result: Result, metro: str) -> None:

@@ -14,6 +14,7 @@ from hearthline.journal.batches import (
     CHECKSUM_MODULUS,
     WINDOW_SIZE,
     BatchPosition,
+    ExpiryBatch,
     decode_position,
     decode_usage_batch,
     find_first_batch,
@@ -21,11 +22,13 @@ from hearthline.journal.batches import (
     parse_batch_number,
     read_batches,
 )
+from hearthline.journal.clock import MAX_STEP_S, decode_reading
 from hearthline.journal.corruption import decode_entry
 from hearthline.journal.generation import is_restored
 from hearthline.journal.records import CorruptValueError, UsageRecord, encode_value
 from hearthline.journal.store import Result, Store, StoreFullError, Transaction
 
+_AGE_SAMPLE_SIZE = 16
 _FORMAT_2_CURSOR_OFFSET = 10**15
 """A lower cursor is a batch number of format 1. Cursors stay below 2**53 for JSON parsers."""
 
@@ -109,6 +112,25 @@ async def read_usage_backlog(store: Store) -> UsageBacklog:
     batch = decode_usage_batch(entry)
     finished_at = min((r.finished_at for r in batch.records), default=None) if batch else None
     return UsageBacklog(parse_batch_number(entry), end_number, finished_at)
+
+
+async def read_backlog_age_s(store: Store, backlog: UsageBacklog, wall_time: float) -> float:
+    """Return how long the first batch has been exportable. Its records can be older, or absent."""
+    if backlog.start_number == backlog.end_number:
+        return 0.0
+    key = get_batch_key(keys.EXPIRY_BATCH, backlog.start_number)
+    result = await store.transact(Transaction(reads=[keys.CLOCK, key]))
+    clock, entry = decode_reading(result.find_entry(keys.CLOCK)), result.find_entry(key)
+    expiry = decode_entry(entry, ExpiryBatch) if entry else None
+    if clock and expiry and expiry.created_journal_s is not None:
+        return max(0.0, clock.time_s - expiry.created_journal_s + MAX_STEP_S)
+    if backlog.oldest_finished_at is not None:
+        return wall_time - backlog.oldest_finished_at
+    entries = await read_batches(
+        store, keys.USAGE_BATCH, backlog.start_number, WINDOW_SIZE, _AGE_SAMPLE_SIZE
+    )
+    batches = filter(None, map(decode_usage_batch, entries))
+    return max((wall_time - r.finished_at for each in batches for r in each.records), default=0.0)
 
 
 async def discard_usage(store: Store, cursor: int, journal_id: str = "") -> None:

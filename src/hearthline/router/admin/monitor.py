@@ -10,7 +10,7 @@ from prometheus_client.registry import Collector
 
 from hearthline.journal.corruption import count_corrupt_values
 from hearthline.journal.store import StoreUnavailableError
-from hearthline.journal.usage_export import read_usage_backlog
+from hearthline.journal.usage_export import read_backlog_age_s, read_usage_backlog
 from hearthline.protocol.authority import read_certificate
 from hearthline.protocol.messages import SlotLimit
 from hearthline.router.admin.schema import (
@@ -69,15 +69,15 @@ class Monitor(Collector):
                 return self._journal_usage
             try:
                 status, backlog = await store.get_status(), await read_usage_backlog(store)
+                age_s = await read_backlog_age_s(store, backlog, runtime.get_wall_time())
             except StoreUnavailableError:
                 self._journal_usage = None
             else:
-                now = runtime.get_wall_time()
                 self._journal_usage = JournalUsage(
                     status.used_bytes,
                     status.quota_bytes,
                     backlog.end_number - backlog.start_number,
-                    now - (backlog.oldest_finished_at or now),
+                    age_s,
                 )
             self._sampled_at = runtime.get_time()
             return self._journal_usage
