@@ -1,6 +1,7 @@
 """A rate limit applies to all of a metro's routers together."""
 
 import asyncio
+import itertools
 from collections import Counter
 
 import pytest
@@ -184,3 +185,42 @@ def count_burst_after_pause(monkeypatch, paused_indexes):
 @pytest.mark.parametrize("router_index", range(3))
 def test_burst_of_a_rate_limit_holds_just_after_any_router_is_paused(monkeypatch, router_index):
     assert 6 <= count_burst_after_pause(monkeypatch, [router_index]) <= 7
+
+
+def run_keyed_calls(monkeypatch, router_ids, schedule):
+    """Submit each key of `schedule` after its delay, at a limit of one request in 10 s."""
+    monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 0.1)
+    cluster, records = create_fleet(), []
+
+    async def send_requests():
+        await cluster.wait_until_ready()
+        for router_id in router_ids:
+            set_weights(cluster, router_id, 2, east=1.0, west=0.0)
+        for (delay_s, key), router_id in zip(schedule, itertools.cycle(router_ids)):
+            await asyncio.sleep(delay_s)
+            records.append(
+                await submit_request(cluster, router_id, 1, idempotency_key=key, is_background=True)
+            )
+
+    cluster.scheduler.run(send_requests())
+    return records
+
+
+@pytest.mark.parametrize(
+    ("metro", "router_indexes"), [("east", [0]), ("east", [0, 1]), ("east", [1, 0]), ("west", [0])]
+)
+def test_repeats_do_not_count_against_the_rate_limit(monkeypatch, metro, router_indexes):
+    schedule = [(0, "first")]
+    for index in range(20):  # In some rounds, a tick sends the count before its refund.
+        schedule += [(10.013, "first"), (0.5, f"new-{index}")]
+    router_ids = [f"{metro}-router-{index}" for index in router_indexes]
+    records = run_keyed_calls(monkeypatch, router_ids, schedule)
+    assert set(map(get_error_code, records)) == {None}
+
+
+@pytest.mark.parametrize("metro", ["east", "west"])
+def test_repeats_attach_above_the_rate_limit_and_do_not_raise_it(monkeypatch, metro):
+    schedule = [(0.3, "first")] * 4 + [(0.3, "new")]
+    *repeats, new = run_keyed_calls(monkeypatch, [f"{metro}-router-0"], schedule)
+    assert {record.request_id for record in repeats} == {repeats[0].request_id} != {None}
+    assert get_error_code(new) == "rate_limit_exceeded"

@@ -244,6 +244,8 @@ class Counters(Fields, frozen=True):
     """Without a catalogue: the models whose homes have left, which a new router cannot know."""
     freed_bytes: dict[tuple[str, str], int] = {}
     """By writing router and tenant: the outcomes deleted since the previous `Counters`."""
+    refund_counts: dict[str, _Count] = {}
+    """Requests of earlier `request_counts` that were repeats of an idempotency key."""
 
 
 class Ping(Fields, frozen=True, tag=5):

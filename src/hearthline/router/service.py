@@ -25,6 +25,7 @@ from hearthline.router.cluster.forwarding.table import TableReplica
 from hearthline.router.cluster.queries import Answer, Operation, Query
 from hearthline.router.cluster.rate_grants import RateGrants
 from hearthline.router.cluster.resolver import Resolver
+from hearthline.router.placement.demand import MAX_SEARCH_S
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.idempotency import KeyLookup, LookupBudget, hash_idempotency_key
@@ -173,11 +174,17 @@ class RouterService:
         address, wait_s = await self._rate_grants.acquire_grant(submission.tenant)
         submission = replace(submission, rate_wait_s=wait_s)
         try:
-            return await self.submit(submission, needs_grant=False)
+            handle = await self.submit(submission, needs_grant=False)
         except RequestError:
-            if address:
-                self._runtime.spawn_task(self._rate_grants.refund_grant(address, submission.tenant))
+            self._refund_grant(address, submission.tenant)
             raise
+        if handle.is_repeat:
+            self._refund_grant(address, submission.tenant)
+        return handle
+
+    def _refund_grant(self, address: str | None, tenant: str) -> None:
+        if address:
+            self._runtime.spawn_task(self._rate_grants.refund_grant(address, tenant))
 
     async def submit_locally(
         self,
@@ -224,6 +231,8 @@ class RouterService:
             if lookup:
                 lookup.cancel()
         if isinstance(found, IdempotencyClaim):
+            if refused_id and not submission.is_rate_counted:
+                self._admission.refund_request(submission.tenant)
             return await self.open_repeat(submission, found)
         if is_only_try:
             self._metrics.record_reply(found)
@@ -272,6 +281,14 @@ class RouterService:
         if not claim or not _is_same_body(claim, submission):
             return None
         return await self.open_repeat(submission, claim)
+
+    async def find_refused_repeat(self, submission: Submission) -> RequestHandle | None:
+        claim, timeout_s = None, submission.received_at + MAX_SEARCH_S - self._runtime.get_time()
+        if timeout_s > 0 and self._lookup_budget.take_budget():
+            with contextlib.suppress(RequestError, TimeoutError):
+                async with asyncio.timeout(timeout_s):
+                    claim = await self.forwarder.owner.find_claim(submission)
+        return await self.open_repeat(submission, claim) if claim else None
 
     async def open_repeat(self, submission: Submission, claim: IdempotencyClaim) -> RequestHandle:
         if not _is_same_body(claim, submission):
@@ -375,7 +392,7 @@ class RouterService:
 class _Handle:
     """Reads from memory for as long as this router owns the request, and by ID afterwards."""
 
-    __slots__ = ("_request", "_service", "info", "state")
+    __slots__ = ("_request", "_service", "info", "is_repeat", "state")
 
     def __init__(
         self,
@@ -389,6 +406,7 @@ class _Handle:
         self.state = state
         self._service = service
         self._request = request
+        self.is_repeat = request is None
 
     def abandon(self) -> None:
         if self._request:

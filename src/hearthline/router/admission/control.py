@@ -210,6 +210,10 @@ class AdmissionControl:
         )
         return Ticket(self._holdings, shares, pool, demand, byte_count, is_adopted=True)
 
+    def refund_request(self, tenant: str) -> None:
+        """Take a request that this router has counted out of its tenant's rate."""
+        self._counters.rate_limits.record_request(tenant, self._holdings.get_time(), -1)
+
     def can_adopt_flex(self) -> bool:
         """Return whether the memory for flex prompts allows adopting queued ones."""
         return self._holdings.flex_memory.adoptable_amount > 0

@@ -73,15 +73,17 @@ class MetroCounters:
         sender_count = max(MAX_RECIPIENT_COUNT, len(self._reports))
         self._remote_scale = max(1.0, (router_count - 1) / sender_count)
         slots = [*self._list_slots(is_flex=False), *self._list_slots(is_flex=True)]
-        requests, crashes = self.rate_limits.take_unsent_counts(), self._crashes.collect_values(now)
+        counts, crashes = self.rate_limits.take_unsent_counts(), self._crashes.collect_values(now)
+        requests = {tenant: count for tenant, count in counts.items() if count > 0}
+        refunds = {tenant: -count for tenant, count in counts.items() if count < 0}
         # The last slots are withdrawn by a report, so that they need not expire.
         has_news, self._has_sent_slots = (
-            slots or requests or crashes or self._has_sent_slots,
+            slots or requests or refunds or crashes or self._has_sent_slots,
             bool(slots),
         )
         models, self._unsent_models = self._unsent_models, ()
         freed_bytes = self._space.take_freed_bytes()
-        counters = Counters(slots, requests, crashes, models, freed_bytes)
+        counters = Counters(slots, requests, crashes, models, freed_bytes, refunds)
         return counters if has_news or models or freed_bytes else None
 
     def record_remote_counters(self, router_id: str, counters: Counters, now: float) -> None:
@@ -92,6 +94,8 @@ class MetroCounters:
         if counters.absent_models:
             self._fleet.add_claimed_models(counters.absent_models)
         self.rate_limits.record_remote_requests(counters.request_counts, now)
+        for tenant, count in counters.refund_counts.items():
+            self.rate_limits.record_remote_requests({tenant: -count}, now)
         self._space.record_freed_bytes(counters.freed_bytes)
 
     def _list_slots(self, *, is_flex: bool) -> Iterator[SlotCounts]:

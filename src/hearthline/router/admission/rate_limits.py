@@ -57,10 +57,11 @@ class RateLimits:
         """Treat the bucket as empty, because another router has granted its tokens."""
         self._blocked_until[tenant] = until
 
-    def record_request(self, tenant: str, now: float) -> None:
+    def record_request(self, tenant: str, now: float, count: int = 1) -> None:
+        """A `count` of -1 is a refund."""
         if limit := self._get_limit(tenant):
-            self._add_debt(tenant, 1, limit, now)
-            self._unsent_counts[tenant] = self._unsent_counts.get(tenant, 0) + 1
+            self._add_debt(tenant, count, limit, now)
+            self._unsent_counts[tenant] = self._unsent_counts.get(tenant, 0) + count
 
     def record_remote_requests(self, counts: Mapping[str, int], now: float) -> None:
         for tenant, count in counts.items():

@@ -21,7 +21,8 @@ def send_counters(
     index = bisect.bisect(other_ids, own_id)
     successor_ids = other_ids[index:] + other_ids[:index]
     own_member = members.get(own_id)
-    is_broadcast = counters.crash_counts or counters.request_counts or counters.freed_bytes
+    rate_counts = counters.request_counts or counters.refund_counts
+    is_broadcast = counters.crash_counts or rate_counts or counters.freed_bytes
     for session_id in successor_ids[: None if is_broadcast else MAX_RECIPIENT_COUNT]:
         # An earlier session of this router may still be listed.
         if own_member and (address := members[session_id].link_address) != own_member.link_address:

@@ -102,6 +102,10 @@ class RequestHandle(Protocol):
     def state(self) -> RequestInfo | Outcome:
         """The outcome, if a repeat has found the request finished."""
 
+    @property
+    def is_repeat(self) -> bool:
+        """Whether an earlier submission with the same idempotency key created the request."""
+
     def abandon(self) -> None:
         """Report that the client left without learning the ID."""
 

@@ -67,3 +67,5 @@ class Response(_Fields, frozen=True):
     load: RouterLoad = RouterLoad()
     has_outcome: bool = False
     """The submission repeats a request that has ended."""
+    is_repeat: bool = False
+    """Release 0.7.0 never sets it."""

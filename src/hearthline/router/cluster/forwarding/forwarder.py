@@ -140,8 +140,12 @@ class Forwarder:
                 break
             try:
                 if router:
-                    return await self._submit_remotely(router, submission)
-                return await self.owner.submit_request(submission)
+                    handle = await self._submit_remotely(router, submission)
+                else:
+                    handle = await self.owner.submit_request(submission)
+                if handle.is_repeat and (router or submission.is_rate_counted):
+                    self._admission.refund_request(submission.tenant)
+                return handle
             except RequestError as error:
                 failure = error.failure
                 is_counted = bool(router) or isinstance(error, CountedRefusalError)
@@ -176,6 +180,10 @@ class Forwarder:
             if submission.history and submission.route.metro and metro != previous_metro:
                 break  # Its history may need outcomes that only `previous_metro` keeps.
         assert failure
+        may_be_repeat = router and submission.idempotency_key is not None
+        is_limited = may_be_repeat and failure.code == failures.RATE_LIMITED.code
+        if is_limited and (repeat := await self._service.find_refused_repeat(submission)):
+            return repeat
         # A busy reply promises that nothing ran, and a try that ended with 503 may have.
         if unavailability and failure.status in _REFUSAL_STATUSES:
             failure = unavailability
@@ -276,6 +284,7 @@ class Forwarder:
             response.info,
             is_keyed=submission.idempotency_key is not None,
         )
+        handle.is_repeat = response.is_repeat
         if response.has_outcome and response.info.mode is Mode.BACKGROUND:
             handle.state = await self._service.describe(submission.tenant, response.info.request_id)
         # A keyed request needs no confirmation, and a blocking call has no acknowledgement.
@@ -292,7 +301,16 @@ class _RemoteHandle:
     It reads from the router that accepted the request, and by ID if that one has lost it.
     """
 
-    __slots__ = ("_address", "_is_keyed", "_resolver", "_runtime", "_service", "info", "state")
+    __slots__ = (
+        "_address",
+        "_is_keyed",
+        "_resolver",
+        "_runtime",
+        "_service",
+        "info",
+        "is_repeat",
+        "state",
+    )
 
     def __init__(
         self,
@@ -306,6 +324,7 @@ class _RemoteHandle:
     ) -> None:
         self.info = info
         self.state: RequestInfo | Outcome = info
+        self.is_repeat = False
         self._runtime = runtime
         self._resolver = resolver
         self._service = service

@@ -62,6 +62,9 @@ class LocalService(RequestService, Protocol):
     async def open_repeat(self, submission: Submission, claim: IdempotencyClaim) -> RequestHandle:
         """Return a handle of the request that holds the submission's idempotency key."""
 
+    async def find_refused_repeat(self, submission: Submission) -> RequestHandle | None:
+        """Act as `find_repeat`, within the lookup budget and the time for a refusal."""
+
     async def fetch_for_submitter(self, info: RequestInfo) -> Outcome:
         """Wait for the outcome by ID. If this is cancelled, abandon the request."""
 
@@ -187,7 +190,11 @@ class Owner:
         ):
             raise RequestError(failures.ROUTER_STALLED)
         handle = await self.submit_request(replace(submission, needs_confirmation=True))
-        return Response(info=handle.info, has_outcome=isinstance(handle.state, Outcome))
+        return Response(
+            info=handle.info,
+            has_outcome=isinstance(handle.state, Outcome),
+            is_repeat=handle.is_repeat,
+        )
 
     async def _read_claim(self, idempotency_hash: bytes, table_digest: bytes) -> Response:
         await self._commit_table()
