@@ -1,10 +1,12 @@
 """Accepted work that waits for a GPU starts on an idle one."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from hearthline.node.ledger import GrantRejectedError
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.simulator import cluster as cluster_module
 from tests.support.background_requests import (
@@ -48,7 +50,8 @@ def test_moved_prompts_use_the_only_gpu_that_fits_them(monkeypatch, large_index)
 
 @pytest.mark.parametrize("is_flex", [False, True])
 @pytest.mark.parametrize("commit_s", [1.2, 2.5])
-def test_commit_that_outlasts_the_hold_starts_waiting_work(is_flex, commit_s):
+def test_commit_that_outlasts_the_hold_starts_waiting_work(monkeypatch, is_flex, commit_s):
+    monkeypatch.setattr(GrantRejectedError, "__init__", reject_grant := Mock(return_value=None))
     cluster = create_uniform_metro(7, 2, slot_count=4)
     idle_id, *other_ids = cluster.homes
 
@@ -68,6 +71,7 @@ def test_commit_that_outlasts_the_hold_starts_waiting_work(is_flex, commit_s):
 
     cluster.scheduler.run(delay_journal())
     assert sum(not run.is_cancelled for run in list_runs(cluster)) == 16
+    assert reject_grant.call_count <= 8, reject_grant.call_count
 
 
 @pytest.mark.parametrize("is_other_faulty", [False, True])

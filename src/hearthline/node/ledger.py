@@ -41,6 +41,7 @@ LATE_GRANT_S = 35.0
 
 _GRANT_TOLERANCE_S = 0.1
 """A rejection costs the router about this long, so a smaller overrun is accepted."""
+_GRANT_DELAY_LIFETIME_S = 60.0
 
 Route: TypeAlias = tuple[Link, int]
 """A link and a handle on it."""
@@ -74,6 +75,8 @@ class SlotLedger:
         self._reservations: dict[Route, Reservation] = {}
         self._holds: list[Reservation] = []
         self._queue: list[Reservation] = []
+        self._grant_delays: dict[Link, tuple[float, float]] = {}
+        """By link: the delay and the time of its latest grant for waiting work."""
 
     def get_allowed_slots(self, now: float) -> list[int]:
         """Return each GPU's limit, given the interactive work of the other GPUs."""
@@ -160,7 +163,9 @@ class SlotLedger:
         try:
             if reservation.pulled_at is None:
                 raise GrantRejectedError(f"handle {grant.handle} has not pulled")
-            self._displace_waiting_holds(reservation, now)
+            if _is_waiting_work(reservation):
+                self._grant_delays[link] = now - reservation.pulled_at, now
+                self._displace_waiting_holds(reservation, now)
             if not self._has_capacity(reservation, now):
                 raise GrantRejectedError(f"GPU {gpu.index} has no slot for this request any more")
             if job.is_flex:
@@ -183,6 +188,7 @@ class SlotLedger:
             self._remove_reservation(reservation)
 
     def release_link(self, link: Link) -> None:
+        self._grant_delays.pop(link, None)
         for route in [route for route in self._reservations if route[0] is link]:
             self.release_reservation(route)
 
@@ -222,7 +228,7 @@ class SlotLedger:
         if first_token_s is None:
             return None
         reservation.pulled_at, reservation.hold_wait_until = now, -math.inf
-        reservation.expires_at = now + min(max(message.hold_ms / 1000, MIN_HOLD_S), MAX_HOLD_S)
+        reservation.expires_at = now + self._compute_hold_s(reservation, now)
         self._reservations[reservation.route] = reservation
         self._holds.append(reservation)
         states = self.get_states(now)
@@ -237,6 +243,14 @@ class SlotLedger:
             preempts_flex=displaces_flex and not job.is_flex,
         )
 
+    def _compute_hold_s(self, reservation: Reservation, now: float) -> float:
+        """The grant of waiting work follows a commit, which a slow journal prolongs."""
+        hold_s = min(max(reservation.message.hold_ms / 1000, MIN_HOLD_S), MAX_HOLD_S)
+        delay_s, granted_at = self._grant_delays.get(reservation.route[0], (0.0, now))
+        if _is_waiting_work(reservation) and now - granted_at < _GRANT_DELAY_LIFETIME_S:
+            return max(hold_s, min(3 * delay_s, LATE_GRANT_S))
+        return hold_s
+
     def _displace_waiting_holds(self, granted: Reservation, now: float) -> None:
         """Let a grant that has outlasted its hold take the slot of a later hold of waiting work.
 
@@ -244,9 +258,9 @@ class SlotLedger:
         """
         if granted in self._holds:
             return
-        priorities = {granted.message.priority} & {Priority.ACCEPTED, Priority.FLEX}
+        priority = granted.message.priority
         for hold in sorted(self._holds, key=lambda each: each.gpu is not granted.gpu):
-            if hold.message.priority in priorities and not self._has_capacity(granted, now):
+            if hold.message.priority is priority and not self._has_capacity(granted, now):
                 self._remove_hold(hold)
 
     def _has_capacity(self, reservation: Reservation, now: float) -> bool:
@@ -418,6 +432,10 @@ def _check_deadline(
     if now + first_token_s - job.prefill_s > job.start_deadline_at:
         scheduler.remove_job(job, now)
         raise GrantRejectedError(f"the start would exceed max_overrun_ms of {max_overrun_ms}")
+
+
+def _is_waiting_work(reservation: Reservation) -> bool:
+    return reservation.message.priority in (Priority.ACCEPTED, Priority.FLEX)
 
 
 def _can_wait(reservation: Reservation, now: float) -> bool:
