@@ -1,6 +1,7 @@
 """Translation of Responses items into Chat Completions messages."""
 
 import itertools
+from collections.abc import Iterator
 from typing import Literal
 
 import msgspec
@@ -87,6 +88,7 @@ def merge_messages(messages: list[JsonObject]) -> list[JsonObject]:
 
     Many chat templates refuse anything else.
     """
+    messages = list(_convert_system_turns(messages))
     instructions = [message["content"] for message in messages if message["role"] == "system"]
     merged = [{"role": "system", "content": _join_contents(instructions)}] if instructions else []
     others = (message for message in messages if message["role"] != "system")
@@ -94,6 +96,19 @@ def merge_messages(messages: list[JsonObject]) -> list[JsonObject]:
         run = list(group)
         merged += _merge_assistant_messages(run) if role == "assistant" else run
     return merged
+
+
+def _convert_system_turns(messages: list[JsonObject]) -> Iterator[JsonObject]:
+    """Give a turn of only system messages to the user. Moving it would make a prefill."""
+    runs = [(role, list(run)) for role, run in itertools.groupby(messages, lambda m: m["role"])]
+    for index, (role, run) in enumerate(runs):
+        previous = runs[index - 1][1][-1] if index else {}
+        follows_answer = previous.get("role") == "assistant" and "tool_calls" not in previous
+        precedes_answer = index + 1 == len(runs) or runs[index + 1][0] == "assistant"
+        if role == "system" and follows_answer and precedes_answer:
+            yield {"role": "user", "content": _join_contents([each["content"] for each in run])}
+        else:
+            yield from run
 
 
 def _merge_assistant_messages(messages: list[JsonObject]) -> list[JsonObject]:
