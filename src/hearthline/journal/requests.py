@@ -391,7 +391,10 @@ class RequestJournal(OutcomeStore):
                 size_bytes += len(value)
             else:
                 self.space.delivered_texts.add_bytes(info.tenant, len(value))
-        self.space.record_outcome_write(info.tenant, size_bytes, is_adopted=current.is_adopted)
+        if current.is_adopted:
+            self.space.record_adopted_outcome(info.tenant, size_bytes)
+        else:
+            self.space.outcomes.add_bytes(info.tenant, size_bytes)
         if info.is_flex:
             # Batching reduces the pending usage to less than the size of the work's key.
             kept_bytes = sum(len(v) for k, v in write.puts if not k.startswith(keys.PENDING_USAGE))

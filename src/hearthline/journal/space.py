@@ -112,8 +112,8 @@ class JournalSpace:
     def record_prompt_write(self, size_bytes: int) -> None:
         self._added_prompt_bytes += size_bytes
 
-    def record_outcome_write(self, tenant: str, size_bytes: int, *, is_adopted: bool) -> None:
-        counted_bytes = size_bytes / self._router_count if is_adopted else size_bytes
+    def record_adopted_outcome(self, tenant: str, size_bytes: int) -> None:
+        counted_bytes = size_bytes / self._router_count
         self.outcomes.add_bytes(tenant, counted_bytes)
         self.outcomes.added_bytes += size_bytes - counted_bytes
 
@@ -124,8 +124,10 @@ class JournalSpace:
             bytes_by_tenant[tenant] = total_bytes
 
     def has_space(self, tenant: str) -> bool:
-        min_mean_bytes = self._get_owned_prompt_bytes(tenant) / self._router_count
-        prompt_bytes = max(self._prompt_bytes.get(tenant, 0), min_mean_bytes)
+        prompt_bytes: float = self._prompt_bytes.get(tenant, 0)
+        if tenant in self._adopted_prompt_bytes:
+            min_mean_bytes = self._get_owned_prompt_bytes(tenant) / self._router_count
+            prompt_bytes = max(prompt_bytes, min_mean_bytes)
         return prompt_bytes + self._get_outcome_bytes(tenant) < self._compute_limit_bytes()
 
     def has_outcome_space(self, tenant: str, reserved_bytes: int) -> bool:
