@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
 from hearthline.testbed.scenario import GpuClass, Metro
 from hearthline.testbed.simulator.network import cut_routes
+from tests.simulator.test_bills import submit
 from tests.simulator.test_forwarding import create_fleet, create_requests, submit_once
 from tests.simulator.test_overlap import (
     LONG_OUTPUT_TOKENS,
@@ -144,3 +145,40 @@ def test_silent_journal_is_not_reported_as_a_stall_of_the_router():
         return codes
 
     assert cluster.scheduler.run(collect_refusal_codes()) == {"journal_unavailable"}
+
+
+def test_blocking_call_ends_in_time_if_its_owner_is_cut_off_with_another_home(monkeypatch):
+    cluster = create_cluster()
+    owner_id, adopter_id, _ = cluster.routers
+
+    async def fetch_after_error():
+        await cluster.wait_until_ready()
+        call = asyncio.create_task(submit_once(cluster, create_blocking_request(), owner_id))
+        await asyncio.sleep(2)
+        home = next(each for each in cluster.homes.values() if each not in list_busy_homes(cluster))
+        minority = [home.host, cluster.hosts[owner_id]]
+        majority = [host for host in cluster.hosts.values() if host not in minority]
+        cut_journal_routes(monkeypatch, minority)
+        with cut_routes(minority[0], majority), cut_routes(minority[1], majority):
+            record = await call
+            await asyncio.sleep(5)
+            return await make_call(cluster, record, "fetch", adopter_id, 300)
+
+    assert cluster.scheduler.run(fetch_after_error()).result == "completed"
+
+
+@pytest.mark.parametrize("wait_s", [0, 1])
+def test_short_fetches_keep_a_queued_flex_request_whose_owner_they_cannot_reach(wait_s):
+    cluster = create_slow_cluster()
+    owner_id, other_id = cluster.routers
+
+    async def poll_request():
+        await start_long_request(cluster, owner_id)
+        record = await submit(cluster, owner_id, 1, timeout_s=1, is_flex=True)
+        with cut_routes(cluster.hosts[other_id], [cluster.hosts[owner_id]]):
+            for _ in range(20):
+                await asyncio.sleep(2)
+                await make_call(cluster, record, "fetch", other_id, wait_s)
+        return await make_call(cluster, record, "fetch", other_id, 300)
+
+    assert cluster.scheduler.run(poll_request()).result == "completed"

@@ -76,6 +76,8 @@ class Membership:
     ) -> None:
         self.session_id: str | None = None
         self.session_started_at = -math.inf
+        self.renewed_at = -math.inf
+        """When the session's latest committed heartbeat was sent."""
         self.members: dict[str, Member] = {}
         """Live sessions by ID, in sorted order."""
         self.is_journal_available = False
@@ -96,7 +98,6 @@ class Membership:
         self._handle_member_change = handle_member_change
         self._next_session_id = self._create_session_id()
         """Kept until a write is confirmed, because each write that timed out may yet commit."""
-        self._renewed_at = -math.inf
         self._read_at = -math.inf
         self._answered_at = -math.inf
         self._observed_s = 0.0
@@ -107,7 +108,7 @@ class Membership:
     @property
     def is_session_certain(self) -> bool:
         """Whether it is too soon after a heartbeat for another router to have ended the session."""
-        return self._runtime.get_time() - self._renewed_at < SESSION_TIMEOUT_S
+        return self._runtime.get_time() - self.renewed_at < SESSION_TIMEOUT_S
 
     @property
     def is_registry_current(self) -> bool:
@@ -197,7 +198,7 @@ class Membership:
         now = self._runtime.get_time()
         self._observed_s += min(now - self._answered_at, _MAX_OBSERVATION_STEP_S)
         self._answered_at = now
-        self.session_id, self._renewed_at = session_id, started_at
+        self.session_id, self.renewed_at = session_id, started_at
         if clock := decode_reading(result.find_entry(keys.CLOCK)):
             self.journal_state.time_s = clock.time_s
         if not known_id:
@@ -239,7 +240,7 @@ class Membership:
         return f"{self._member.router_id}.{self._runtime.generate_secret(8).hex()}"
 
     def _end_session(self) -> None:
-        self.session_id, self._renewed_at = None, -math.inf
+        self.session_id, self.renewed_at = None, -math.inf
         self._handle_session_end()
 
     def _set_availability(self, is_available: bool, cause: str) -> None:

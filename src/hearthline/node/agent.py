@@ -31,6 +31,7 @@ from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.grants import read_grant_body
 from hearthline.protocol.link import Link, Message, Network
 from hearthline.protocol.messages import (
+    LEASE_EXPIRED_MESSAGE,
     MAX_UNCLAIMED_COUNT,
     MIN_PROTOCOL_VERSION,
     PROTOCOL_VERSION,
@@ -170,7 +171,7 @@ class Agent:
         match message:
             case Ping():
                 if message.is_session_certain is not None:
-                    self._holder_leases.record_session(link, message.is_session_certain, now)
+                    self._holder_leases.record_session(link, message, now)
                 self._announcer.prepare_reply(link)
                 link.send(Report(message.ping_id, self._get_ping_states(now)))
             case Reserve():
@@ -351,7 +352,7 @@ class Agent:
             self.ledger.remove_expired(now)
             self._attempts.enforce_timeouts(now)
             for link in self._holder_leases.renew_leases(now):
-                self._attempts.stop_held_attempts(link, "its router may have lost the request")
+                self._attempts.stop_held_attempts(link, LEASE_EXPIRED_MESSAGE)
             self._report_unclaimed(now)
             if self.pause_reason and now + _SWEEP_INTERVAL_S >= self._drain_ends_at:
                 self._attempts.stop_attempts(self.pause_reason)

@@ -6,7 +6,7 @@ an `Adopt` or a `Cancel`. Otherwise the request may be running again on another 
 
 from hearthline.node.links import LinkManager
 from hearthline.protocol.link import Link
-from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
+from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S, Ping
 
 _REPORT_DELAY_S = 2.0
 """A router reports an uncertain session this long after its last heartbeat."""
@@ -18,11 +18,15 @@ class HolderLeases:
         self._renewed_at: dict[Link, float] = {}
         """Of the links whose router is uncertain of its session."""
 
-    def record_session(self, link: Link, is_certain: bool, now: float) -> None:
-        if is_certain:
+    def record_session(self, link: Link, ping: Ping, now: float) -> None:
+        """However late a heartbeat commits, it proves that the session lived when it was sent."""
+        if ping.is_session_certain:
             self.remove_link(link)
-        else:
-            self._renewed_at.setdefault(link, now - _REPORT_DELAY_S)
+            return
+        renewed_at = self._renewed_at.get(link, now - _REPORT_DELAY_S)
+        if ping.heartbeat_age_ms is not None:
+            renewed_at = max(renewed_at, now - ping.heartbeat_age_ms / 1000)
+        self._renewed_at[link] = renewed_at
 
     def remove_link(self, link: Link) -> None:
         self._renewed_at.pop(link, None)

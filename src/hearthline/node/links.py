@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import ssl
@@ -89,6 +90,8 @@ class LinkManager:
         self._neighbour_dials = asyncio.Semaphore(_MAX_CONCURRENT_DIALS)
         self._directories: dict[str, Directory] = {}
         self._addresses: dict[str, asyncio.Semaphore] = {}
+        self._peers_by_address: dict[str, tuple[str, str]] = {}
+        """The key in `connections` of the router that last answered at each of `_addresses`."""
         self._dial_tasks: dict[str, asyncio.Task[None]] = {}
         self._backoff_reset = asyncio.Event()
 
@@ -120,14 +123,23 @@ class LinkManager:
             connection.link.send(message)
 
     def get_oldest_contact_time(self, metro: str) -> float:
-        """Return the time by which every router of `metro` was last heard from, or -infinity."""
+        """Return the time by which every router of `metro` was last heard from, or -infinity.
+
+        The count covers the listed addresses at which no router has answered yet.
+        """
         heard_times = sorted(
             (each.last_heard_at for key, each in self.connections.items() if key[0] == metro),
             reverse=True,
         )
         directory = self._directories.get(metro)
-        router_count = max(1, len(directory.groups) if directory else 0)
-        return heard_times[router_count - 1] if len(heard_times) >= router_count else -math.inf
+        groups = directory.groups if directory else []
+        router_count = max(1, len(groups))
+        heard_at = heard_times[router_count - 1] if len(heard_times) >= router_count else -math.inf
+        for address in itertools.chain.from_iterable(groups):
+            if (peer := self._peers_by_address.get(address)) and peer[0] == metro:
+                connection = self.connections.get(peer)
+                heard_at = min(heard_at, connection.last_heard_at if connection else -math.inf)
+        return heard_at
 
     def close_silent_links(self, now: float) -> None:
         """Close the links that have timed out, and the idle ones of former neighbours."""
@@ -193,6 +205,7 @@ class LinkManager:
                 async with asyncio.timeout(self._runtime.add_jitter(delay_s)):
                     await backoff_reset.wait()
         del self._dial_tasks[address]
+        self._peers_by_address.pop(address, None)
         self.errors.pop(address, None)
 
     async def _run_link(self, address: str) -> float:
@@ -213,6 +226,7 @@ class LinkManager:
             return _MAX_REFUSED_DELAY_S if is_refused else _MAX_REDIAL_DELAY_S
         self.errors.pop(address, None)
         (connection,), opened_at = opened, self._runtime.get_time()
+        self._peers_by_address[address] = connection.link.peer.metro, connection.link.peer.name
         await connection.closed.wait()
         is_stable = self._runtime.get_time() - opened_at >= _STABLE_LINK_S
         if not is_stable and not connection.is_accepted:

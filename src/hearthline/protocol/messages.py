@@ -40,6 +40,8 @@ MAX_TOOL_SILENCE_S = 300.0
 """How long a request with tools may be silent, because its engine may buffer a call."""
 UNCLAIMED_TIMEOUT_S = 10.0
 """A node stops an attempt that no router has held for this long."""
+LEASE_EXPIRED_MESSAGE = "its router may have lost the request"
+"""The `Stopped.message` of an attempt whose router was uncertain of its session for too long."""
 MAX_UNCLAIMED_COUNT = 64
 CRASH_START_TOKENS = 32
 """Crashes within this many tokens all count as at the start of the output."""
@@ -260,6 +262,8 @@ class Ping(Fields, frozen=True, tag=5):
     """Only to another router of the same metro."""
     is_session_certain: bool | None = None
     """To a node, when it changes. While it is False, the attempts may have another owner."""
+    heartbeat_age_ms: int | None = None
+    """With an uncertain session, at each late heartbeat: the time since that was sent."""
 
 
 class Report(Fields, frozen=True, tag=6):

@@ -321,7 +321,7 @@ class Router:
         self.fleet.close_links("the router is stopping")
 
     async def _run_ticks(self) -> None:
-        pinged_at, session_reports = self.runtime.get_time(), SessionReports()
+        pinged_at, session_reports = self.runtime.get_time(), SessionReports(self.membership)
         while True:
             slept_at = self.runtime.get_time()
             await asyncio.sleep(TICK_INTERVAL_S)
@@ -337,8 +337,7 @@ class Router:
                 continue
             pinged_at = now
             self.fleet.handle_tick(now)
-            is_certain = self.membership.is_session_certain
-            session_reports.publish_state(self.fleet.nodes.values(), is_certain=is_certain)
+            session_reports.publish_state(self.fleet.nodes.values(), now)
             self.placer.handle_tick()
             send_counters(self._counters, self.membership, self.peers, now)
             self.peers.handle_tick()

@@ -80,6 +80,7 @@ class Resolver:
         self._journal = dependencies.journal
         self._membership = dependencies.membership
         self._readiness = dependencies.readiness
+        self._has_flex_memory = dependencies.admission.can_adopt_flex
         self._requests = requests
         self._peers = peers
         self._metros = metros
@@ -245,7 +246,8 @@ class Resolver:
                         self._start_owner_query(query, found)
                     return Answer(info, None)
                 query = replace(query, is_poll=False)  # It now has to wait for an owner.
-                if found.record.node_id and get_time() >= timeout_at:
+                # A takeover ignores the memory limit, which polls of a large batch would exceed.
+                if get_time() >= timeout_at and (found.record.node_id or self._has_flex_memory()):
                     self._start_owner_query(query, found)
             if get_time() >= timeout_at:
                 raise RequestError(failures.PENDING)

@@ -8,7 +8,13 @@ from msgspec.structs import replace
 
 from hearthline.journal.records import AbandonedAttempt, Record, extend_history
 from hearthline.protocol.errors import Failure
-from hearthline.protocol.messages import CRASH_START_TOKENS, MAX_COUNT, CrashHistory, StopReason
+from hearthline.protocol.messages import (
+    CRASH_START_TOKENS,
+    LEASE_EXPIRED_MESSAGE,
+    MAX_COUNT,
+    CrashHistory,
+    StopReason,
+)
 from hearthline.router import failures
 from hearthline.router.requests.events import AttemptLost
 
@@ -140,6 +146,8 @@ class RetryHistory:
             is_first_cut = record.node_id not in self._reclaimed_node_ids
             self._reclaimed_node_ids.add(record.node_id)
             return is_first_cut
+        if loss.stop_reason is StopReason.UNKNOWN:
+            return loss.message == LEASE_EXPIRED_MESSAGE
         return loss.stop_reason in (StopReason.REJECTED, StopReason.PREEMPTED)
 
     def _record_crash(self, node_id: str | None, loss: AttemptLost) -> bool:

@@ -416,8 +416,8 @@ def _limit_reader_wait(state: RequestState, stall: events.WriteStalled, now: flo
         return [events.FailReaders(is_limited_to_started_streams=False)]
     if state.phase is Phase.ABANDONING:  # A stream of the lost attempt can never continue.
         # A later owner cancels the request unless its other readers go there too.
-        has_later_owner = state.record.abandoned_attempts[-1].cause == _SUPERSEDED
-        is_due = has_later_owner and state.needs_reader and stall.duration_s > READER_TIMEOUT_S / 2
+        may_be_adopted = state.record.abandoned_attempts[-1].cause in (_SUPERSEDED, LINK_CLOSED)
+        is_due = may_be_adopted and state.needs_reader and stall.duration_s > READER_TIMEOUT_S / 2
         return [events.FailReaders(is_limited_to_started_streams=not is_due)]
     return ()
 
