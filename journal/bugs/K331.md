@@ -13,7 +13,6 @@ There is one for each request, and only for a first attempt that runs, or whose 
 
 **Test:** `tests/simulator/test_poll_limits.py::test_polls_keep_a_request_whose_owner_only_their_router_cannot_reach`
 
-**Cost:** Up to 256 such queries read the journal while owners are silent. Chat fetches with a `wait` below 3 s still do not keep a queued foreground flex
-request in such a partition, because its record does not tell it from a batch's.
+**Cost:** Up to 256 such queries read the journal while owners are silent. Queued flex chats followed in [K472](K472.md).
 
 **Failed attempts:** None.

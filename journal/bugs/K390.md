@@ -8,10 +8,12 @@
 
 **Cause:** The lease of [K111](K111.md) is renewed while a home hears from every router. That number comes from the newest directory, which lists only routers with a session.
 
-**Fix:** None. A slow journal must first become distinguishable from an absent one: a router would report the age of each heartbeat that commits, however late. A router that the home has never known would remain.
+**Fix:** None. A home cannot tell this partition from a journal outage beside a stopped router. Any fix restarts the generations in such an outage, and misses a router that was never seen.
 
 **Test:** The expected failure in `tests/known_issues/test_unknown_adopter.py`
 
 **Cost:** None.
 
 **Failed attempts:** Commit fbda278 made a home require the largest number of routers of the last 24 hours. It fixed this case, caused the worse [K428](K428.md), and was undone.
+A second attempt, after [K457](K457.md), had the router send that number only after 34 s without a late heartbeat. It fixed this case on real processes, and failed no request on 117 simulated slow journals.
+But with a stopped router and fsyncs of 1.1 s, all 8 generations restarted once and their calls got 503, against none without it. It was not merged.

@@ -1,0 +1,17 @@
+# K457: A slow journal failed every request while homes missed one router
+
+**Status:** fixed
+
+**Found by:** an independent model-run test. The lease of [K111](K111.md) caused it.
+
+**Symptom:** With fsyncs of 0.6 s, and a router that no home reached, 8 of 8 requests of the other routers ended with `attempts_exhausted`.
+
+**Cause:** A session is never certain while heartbeats take 2 s, and only hearing from every router renewed the lease. Each stop counted as an attempt.
+
+**Fix:** A router reports the age of each late heartbeat, and the lease counts from its sending. An expired lease does not count toward the five attempts.
+
+**Test:** `tests/simulator/test_absent_routers.py`. Of 117 simulated journals with delays of up to 20 s, none exhausts a request, against 38 before.
+
+**Cost:** One ping to each home for each late heartbeat. While homes miss a router and commits take over 4.8 s, a lease still expires between two heartbeats, so long generations restart until one of the faults ends.
+
+**Failed attempts:** None.
