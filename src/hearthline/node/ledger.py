@@ -217,6 +217,8 @@ class SlotLedger:
         reservation.hold_wait_until = self._compute_hold_wait_end(reservation, now)
         if not self._has_capacity(reservation, now):
             return None
+        if _is_waiting_work(reservation) and self._awaits_late_grant(reservation, now):
+            return None
         if message.max_backlog_ms is not None:
             backlog_s = gpu.scheduler.predict_backlog_s(now, includes_holds=True) + job.prefill_s
             if backlog_s > message.max_backlog_ms / 1000:
@@ -241,6 +243,16 @@ class SlotLedger:
             job.done_tokens,
             states,
             preempts_flex=displaces_flex and not job.is_flex,
+        )
+
+    def _awaits_late_grant(self, reservation: Reservation, now: float) -> bool:
+        """Return whether its router still commits waiting work whose hold on the GPU has ended."""
+        return any(
+            other.route[0] is reservation.route[0] and _is_waiting_work(other)
+            for other in self._reservations.values()
+            if other.gpu is reservation.gpu
+            and other.pulled_at is not None
+            and now >= other.expires_at
         )
 
     def _compute_hold_s(self, reservation: Reservation, now: float) -> float:

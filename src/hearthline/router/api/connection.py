@@ -395,7 +395,8 @@ class ClientConnection(asyncio.Protocol):
             call.account.creations.free_slots -= 1
             self._has_creation_slot = True
         self._writer = ResponseWriter(self._transport, self._gate, call)
-        self._writer.is_keep_alive &= not self._should_free_tls_buffers()
+        if self._tls_buffer_bytes:
+            self._writer.is_keep_alive &= not self._should_free_tls_buffers()
         handler = self._serve_request(Request(self, call, self._writer))
         self.task = asyncio.get_running_loop().create_task(handler)
 
