@@ -75,12 +75,14 @@ def test_commit_that_outlasts_the_hold_starts_waiting_work(monkeypatch, is_flex,
 
 
 @pytest.mark.parametrize("is_other_faulty", [False, True])
-def test_one_faulty_home_does_not_use_up_the_attempts(is_other_faulty):
+@pytest.mark.parametrize("failure_code", ["attempts_exhausted", "engine_crashed"])
+def test_one_faulty_home_does_not_use_up_the_attempts(is_other_faulty, failure_code):
     cluster = create_uniform_metro(2, 1)
     (router_id,) = cluster.routers
 
     def fail_run(body, connection):
-        connection.refuse(StopReason.ENGINE_FAILED, "status 500")
+        is_crash = failure_code == "engine_crashed"
+        connection.refuse(StopReason.ENGINE_CRASHED if is_crash else StopReason.ENGINE_FAILED, "")
 
     async def cut_power():
         await cluster.wait_until_ready()
@@ -97,5 +99,5 @@ def test_one_faulty_home_does_not_use_up_the_attempts(is_other_faulty):
         await asyncio.sleep(30)
         return await make_call(cluster, record, "fetch", router_id, 1)
 
-    expected_code = "attempts_exhausted" if is_other_faulty else None
+    expected_code = failure_code if is_other_faulty else None
     assert cluster.scheduler.run(cut_power()).error_code == expected_code

@@ -74,7 +74,7 @@ class Blame:
         if loss.stop_reason is StopReason.PREEMPTED and not info.is_flex:
             loss = replace(loss, cause="engine_failed", stop_reason=StopReason.ENGINE_FAILED)
         if loss.cause in CRASH_CAUSES:
-            has_other_node = self.has_other_node(demand, (node.node_id,), must_be_usable=True)
+            has_other_node = self.has_other_node(demand, (node.node_id,), must_be_usable=False)
             loss = replace(loss, has_other_node=has_other_node)
         if loss.cause in _NODE_FAULTS:
             reputation.record_fault(now)
@@ -130,7 +130,10 @@ class Blame:
             groups.append([lost.node_id or "" for lost in history if lost.cause in _AVOIDED_CAUSES])
         node_ids = self._list_sole_faulty_node(demand, record)
         for group in groups:
-            if group and self.has_other_node(demand, (*node_ids, *group), must_be_usable=True):
+            is_optional = group is not groups[0]  # A third crash would be final.
+            if group and self.has_other_node(
+                demand, (*node_ids, *group), must_be_usable=is_optional
+            ):
                 node_ids += tuple(group)
         return node_ids
 
