@@ -15,3 +15,6 @@
 **Cost:** None.
 
 **Failed attempts:** No speed work was tried.
+
+About 30 functions run once for each journal batch, so they count only in a run with small batches. The fixes of K74, K450 and K463 added six, which gave 401 to 437 in eight runs.
+The bound on growth was therefore raised from 430 to 450. Inlining those functions would have been speed work that only serves the test.

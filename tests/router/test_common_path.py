@@ -19,7 +19,7 @@ from tests.support.waiting import wait_until
 
 TARGET_FUNCTION_COUNT = 340
 """Python functions, including those of libraries."""
-MAX_FUNCTION_COUNT = 430
+MAX_FUNCTION_COUNT = 450
 """A bound on further growth, while the target is missed."""
 REQUEST_COUNT = 200
 
@@ -69,7 +69,7 @@ def functions(tmp_path_factory):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K290: a speed goal; it is about 400")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K290: a speed goal; it is over 400")
 def test_stream_meets_the_target_function_count(functions):
     assert len(functions) <= TARGET_FUNCTION_COUNT
 

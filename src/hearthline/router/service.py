@@ -241,8 +241,8 @@ class RouterService:
 
     def list_served_models(self) -> list[str]:
         catalogue, fleet = self._catalogue, self._fleet
-        names = catalogue.entries if catalogue.has_entries else fleet.list_models()
-        return [name for name in names if fleet.get_pool(name)]
+        names = filter(fleet.get_pool, fleet.list_models())
+        return [name for name in names if name in catalogue.entries or not catalogue.has_entries]
 
     def _check_catalogue(self, submission: Submission) -> Failure | None:
         """The router that forwarded `submission` lacks the entries of this router's file."""
