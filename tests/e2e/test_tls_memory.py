@@ -18,7 +18,8 @@ from hearthline.testbed.cluster.settings import ClusterSettings
 
 CONNECTION_COUNT = 2000
 MEMORY_LIMIT_MIB = 128
-MAX_BYTES_PER_CONNECTION = (2 << 30) / 10_000
+MAX_BYTES_PER_CONNECTION = (96 << 10) + 3 * (MEMORY_LIMIT_MIB << 20) / CONNECTION_COUNT
+"""With the default 10,000 connections and 256 MiB, their total is 1.7 GiB."""
 
 
 def measure_bytes_per_connection(router, api_key):

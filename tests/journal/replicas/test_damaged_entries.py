@@ -194,7 +194,9 @@ async def test_snapshot_from_a_leader_that_was_damaged_while_serving_is_refused(
     assert await group.wait_for_vote_or_reason("c", "differ from their checksums") is Phase.WAITING
     await group.wait_for_phase("a", Phase.WAITING, "differ from their checksums")
 
+    group.kill("a", "c")
     await operations.force_recovery(group.get_config("b"))
+    group.start("a", "c")
     await assert_recovered(group, load)
     assert await group.read_replica("a", b"key") == {b"key": value}
 

@@ -1,10 +1,12 @@
 """Replicas elect their first leader although each fsync exceeds `election_timeout_ms`."""
 
+import asyncio
 import contextlib
 
 import psutil
 
 from hearthline.journal.supervisor import operations
+from hearthline.journal.witness.messages import Phase
 from tests.support.journal import ReplicaGroup
 from tests.support.waiting import wait_for_result
 
@@ -29,3 +31,15 @@ async def test_supervisor_that_starts_on_a_slow_disk_allows_time_for_a_vote(tmp_
         flags = dict(each.split("=", 1) for each in arguments if "=" in each)
         assert int(flags["--election-timeout"]) > FSYNC_MS
         assert await group.wait_for_leader()
+
+
+async def test_slow_disk_that_no_majority_needs_does_not_raise_the_timeout(tmp_path):
+    with contextlib.closing(ReplicaGroup(tmp_path, 3, election_timeout_ms=500)) as group:
+        group.enable_fsync_delays()
+        await group.bootstrap()
+        group.set_fsync_delay(0.7, "c")
+        await asyncio.sleep(3)  # Its last three writes are then slow.
+        group.kill("a", "b")
+        group.start("a", "b")
+        status = await group.wait_for_phase("a", Phase.VOTER)
+        assert "--election-timeout=500" in psutil.Process(status.etcd_pid).cmdline()

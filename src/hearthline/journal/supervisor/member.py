@@ -134,7 +134,7 @@ class MemberRunner:
                 return process.returncode
             finally:
                 replica.etcd_pid = replica.etcd_status = None
-                replica.etcd_responded_at = math.inf
+                replica.etcd_responded_at = replica.log_start_index = math.inf
                 replica.ready_at = self._runtime.get_time()
                 await self._runtime.cancel_tasks()
 
@@ -226,24 +226,27 @@ class MemberRunner:
     def _choose_first_election_timeout_ms(self) -> int:
         """etcd serves no metrics before its first election, so the supervisors' writes decide."""
         reports = self._exchange.get_reports().values()
-        durations_s = self._exchange.get_write_duration_s(), *(r.write_duration_s for r in reports)
+        durations_s = [report.write_duration_s for report in reports if not report.is_stale]
+        durations_s.append(self._exchange.get_write_duration_s())
         majority = rules.count_majority(len(self._replica.config.replicas))
         if not reports or sum(report.is_voter for report in reports) >= majority:
             return self._election_timeout_ms
         return election_timeout.compute_timeout_ms(
-            self._election_timeout_ms, 1000 * max(durations_s)
+            self._election_timeout_ms, 1000 * max(sorted(durations_s)[:majority])
         )
 
     def _record_snapshots(self, metrics_text: str) -> None:
         (snapshot_count,) = parse_metrics(metrics_text, _SNAPSHOT_COUNT_METRIC) or [0]
         if snapshot_count > self._snapshot_count:
-            self._snapshot_count = snapshot_count
+            self._snapshot_count, self._replica.log_start_index = snapshot_count, math.inf
             self._exchange.state = replace(self._exchange.state, is_unconfirmed_copy=True)
 
     def _record_status(self, status: MemberStatus) -> None:
         self._replica.etcd_responded_at = self._runtime.get_time()
         self._replica.etcd_status, position = status, (status.raft_term, status.raft_index)
         self._exchange.state = replace(self._exchange.state, position=position)
+        if not self._snapshot_count:  # The status does not show when a snapshot is installed.
+            self._replica.log_start_index = min(self._replica.log_start_index, status.raft_index)
 
     async def _wait_for_commit(self) -> MemberStatus:
         """Return etcd's status once it is a voter, and a write has committed through it."""

@@ -98,28 +98,33 @@ async def force_recovery(config: SupervisorConfig) -> str:
         await asyncio.sleep(_LOG_CHECK_POLL_INTERVAL_S)
     if (own := description.statuses[config.name]) and not description.inconsistency:
         indexes = _list_candidate_indexes(own, description.statuses.values())
-        own_index = indexes.get(config.name, (own.generation, 0))
+        own_index = indexes.get(config.name, (own.generation, 0, True))
         if own_index < max(indexes.values(), default=own_index):
             best_name = max(indexes, key=indexes.__getitem__)
-            raise ConfigError(f"{best_name} has a more advanced log; pass --name {best_name}")
+            best, advice = description.statuses[best_name], f"pass --name {best_name}"
+            if own.position and best and not best.position:
+                advice = (
+                    f"stop it to lose the writes from index {own_index[1]} to "
+                    f"{indexes[best_name][1]}, or to lose its damaged entries instead, {advice}"
+                )
+            raise ConfigError(f"{best_name} has a more advanced log; {advice}")
     async with Group(config) as group:
         return await group.send_command(config.own_replica, "force-recovery", b"{}")
 
 
 def _list_candidate_indexes(
     own: SupervisorStatus, statuses: Iterable[SupervisorStatus | None]
-) -> dict[str, tuple[int, int]]:
-    """Return the generation and commit index by name. Damaged replicas count if no other does.
+) -> dict[str, tuple[int, int, bool]]:
+    """Return by name the generation, the commit index, and whether the database is intact.
 
     Replicas that stay in different epochs have forked, and then the operator chooses.
     Commit indexes are in order whatever their terms, which a damaged log overstates.
     """
     peers = [each for each in statuses if each and each.epoch_number == own.epoch_number]
-    are_all_damaged = own.damaged_position and not any(each.position for each in peers)
     return {
-        each.name: (each.generation, position[1])
+        each.name: (each.generation, position[1], bool(each.position))
         for each in peers
-        if (position := each.damaged_position if are_all_damaged else each.position)
+        if (position := each.position or each.damaged_position)
     }
 
 

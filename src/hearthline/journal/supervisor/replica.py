@@ -60,6 +60,8 @@ class Replica:
         """Whether etcd must run out of the routers' reach, even if `is_data_checked`."""
         self.prior_values: PriorValues | None = None
         """From a start without a leader, until they are compared with the member's."""
+        self.log_start_index = math.inf
+        """The running etcd had each entry after this index in its log, when that was committed."""
         self.scan_request_count = self.answered_scan_request_count = 0
         self.is_private = False
         self.is_revision_checked = False

@@ -17,6 +17,8 @@ from hearthline.journal.supervisor.replica import Replica
 SCAN_PATH = "scan"
 
 _logger = logging.getLogger(__name__)
+_MAX_LOG_CATCH_UP_COUNT = 2500
+"""Half of the entries that a running etcd keeps from before its last snapshot."""
 
 
 async def request_peer_scans(replica: Replica, should_stop: Callable[[], bool]) -> None:
@@ -30,7 +32,8 @@ async def request_peer_scans(replica: Replica, should_stop: Callable[[], bool]) 
         async def should_wait() -> bool:
             return can_lead(name) and not should_stop()
 
-        call = replica.group.send_command(replica.config.get_replica(name), SCAN_PATH, b"null")
+        body = b"%d" % replica.exchange.state.durable_index
+        call = replica.group.send_command(replica.config.get_replica(name), SCAN_PATH, body)
         try:
             await wait_while_responsive(call, should_wait, name)
         except (ConfigError, StoreUnavailableError) as error:
@@ -40,8 +43,11 @@ async def request_peer_scans(replica: Replica, should_stop: Callable[[], bool]) 
     await asyncio.gather(*map(request_scan, filter(can_lead, replica.exchange.get_reports())))
 
 
-async def wait_for_own_scan(replica: Replica) -> None:
+async def wait_for_own_scan(replica: Replica, peer_index: int) -> None:
     """Raises `StoreUnavailableError` for damage. Before its first election, etcd serves no read."""
+    oldest_index = replica.exchange.state.commit_index - _MAX_LOG_CATCH_UP_COUNT
+    if peer_index >= max(replica.log_start_index, oldest_index):
+        return  # Log entries carry no damage, and this replica may have the only copy of them.
     replica.scan_request_count = request_count = replica.scan_request_count + 1
     while replica.etcd_status and replica.answered_scan_request_count < request_count:
         await asyncio.sleep(POLL_INTERVAL_S)

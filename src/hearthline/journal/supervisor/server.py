@@ -131,8 +131,8 @@ class _Endpoints:
         digest = await fetch_digest(config, self._replica.group, config.name, revision)
         return _create_response(digest)
 
-    async def _run_scan(self, _: web.Request) -> web.Response:
-        await wait_for_own_scan(self._replica)
+    async def _run_scan(self, request: web.Request) -> web.Response:
+        await wait_for_own_scan(self._replica, msgspec.json.decode(await request.read(), type=int))
         return web.Response()
 
     async def _run_bootstrap(self, request: web.Request) -> web.Response:
