@@ -219,3 +219,26 @@ def test_call_without_a_stream_outlasts_silence_only_while_a_router_answers(
         completion_id = client.chat.completions.create(model=MODEL, messages=MESSAGES).id
     assert (completion_id, now) == (expected_id, answered_at_s or 75)
     assert len({request.headers["Idempotency-Key"] for request in posts}) == 1
+
+
+@pytest.mark.parametrize("method", ["GET", "DELETE"])
+def test_model_list_and_delete_succeed_after_a_lost_reply(method):
+    def handle_request(request):
+        if request.url.port == 1:
+            raise httpx2.ReadError("connection reset")
+        if method == "GET":
+            return httpx2.Response(200, json={"data": [{"id": MODEL}]})
+        return httpx2.Response(410, json={"error": {"code": "request_deleted"}})
+
+    http_client = ResumingHttpClient(BASE_URLS, transport=httpx2.MockTransport(handle_request))
+    with openai.OpenAI(base_url=BASE_URLS[0], api_key=API_KEY, http_client=http_client) as client:
+        if method == "GET":
+            assert [model.id for model in client.models.list()] == [MODEL]
+        else:
+            assert client.chat.completions.delete(REQUEST_ID).deleted
+            with pytest.raises(openai.APIStatusError):
+                client.chat.completions.delete(REQUEST_ID)
+
+
+def test_abandonment_names_no_cause_that_the_router_does_not_know():
+    assert "offline" not in failures.describe_abandonment(REQUEST_ID, 1, 2).message

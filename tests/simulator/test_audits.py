@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hearthline.journal.models import Model
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.scenario import Event, GpuClass, Metro, Tenant
+from tests.support.background_requests import submit_background
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
 TENANTS = (Tenant("tenant"), Tenant("other"))
@@ -224,3 +225,22 @@ def test_new_entry_withholds_only_the_gpus_that_did_not_serve_before(was_served)
         assert {gpu.is_withheld for gpu in gpus} == {False}
 
     cluster.scheduler.run(add_entry())
+
+
+def test_gpus_with_another_routers_flex_work_are_examined_within_a_minute():
+    gpu_classes = (GpuClass("small", 1.0, 4, 8000, 30, 0.0, 50, 25),)
+    metros = (Metro(METRO, nodes=6, routers=6),)
+    cluster = create_cluster(audits=True, gpu_classes=gpu_classes, metros=metros)
+    router_id, corrupted_ids = next(iter(cluster.routers)), list(cluster.homes)[:3]
+
+    async def corrupt_homes():
+        await cluster.wait_until_ready()
+        await asyncio.sleep(5)
+        for index in range(400):
+            await submit_background(cluster, router_id, 100 + index % 97, is_flex=True)
+        for node_id in corrupted_ids:
+            corrupt_home(cluster.homes[node_id], lambda r: "fake_label" in r or truncate_answer(r))
+        await asyncio.sleep(60)
+        return sorted(cluster.routers[router_id].router.auditor.quarantines.by_home)
+
+    assert cluster.scheduler.run(corrupt_homes()) == corrupted_ids

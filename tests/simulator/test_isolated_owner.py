@@ -18,7 +18,7 @@ from tests.simulator.test_overlap import (
     start_long_request,
 )
 from tests.simulator.test_submitter_handles import start_fleet
-from tests.support.simulator import METRO, create_cluster, create_request, make_call
+from tests.support.simulator import METRO, create_cluster, create_request, make_call, submit_request
 
 
 def create_blocking_request():
@@ -182,3 +182,20 @@ def test_short_fetches_keep_a_queued_flex_request_whose_owner_they_cannot_reach(
         return await make_call(cluster, record, "fetch", other_id, 300)
 
     assert cluster.scheduler.run(poll_request()).result == "completed"
+
+
+def test_attempt_that_finishes_while_its_owner_is_cut_off_is_adopted():
+    cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=2),))
+    owner_id, adopter_id = cluster.routers
+
+    async def cut_owner():
+        await cluster.wait_until_ready()
+        record = await submit_request(cluster, owner_id, 60, is_background=True)
+        await asyncio.sleep(0.5)
+        (home_id,) = (key for key, home in cluster.homes.items() if home.engines[0].outputs)
+        with cut_routes(cluster.hosts[owner_id], [cluster.hosts[k] for k in (home_id, adopter_id)]):
+            await asyncio.sleep(20)
+        return await make_call(cluster, record, "fetch", adopter_id, 30)
+
+    assert cluster.scheduler.run(cut_owner()).result == "completed"
+    assert len(cluster.collect_history(0, [], []).engine_runs) == 1

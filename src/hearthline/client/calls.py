@@ -31,6 +31,7 @@ _FIRST_RETRY_DELAY_S = 0.05
 _MAX_RETRY_DELAY_S = 2.0
 
 _URL = re.compile(r"(?P<base>.+?)/(?P<api>chat/completions|responses)(?P<suffix>/req_.+)?")
+_MODELS_URL = re.compile(r"(?P<base>.+?/v1)/(?P<api>models)(?P<suffix>/.+)?")
 _BODY_HEADERS = ("content-length", "content-encoding", "transfer-encoding")
 _LAST_EVENT_TYPES = ("response.completed", "response.incomplete")
 _PROXY_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
@@ -55,7 +56,8 @@ class Routers:
 
     def create_call(self, request: httpx2.Request) -> "Call | None":
         """Return None for a request that no idempotency key makes safe to repeat."""
-        match = _URL.fullmatch(str(request.url.copy_with(query=None)))
+        url = str(request.url.copy_with(query=None))
+        match = _URL.fullmatch(url) or _MODELS_URL.fullmatch(url)
         return Call(self, request, match) if match else None
 
 
@@ -90,6 +92,7 @@ class Call:
         self._position: dict[str, int] = {}
         """The query parameters that resume the stream."""
         self._partial_frame = b""
+        self._has_failed = False
         self._has_output = self._has_finish_reason = self._is_callers_read_timeout = False
         self._is_probing = self._has_probed = False
         """A call that does not stream gets no keep-alives, so a probe follows each silence."""
@@ -143,6 +146,16 @@ class Call:
             request=self._original,
             extensions={**first.extensions, RECONNECTIONS_EXTENSION: self._reconnections},
         )
+
+    def build_final_response(self, response: httpx2.Response) -> httpx2.Response:
+        """A repeated delete finds the result of an earlier try, whose reply was lost."""
+        is_repeated_delete = self._method == "DELETE" and self._has_failed
+        if not is_repeated_delete or _get_error(response).get("code") != "request_deleted":
+            return response
+        api, _, request_id = self._path.rpartition("/")
+        name = "response" if api == "/responses" else "chat.completion"
+        fields = {"id": request_id, "object": f"{name}.deleted", "deleted": True}
+        return httpx2.Response(HTTPStatus.OK, json=fields, request=self._original)
 
     def check_response(self, response: httpx2.Response) -> float | None:
         """Return the seconds until the next try, or None if the complete `response` is final."""
@@ -251,7 +264,7 @@ class Call:
 
     def _record_failure(self, *, has_timed_out: bool) -> float | None:
         """Select the next router. Return the backoff, or None after the recovery timeout."""
-        now, routers = time.monotonic(), self._routers
+        now, routers, self._has_failed = time.monotonic(), self._routers, True
         if self._base_url in routers.base_urls:
             next_index = routers.base_urls.index(self._base_url) + 1
             routers.current_index = next_index % len(routers.base_urls)

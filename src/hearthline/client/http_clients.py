@@ -66,7 +66,7 @@ class ResumingHttpClient(_WithRouters, openai.DefaultHttpxClient):
             except _CONNECTION_ERRORS as error:
                 delay_s = call.check_exception(error)
             if delay_s is None:
-                return response, False
+                return call.build_final_response(response), False
             time.sleep(delay_s)
 
 
@@ -130,7 +130,7 @@ class AsyncResumingHttpClient(_WithRouters, openai.DefaultAsyncHttpxClient):
             except _CONNECTION_ERRORS as error:
                 delay_s = call.check_exception(error)
             if delay_s is None:
-                return response, False
+                return call.build_final_response(response), False
             await asyncio.sleep(delay_s)
 
 

@@ -65,11 +65,12 @@ class AttemptTable:
     def has_running_attempt(self, link: Link) -> bool:
         return any(attempt.is_held_by(link) for attempt in self._charged.values())
 
-    def list_holders(self) -> list[tuple[str, Link | None, float]]:
-        """Return each active attempt's request ID, holder and `unclaimed_since`."""
+    def list_holders(self, now: float) -> list[tuple[str, Link | None, float]]:
+        """Return the request ID, holder and `unclaimed_since` of active and recent attempts."""
+        finished = (a for a in self._retained.values() if now - a.finished_at < UNCLAIMED_TIMEOUT_S)
         return [
             (attempt.key[0], attempt.route[0] if attempt.route else None, attempt.unclaimed_since)
-            for attempt in self._list_active()
+            for attempt in (*self._list_active(), *finished)
         ]
 
     def has_buffer_space(self) -> bool:

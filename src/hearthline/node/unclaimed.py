@@ -23,7 +23,7 @@ def assign_unclaimed(
     """Return the IDs of the requests to report on each link."""
     heard_at = {connection.link: connection.last_heard_at for connection in connections}
     request_ids = defaultdict[Link, list[str]](list)
-    for request_id, holder, unclaimed_since in attempts.list_holders():
+    for request_id, holder, unclaimed_since in attempts.list_holders(now):
         overdue_s = now - unclaimed_since - _CLOSED_LINK_DELAY_S
         if holder:
             overdue_s = now - heard_at.get(holder, now) - _SILENT_LINK_DELAY_S

@@ -105,7 +105,7 @@ def create_client_error(failure: Failure, add_jitter: Callable[[float], float]) 
 def describe_abandonment(request_id: str, attempt: int | None, next_attempt: int) -> Failure:
     """Chatbots show the message to their users. Programs have the other fields."""
     message = (
-        "This answer is incomplete, because the computer that was writing it went offline. "
+        "This answer is incomplete, because the computer that was writing it could not finish it. "
         f"Please try again. (Reference: {request_id})"
     )
     return Failure(409, "attempt_abandoned", message, None, request_id, attempt, next_attempt)

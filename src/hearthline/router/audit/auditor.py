@@ -141,7 +141,9 @@ class Auditor:
         if (now := self._runtime.get_time()) < audit.sample_at:
             return
         # This covers a neighbour's home, and one that has no link to its assigned router.
-        if now - audit.examined_at > EXAMINATION_INTERVAL_S * len(self._membership.members):
+        # That router also skips a GPU with flex work, unless it has seen a completion itself.
+        router_count = 1 if work.info.is_flex else len(self._membership.members)
+        if now - audit.examined_at > EXAMINATION_INTERVAL_S * router_count:
             audit.is_routine = False
         byte_count = len(work.prompt.body) + sum(map(get_event_size, events))
         if byte_count > _MAX_SAMPLE_BYTES or self._sample_count >= _MAX_CONCURRENT_SAMPLES:
