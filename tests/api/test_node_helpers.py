@@ -40,3 +40,18 @@ async def test_node_sdk_assembles_the_whole_reasoning(port, service, last_delta,
     message, joined_reasoning = json.loads(output)
     assert message.items() >= ({"content": "a", "reasoning": "12"} | expected).items()
     assert joined_reasoning == message["reasoning"]
+
+
+async def test_helpers_stream_has_the_same_numbered_deltas_as_any_other(http, service):
+    service.events = [build_chunk({"reasoning": "1"}), build_chunk({"content": "a"}, "stop")]
+
+    async def fetch_choices(headers):
+        request = {"model": MODEL, "messages": MESSAGES, "stream": True}
+        response = await http.post("/v1/chat/completions", json=request, headers=headers)
+        lines = (await response.text()).splitlines()
+        chunks = [json.loads(line[6:]) for line in lines if line.startswith("data: {")]
+        return [(chunk["hearthline"], chunk["choices"][0]) for chunk in chunks]
+
+    expected = await fetch_choices({})
+    assert len(expected) == 2
+    assert await fetch_choices({"X-Stainless-Helper-Method": "stream"}) == expected

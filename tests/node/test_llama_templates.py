@@ -23,6 +23,7 @@ async def inspect_template(
     template,
     render_prompt=lambda _: "",
     grammar_fields=("response_format", "tools"),
+    extra_request_fields=(),
     **capabilities,
 ):
     """Return the adapter. `render_prompt` returns None if the template raises an error.
@@ -45,7 +46,8 @@ async def inspect_template(
         writer.write(encode_response(status, json.dumps(reply | {"prompt": prompt}).encode()))
 
     async with serve_script(respond) as url:
-        adapter = create_adapter(build_engine_config(kind="llama-server", url=url))
+        settings = {"url": url, "extra_request_fields": dict(extra_request_fields)}
+        adapter = create_adapter(build_engine_config(kind="llama-server", **settings))
         await adapter.fetch_limits()
     return adapter
 

@@ -60,12 +60,12 @@ async def decode_argument(*rows, **timings):
 
 async def test_character_of_several_tokens_has_no_wrong_logprob():
     steps = build_step(2, "你", "你", own_text=b"\xa0"), build_step(4, " é", " é")
-    assert await list_logprobs(*steps) == [("你", None), (" é", -1)]
+    assert await list_logprobs(*steps) == [("你", -9999), (" é", -1)]
 
 
 async def test_logprobs_spell_content_that_the_parser_withheld():
     steps = build_step(1, " <", " "), build_step(6, " tag", "<tool_call> tag")
-    assert await list_logprobs(*steps) == [(" <", -1), ("tool_call>", None), (" tag", -1)]
+    assert await list_logprobs(*steps) == [(" <", -1), ("tool_call>", -9999), (" tag", -1)]
 
 
 @pytest.mark.parametrize(("token", "content"), [("<", None), (" <", " ")])

@@ -8,7 +8,7 @@ import pytest
 from hearthline.node.chunks import EngineError
 from hearthline.node.kinds.json_schema import resolve_reference
 from tests.node.test_llama_templates import inspect_template
-from tests.node.test_structured_output import build_tool
+from tests.node.test_structured_output import build_format, build_tool
 from tests.support.engine_calls import adapt_request, build_request
 from tests.support.scripted_ollama import build_end, build_line
 
@@ -30,6 +30,19 @@ def rewrite_format(schema, prompt=PROMPT):
     return resolve_reference(root, root["anyOf"][0]["$ref"])
 
 
+def is_integer_served(prompt, value, **bounds):
+    response_format = build_format({"type": "integer"} | bounds)
+    _, decoder = adapt_request("ollama", content=prompt, response_format=response_format)
+    lines = [build_line(str(value)), build_end()]
+    try:
+        list(decoder.decode_chunks("".join(f"{json.dumps(line)}\n" for line in lines).encode()))
+    except EngineError as error:
+        if "truncated an integer" not in str(error):
+            raise
+        return False
+    return True
+
+
 @pytest.mark.parametrize(
     ("name", "expected"), [("integer", "integer"), ("number", ["number", "integer"])]
 )
@@ -42,6 +55,7 @@ def test_grammar_has_64_bits_for_any_prompt(name, expected):
 def test_long_integer_is_found_beside_other_characters(template):
     prompt = template.format(1234567890123456789)
     assert rewrite_format({"type": "integer"}, prompt) == {"type": "integer"} | BOUNDS
+    assert is_integer_served(prompt, 1234567890123456789)
 
 
 @pytest.mark.parametrize("name", ["integer", "number", "object"])
@@ -131,3 +145,38 @@ async def test_only_the_grammar_of_a_tool_has_bounds_and_translated_patterns(mem
     assert json.loads(render_prompt(body))[0] == {"a": member}
     schema = get_properties(body)["a"]
     assert schema == member | BOUNDS or schema.get("pattern", "").startswith("^")
+
+
+@pytest.mark.parametrize("name", ["integer", "number", "object"])
+@pytest.mark.parametrize("fields", [{}, {"chat_template_kwargs": {"enable_thinking": False}}])
+async def test_bounds_stay_out_of_the_prompt_beside_the_homes_template_variables(name, fields):
+    def render_prompt(request):
+        tools = (request | request.get("chat_template_kwargs", {}))["tools"]
+        return json.dumps([tools[0]["function"]["parameters"].get("properties"), 'first"second'])
+
+    adapter = await inspect_template("{{ tools }}", render_prompt, extra_request_fields=fields)
+    tools = [build_tool({"properties": {"a": {"type": name}}})]
+    body, _ = adapter.adapt_request(build_request(PROMPT, tools=tools))
+    assert json.loads(render_prompt(body))[0] == {"a": {"type": name}}
+    assert body["chat_template_kwargs"].items() > fields.get("chat_template_kwargs", {}).items()
+
+
+@pytest.mark.parametrize("field_count", [8, 64])
+def test_ollamas_buffer_holds_the_grammar_of_many_integers(field_count):
+    """The buffer has four times the schema's size, and the rule for 64 bits about 8,100 bytes."""
+    properties = {f"a{index}": {"type": "integer"} for index in range(field_count)}
+    schema = {"properties": properties, "required": list(properties)}
+    body, _ = adapt_request("ollama", response_format=build_format(schema))
+    assert 4 * len(json.dumps(body["format"])) > 8100 * field_count + 4096
+
+
+def test_copy_that_the_schemas_own_long_bound_truncates_fails_the_answer():
+    assert not is_integer_served(PROMPT, 1234567890123456, maximum=2**53 - 1)
+    assert is_integer_served(PROMPT, 1700000000000000, maximum=2**53 - 1)
+
+
+def test_integer_near_one_of_the_request_is_served_unless_it_is_a_truncated_copy():
+    prompt = "What follows 1700000000000000006?"
+    assert is_integer_served(prompt, 1700000000000000007)
+    assert not is_integer_served(prompt, 2890000000000000020)
+    assert not is_integer_served(f"{prompt} 1700000000000000007123", 1700000000000000007)

@@ -116,3 +116,12 @@ async def test_effort_none_is_refused_if_the_model_reasons_anyway():
         recorder = await run_request(reasoning_effort="none")
     assert (recorder.finish, recorder.output) == (None, [])
     assert recorder.failure[0] is StopReason.INVALID_REQUEST
+
+
+async def test_homes_own_reasoning_setting_refuses_no_request():
+    lines = [build_line("Hm", content="", thinking="Hm"), build_line("Yes"), build_end()]
+    settings = {"extra_request_fields": {"think": False}}
+    async with serve_ollama(lambda _: lines, "qwen3-vl-thinking", **settings) as run_request:
+        recorder = await run_request()
+    assert recorder.failure is None
+    assert join_content(recorder) == "Yes"

@@ -166,3 +166,31 @@ async def test_result_has_a_role_that_the_template_renders(branch, expected):
     ) as run_request:
         recorder = await run_request(messages=[{"role": "tool", "content": "5"}])
     assert join_content(recorder) == expected
+
+
+@pytest.mark.parametrize("parser", [None, "qwen3"])
+@pytest.mark.parametrize("stop", ["Observation:", "</tool_call>"])
+async def test_stop_sequence_after_a_call_ends_the_answer_of_a_reasoning_model(parser, stop):
+    lines = [
+        *build_call_lines("f", 1, 1),
+        *(build_line(token, content=token if parser else "") for token in ("Observation", ": 5")),
+        *build_call_lines("f", 2, 2),
+        build_end(),
+    ]
+    async with serve_ollama(lambda _: lines, parser) as run_request:
+        recorder = await run_request(tools=[build_tool({})], stop=stop)
+    assert sum("tool_calls" in delta for delta in list_deltas(recorder)) == 1
+    assert join_content(recorder) == ""
+    assert recorder.finish[0]["choices"][0]["finish_reason"] == "tool_calls"
+
+
+async def test_stop_sequence_is_not_restored_for_a_reasoning_model():
+    lines = [build_line("Paris", content="Par"), build_line(" the end", content="")]
+    assert await fetch_answer(lines, stop="is the") == ("Par", [])
+
+
+async def test_whole_call_before_lost_text_is_not_reported_as_truncated():
+    lines = [*build_call_lines("f", 1, 1), build_line("\ufffd\ufffd", content=""), build_end()]
+    async with serve_ollama(lambda _: lines) as run_request:
+        recorder = await run_request(tools=[build_tool({})])
+    assert recorder.finish[0]["choices"][0]["finish_reason"] == "tool_calls"

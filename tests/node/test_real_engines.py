@@ -366,3 +366,13 @@ def test_answer_does_not_pass_through_an_alternative_that_the_grammar_has_not_fo
     letters = {"type": "array", "minItems": 3, "maxItems": 3, "items": {"pattern": "^[a-z]$"}}
     answer = create_answer(letters | {"maxProperties": 1}, digits)
     assert re.fullmatch(r"[a-z]{3}|\d\d", "".join(answer))
+
+
+@pytest.mark.parametrize("field_count", [8, 70])
+def test_format_with_many_integers_is_served(home, field_count):
+    properties = {f"a{index}": {"type": "integer"} for index in range(field_count)}
+    response_format = build_format({"properties": properties, "required": list(properties)})
+    completion = home.create_chat(
+        QUESTION, temperature=0, max_tokens=12, response_format=response_format
+    )
+    assert '"a0"' in completion.choices[0].message.content

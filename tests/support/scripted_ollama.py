@@ -33,7 +33,7 @@ def join_content(recorder):
 
 
 @contextlib.asynccontextmanager
-async def serve_ollama(generate_lines, parser=None, template=None):
+async def serve_ollama(generate_lines, parser=None, template=None, **settings):
     """Yield a function that runs a request. `generate_lines` answers all but cache resets."""
     description = {"version": "0.24.0", "capabilities": ["tools", "thinking"], "model_info": {}}
     description["modelfile"] = f"FROM x\nPARSER {parser}\n" if parser else "FROM x\n"
@@ -54,6 +54,6 @@ async def serve_ollama(generate_lines, parser=None, template=None):
         return recorder
 
     async with serve_script(respond) as url:
-        engine = create_engine_of_kind("ollama", url)
+        engine = create_engine_of_kind("ollama", url, **settings)
         await engine.health.adapter.fetch_limits()
         yield run_request

@@ -94,6 +94,8 @@ class SchemaRewriter:
         """An upper estimate of the grammars' size, which also bounds the work of the rewrite."""
         self.has_pattern = False
         """Whether the last schema has a `pattern`."""
+        self.has_long_bound = False
+        """Whether any schema has its own bound of 16 or more digits, as zod's integers do."""
         self.is_exact = True
         """Whether the last schema's grammar certainly allows no value that the schema forbids."""
         self.alternatives = GrammarAlternatives()
@@ -489,8 +491,12 @@ class SchemaRewriter:
         if maximum == MAX_SHORT_INTEGER and minimum in (-MAX_SHORT_INTEGER, 0, 1):
             return {} if minimum < 0 else {"minimum": minimum}
         self._remaining_long_integers -= max(-minimum, maximum) > MAX_SHORT_INTEGER
+        for bound in (minimum, maximum):
+            length = len(str(bound))
+            # For each length up to the bound's, the grammar has about 24 bytes for each digit.
+            self._add_size(length * max(150, 12 * (length + 2)))
+            self.has_long_bound |= MAX_SHORT_INTEGER // 10 < abs(bound) < limit
         # With any other single bound, the engine's grammar is inexact.
-        self._add_size(150 * len(f"{minimum}{maximum}"))
         return {"minimum": minimum, "maximum": maximum}
 
 

@@ -341,6 +341,9 @@ class LlamaServerAdapter(EngineAdapter):
         self, request: JsonObject, omits_top_logprobs: bool
     ) -> tuple[JsonObject, StreamDecoder]:
         body, _ = super().adapt_request(request)
+        if prompt_tools := request.get("chat_template_kwargs", {}).get("tools"):
+            # `extra_request_fields` may have replaced the variables.
+            body["chat_template_kwargs"] = body["chat_template_kwargs"] | {"tools": prompt_tools}
         slot = self._slots.assign_slot(request)
         body |= {"id_slot": slot.slot_id, "cache_prompt": slot.may_use_cache}
         decoder: StreamDecoder = _Decoder(slot)

@@ -10,9 +10,12 @@ from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.generic import ChunkFilter, StreamDecoder
 from hearthline.node.kinds.llama_indentation import IndentationRestorer
 
+_UNKNOWN_LOGPROB = -9999.0
+"""OpenAI's value for a token whose probability it does not report. The SDKs' type has no null."""
+
 
 class TokenFilter(ChunkFilter):
-    """Restores dropped text, and gives null for each `logprob` that the engine has not sent."""
+    """Restores dropped text, and marks each `logprob` that the engine has not sent."""
 
     def __init__(
         self,
@@ -105,4 +108,9 @@ def _is_single_token(entry: JsonObject) -> bool:
 
 
 def _build_unknown_entry(text: str) -> JsonObject:
-    return {"token": text, "bytes": list(text.encode()), "logprob": None, "top_logprobs": []}
+    return {
+        "token": text,
+        "bytes": list(text.encode()),
+        "logprob": _UNKNOWN_LOGPROB,
+        "top_logprobs": [],
+    }

@@ -193,6 +193,7 @@ class OllamaAdapter(EngineAdapter):
         schemas = OutputSchemas(request)
         schemas.require_checkable_tools()
         body = translate_request(request, self._capabilities)
+        forbids_reasoning = body.get("think") is False
         if self._sampler_probe.applies_penalties is False and (name := find_runner_option(request)):
             raise create_refusal(f"Ollama does not support `{name}` with this model")
         for message in body["messages"]:
@@ -226,7 +227,9 @@ class OllamaAdapter(EngineAdapter):
         if omits_logprobs:
             body |= {"logprobs": True, "top_logprobs": 0}
         stop_sequences = body["options"].get("stop", self._default_stop_sequences)
-        restorer = CallRestorer(self._parser is None, stop_sequences) if "tools" in body else None
+        restorer = None
+        if "tools" in body:
+            restorer = CallRestorer(self._parser is None, stop_sequences, content_stops)
         decoder = OllamaStreamDecoder(
             request.get("parallel_tool_calls", True), omits_logprobs, restorer
         )
@@ -243,7 +246,8 @@ class OllamaAdapter(EngineAdapter):
             counter = UsageCounter(decoder, self._encode_prompt_probe(body))
         if content_stops:
             filtered = StopFilter(counter, content_stops, lambda _: counter.build_usage())
-        if think is False and self._parser:  # Some parsers' models have no switch.
+        # Some parsers' models have no switch.
+        if forbids_reasoning and think is False and self._parser:
             filtered = ReasoningCheck(filtered, is_enabled=False)
         return body, schemas.add_checker(filtered, prefill)
 

@@ -25,8 +25,12 @@ _RAW_DECODER = json.JSONDecoder(parse_int=msgspec.Raw, parse_float=msgspec.Raw)
 
 
 class CallRestorer:
-    def __init__(self, has_template_parser: bool, stop_sequences: list[str]) -> None:
+    def __init__(
+        self, has_template_parser: bool, stop_sequences: list[str], content_stops: list[str]
+    ) -> None:
+        """Ollama matches `stop_sequences`, and the agent matches `content_stops`."""
         self.has_lost_text = False
+        self._content_stops = content_stops
         self._has_template_parser = has_template_parser
         self._stop_sequences = stop_sequences
         self._has_call = False
@@ -60,6 +64,19 @@ class CallRestorer:
                 # A template's own syntax can have a word, but no phrase.
                 return prefix if re.search(r"\w \w", prefix) else "", raw_name, arguments
         return "", name, arguments
+
+    def take_stopped_text(self) -> str:
+        """Return the text that Ollama withholds after a call, if it reaches a stop sequence."""
+        matches = [
+            (offset, sequence)
+            for sequence in self._content_stops
+            if self._has_call and (offset := self._buffer.find(sequence.encode())) >= 0
+        ]
+        if not matches:
+            return ""
+        offset, sequence = min(matches)
+        del self._buffer[offset:]
+        return self.take_dropped_text(may_have_stop_sequence=False) + sequence
 
     def take_dropped_text(self, may_have_stop_sequence: bool) -> str:
         """At the end of the answer, return the text that is no part of a call."""

@@ -163,6 +163,8 @@ def _restore_output(reply: _Reply, restorer: CallRestorer) -> str:
     if not message.thinking:
         tokens = "".join(str(entry.get("token", "")) for entry in reply.logprobs or ())
         restorer.record_tokens(tokens, message.content)
+        if not message.tool_calls and (text := restorer.take_stopped_text()):
+            return text
     for call in message.tool_calls or ():
         prefix, name, arguments = restorer.restore_call(
             call.function.name, call.function.arguments or {}
@@ -238,7 +240,8 @@ class OllamaStreamDecoder(StreamDecoder):
             return {"choices": [choice]}
         if reply.done_reason not in ("stop", "length"):
             raise EngineError(f"the engine's done_reason is {reply.done_reason!r}")
-        if self._restorer and self._restorer.has_lost_text:
+        # Clients discard the calls of a truncated answer.
+        if self._restorer and self._restorer.has_lost_text and not self._call_count:
             reply.done_reason = "length"
         is_call = self._call_count and reply.done_reason == "stop"
         choice["finish_reason"] = "tool_calls" if is_call else reply.done_reason

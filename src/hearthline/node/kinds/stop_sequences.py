@@ -27,11 +27,14 @@ class StopFilter(ChunkFilter):
         self._held_chunks: deque[JsonObject] = deque()
         self._tail = ""
         """The end of the held chunks' content, which begins a sequence."""
-        self._has_stopped = False
+        self._has_stopped = self._has_call = False
 
     def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
         if self._has_stopped:
             return
+        match chunk:
+            case {"choices": [{"delta": {"tool_calls": [_, *_]}}]}:
+                self._has_call = True
         match chunk:
             case {"choices": [{"delta": {"content": str(text)}} as choice]} if chunk:
                 yield from self._filter_content(chunk, text)
@@ -77,10 +80,11 @@ class StopFilter(ChunkFilter):
         yield from self._release_chunks(dropped_length)
         chunk = self._held_chunks[0]
         held_text = "".join(_get_delta(chunk)["content"] for chunk in self._held_chunks)
-        if text := held_text[:-dropped_length]:
+        if (text := held_text[:-dropped_length]) or _get_delta(chunk).get("tool_calls"):
             _get_delta(chunk)["content"], chunk["choices"][0]["finish_reason"] = text, None
             yield chunk
-        last_chunk: JsonObject = {"choices": [{"index": 0, "delta": {}, "finish_reason": "stop"}]}
+        reason = "tool_calls" if self._has_call else "stop"
+        last_chunk: JsonObject = {"choices": [{"index": 0, "delta": {}, "finish_reason": reason}]}
         yield last_chunk | {"usage": usage} if usage else last_chunk
         yield None
 

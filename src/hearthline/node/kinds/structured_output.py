@@ -24,7 +24,7 @@ from hearthline.protocol.messages import StopReason
 
 _MAX_FORMAT_GRAMMAR_BYTES = 1_000_000
 _MAX_TOOL_GRAMMAR_BYTES = 8_000_000
-_LONG_INTEGER_GRAMMAR_BYTES = 500_000
+_LONG_INTEGER_GRAMMAR_BYTES = 700_000
 _BUILT_IN_RULE_BYTES = 4096
 _FORMAT_NAME = "`response_format`"
 _OPENING_FENCE = re.compile(r"\A\s*```(json)?")
@@ -97,7 +97,7 @@ class OutputSchemas:
         self._is_grammar_exact &= rewriter.is_exact
         self._format_alternatives = rewriter.alternatives
         if self._has_format_grammar:
-            self._long_integers.limits = rewriter.get_integer_limits()
+            self._long_integers.set_limits(rewriter.get_integer_limits(), rewriter.has_long_bound)
         return schema, rewriter.grammar_bytes + _BUILT_IN_RULE_BYTES
 
     def rewrite_tools(self) -> list[JsonObject]:
@@ -131,7 +131,7 @@ class OutputSchemas:
             tools.append(tool | {"function": function})
         self._is_grammar_exact &= len({tool["function"]["name"] for tool in tools}) == len(tools)
         if not self.format_schema:
-            self._long_integers.limits = rewriter.get_integer_limits()
+            self._long_integers.set_limits(rewriter.get_integer_limits(), rewriter.has_long_bound)
         return tools
 
     def require_checkable_tools(self, *, has_nested_grammar: bool = False) -> None:

@@ -124,15 +124,14 @@ class _NodeHelperRenderer(ChatRenderer):
         if isinstance(last, str) or not (choice["finish_reason"] and has_reasoning):
             return super().render_events(attempt, sequence, events)
         frames = super().render_events(attempt, sequence, events[:-1])
-        chunks = [msgspec.json.decode(last.json)]
-        last_choice: dict[str, Any] = next(iter(chunks[0]["choices"]), {})
-        if delta := last_choice.get("delta"):
-            chunks.insert(0, {"choices": [{"index": 0, "delta": delta, "finish_reason": None}]})
-        last_choice |= {"delta": {}, "message": msgspec.Raw(self._builder.encode_message())}
+        chunk = msgspec.json.decode(last.json)
+        choices = chunk["choices"]
+        # A further chunk would need a sequence number, which replays lack.
+        if not choices or choices[-1].get("delta"):
+            choices.append({"index": 0, "delta": {}, "finish_reason": None})
+        choices[-1]["message"] = msgspec.Raw(self._builder.encode_message())
         sequence += len(events) - 1
-        return frames + b"".join(
-            self._render_chunk(_encode_json(chunk)[1:-1], attempt, sequence) for chunk in chunks
-        )
+        return frames + self._render_chunk(_encode_json(chunk)[1:-1], attempt, sequence)
 
 
 class ChatEndpoints(Endpoints):
