@@ -105,6 +105,14 @@ class RegistryReplication:
                 byte_count += len(entry.value)
         return _Differences(entries, SHARD_COUNT)
 
+    async def query_format_version(self, addresses: Sequence[str], max_tries: int) -> int | None:
+        """Pull no shard from one of a metro's `addresses`. Return None if none answers."""
+        body = msgspec.msgpack.encode(_Digests(SHARD_COUNT, self._registry.cache.digests))
+        for address in self._runtime.rng.sample(addresses, min(max_tries, len(addresses))):
+            with contextlib.suppress(PeerUnavailableError):
+                return 2 if await self._peers.invoke(address, Method.REGISTRY, body) else 1
+        return None
+
     async def pull_entries(self, metro: str, address: str) -> None:
         cache, index, offset = self._registry.cache, 0, 0
         while index < SHARD_COUNT:

@@ -9,7 +9,10 @@ import contextlib
 import itertools
 from collections.abc import Callable, Sequence
 
+from hearthline.journal import keys
 from hearthline.journal.checked_store import CheckedStore
+from hearthline.journal.generation import is_restored
+from hearthline.journal.registry import RegistryError
 from hearthline.journal.registry_client import RegistryClient
 from hearthline.journal.registry_log import encode_verification
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership, read_members
@@ -45,12 +48,15 @@ class RegistryVerification:
         self._metro = config.metro
         self._link_address = config.advertised_link_address or config.link_address
         self._store = CheckedStore(store, membership.journal_state)
+        self._unchecked_store = store
         self._registry = registry
         self._replication = replication
         self._membership = membership
         self._fleet = fleet
         self._get_time = get_time
         self._verified_cluster_id: int | None = None
+        self._is_format_uncertain = False
+        """Whether other metros may still show that a restore has undone the switch to format 2."""
 
     @property
     def is_verified(self) -> bool:
@@ -70,7 +76,8 @@ class RegistryVerification:
     async def _verify_registry(self, cluster_id: int) -> bool:
         """Return whether the journal has the record of the verification."""
         if self.is_verified:
-            if self._registry.cache.unwritten:
+            await self._restore_format()
+            if self._registry.cache.unwritten or self._is_format_uncertain:
                 return False
             write = Transaction(puts=[encode_verification(cluster_id)], is_quota_exempt=True)
             await self._store.transact(write)
@@ -82,14 +89,42 @@ class RegistryVerification:
                 async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
                     await self._pull_from_other_metros(_CATCH_UP_METRO_COUNT)
         else:
+            self._is_format_uncertain = await self._has_started_on_format_1_backup()
             members = await read_members(self._store)
             await asyncio.gather(self._pull_from_own_metro(members), self._pull_from_other_metros())
             await self._registry.refresh()  # Routers that did not answer may have written back.
+            if await self._restore_format():
+                return False  # The next pass can pull entries.
         self._verified_cluster_id = state.rejoined_cluster_id = cluster_id
         if cluster_id == self._registry.cluster_id:
             for listener in self.listeners:
                 listener()
         return is_recorded
+
+    async def _has_started_on_format_1_backup(self) -> bool:
+        """A router that ran before the restore knows the format, and `RegistryClient` keeps it."""
+        if self._membership.journal_state.has_format_2 or self._verified_cluster_id is not None:
+            return False
+        read = Transaction(reads=[keys.GENERATION])
+        return is_restored(await self._unchecked_store.transact(read))
+
+    async def _restore_format(self) -> bool:
+        """Follow another metro to format 2. Return whether an uncertain format has become 2."""
+        if not self._is_format_uncertain:
+            return False
+        state, replication = self._membership.journal_state, self._replication
+        queries = [
+            replication.query_format_version(addresses, _ADDRESSES_PER_METRO)
+            for addresses in replication.metro_addresses.values()
+        ]
+        versions = await asyncio.gather(*queries)
+        if 2 in versions:
+            with contextlib.suppress(RegistryError):  # A router of release 0.6.0 has a session.
+                await self._registry.upgrade_format()
+        has_format_1_member = any(m.format_version == 1 for m in self._membership.members.values())
+        is_decided = 2 in versions or state.has_format_2 or has_format_1_member
+        self._is_format_uncertain = None in versions and not is_decided
+        return state.has_format_2
 
     async def _pull_from_own_metro(self, members: dict[str, Member]) -> None:
         """A backup holds the sessions of its time, and a running router may be slow to rejoin."""
@@ -112,8 +147,8 @@ class RegistryVerification:
                 for metro, addresses in metros[:max_metro_count]
             ]
             has_copy = not pulls or any(await asyncio.gather(*pulls))
-            keys = self._registry.current.api_keys.values()
-            if has_copy or self._fleet.nodes or not all(key.is_revoked for key in keys):
+            api_keys = self._registry.current.api_keys.values()
+            if has_copy or self._fleet.nodes or not all(key.is_revoked for key in api_keys):
                 return
             await asyncio.sleep(_RETRY_DELAY_S)
 

@@ -1,0 +1,71 @@
+"""A router that starts on a backup of format 1, in a fleet whose other metros have format 2."""
+
+import asyncio
+
+import pytest
+
+from hearthline.journal import keys
+from hearthline.journal.generation import encode_generation
+from hearthline.journal.records import encode_value
+from hearthline.journal.registry import AddKey, Registry
+from hearthline.journal.sessions import Member
+from hearthline.journal.store import Transaction
+from tests.simulator.test_forwarding import create_fleet
+from tests.simulator.test_registry_staleness import (
+    KEY_HASH,
+    check_key,
+    commit_change,
+    sample_values,
+)
+from tests.support.journal_simulation import replace_machine, restore_database, run_script
+
+ROUTER_ID = "west-router-0"
+
+
+def start_on_format_1(cluster, *, is_restored=True):
+    database = cluster.journals["west"].database
+    restore_database(database, {})
+    generation = encode_generation(database.cluster_id, is_restored=is_restored)
+    puts = [(keys.FORMAT_1_REGISTRY, encode_value(Registry())), generation]
+    database.apply_transaction(Transaction(puts=puts))
+    replace_machine(cluster.routers[ROUTER_ID])
+
+
+@pytest.mark.parametrize("are_others_down", [False, True])
+def test_restored_metro_gets_the_keys_of_the_fleet(are_others_down):
+    cluster = create_fleet()
+    others = [each for name, each in cluster.routers.items() if name != ROUTER_ID]
+
+    async def run_steps():
+        await commit_change(cluster, ROUTER_ID, AddKey("tenant", KEY_HASH))
+        await asyncio.sleep(10)
+        start_on_format_1(cluster)
+        if are_others_down:
+            for simulated in others:
+                simulated.kill()
+            await asyncio.sleep(20)
+            for simulated in others:
+                simulated.start()
+            await asyncio.sleep(20)
+        await asyncio.sleep(0.5)
+        assert 401 not in await sample_values(lambda: check_key(cluster, ROUTER_ID), 8)
+        assert check_key(cluster, ROUTER_ID) == 200
+
+    run_script(cluster, run_steps)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_format_1_remains_without_a_restore_or_beside_an_older_router(is_restored):
+    cluster = create_fleet()
+    database = cluster.journals["west"].database
+    heartbeat = Transaction(puts=[(keys.SESSION + b"a.1", encode_value(Member("a", "", True)))])
+
+    async def run_steps():
+        start_on_format_1(cluster, is_restored=is_restored)
+        for _ in range(20 if is_restored else 0):
+            database.apply_transaction(heartbeat)
+            await asyncio.sleep(0.5)
+        await asyncio.sleep(20)
+        assert keys.REGISTRY_HEAD not in database.entries
+
+    run_script(cluster, run_steps)
