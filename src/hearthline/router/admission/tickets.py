@@ -86,6 +86,7 @@ class Ticket:
         "_has_slot",
         "_holdings",
         "_is_adopted",
+        "_is_uncounted",
         "_is_waiting",
         "_offered_at",
         "_output_bytes",
@@ -113,6 +114,7 @@ class Ticket:
         self._byte_count = byte_count
         self._is_adopted = is_adopted
         self._has_slot = self._is_waiting = True
+        self._is_uncounted = False
         self._starting_work = self._output_bytes = 0
         self._flex_gpu_s = 0.0
         self._flex_reservation = 0, 0.0
@@ -144,12 +146,25 @@ class Ticket:
         if offer and is_flex:
             limits = decode_output_limits(self.demand.prompt.body)
             self._reserve_output(_estimate_max_output_bytes(limits, offer.gpu.info.context_tokens))
-        if offer and offer.gpu.node.is_local != self._has_slot and not is_flex:
-            self._has_slot = not self._has_slot
-            self._shares.add_local_slots(self.demand.tenant, 1 if self._has_slot else -1)
+        if offer and not is_flex:
+            self._is_uncounted = False
+            self._set_slot(has_slot=offer.gpu.node.is_local)
         elif offer and is_flex and self._is_waiting:
             self._is_waiting = False
             self._holdings.flex_backlogs[self.demand.tenant, self.demand.model].waiting_count -= 1
+
+    def record_wait(self, pool: Pool, context_tokens: int, now: float) -> None:
+        """Count a request that waits to move, unless the only slots left are too small for it."""
+        if self._has_slot or self._is_uncounted:
+            unusable_count = pool.count_free_slots_below(context_tokens, now)
+            left_count = pool.local.slot_count - (self._shares.get_total() - self._has_slot)
+            self._is_uncounted = unusable_count > 0 and left_count <= unusable_count
+            self._set_slot(has_slot=not self._is_uncounted)
+
+    def _set_slot(self, *, has_slot: bool) -> None:
+        if has_slot != self._has_slot:
+            self._has_slot = has_slot
+            self._shares.add_local_slots(self.demand.tenant, 1 if has_slot else -1)
 
     def record_search_start(self) -> None:
         """A request that waits again must not block itself with its own reservation."""

@@ -12,6 +12,7 @@ from hearthline.router.fleet.node_link import Gpu
 
 _REFRESH_INTERVAL_S = 1.0
 _REFRESH_CHANGE_FRACTION = 0.1
+_FREE_SLOTS_LIFETIME_S = 0.2
 _BEST_RATE_QUANTILE = 0.98
 """Rates above this quantile count as that quantile, so a few false reports change nothing."""
 _FAST_RATE_RATIO = 1.25
@@ -97,6 +98,8 @@ class Pool:
         self._gpus_by_context: dict[int, dict[Gpu, None]] = {}
         self._outputs_by_size: dict[int, tuple[float, int]] = {}
         """Mean output tokens and sample count, by the bit length of the prompt's token count."""
+        self._free_slots_by_context: dict[int, int] = {}
+        self._free_slots_at = -math.inf
 
     @property
     def is_empty(self) -> bool:
@@ -107,6 +110,18 @@ class Pool:
 
     def is_usable(self, gpu: Gpu) -> bool:
         return gpu in (self.local if gpu.node.is_local else self.neighbours).slots_by_gpu
+
+    def count_free_slots_below(self, context_tokens: int, now: float) -> int:
+        """Return the free slots of the local GPUs whose context is under `context_tokens`."""
+        if context_tokens <= self.min_context_tokens:
+            return 0
+        if now >= self._free_slots_at + _FREE_SLOTS_LIFETIME_S:
+            slots, self._free_slots_at = self.local.slots_by_gpu, now
+            self._free_slots_by_context = {
+                size: sum(max(0, slots.get(gpu, 0) - gpu.state.used_slots) for gpu in gpus)
+                for size, gpus in self._gpus_by_context.items()
+            }
+        return sum(n for size, n in self._free_slots_by_context.items() if size < context_tokens)
 
     def update_gpu(self, gpu: Gpu, *, is_member: bool) -> None:
         node, context_tokens = gpu.node, gpu.info.context_tokens

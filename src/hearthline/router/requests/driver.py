@@ -268,6 +268,8 @@ class OwnedRequest:
                 attempt.end(events.AttemptLost("stalled", "the node sent no event in time"))
             elif status is ProgressStatus.SUSPECT and self._take_hedge():
                 attempt.end(events.AttemptLost("slow", "the first token was long overdue"))
+        if self._search and self.state.retries and not self.info.is_flex:
+            self._record_wait(now)
         if self.state.phase is Phase.CREATING and not self.info.is_flex:
             waited_s = now - self._ticket.demand.started_at
             if waited_s > _CREATION_TIMEOUT_S:
@@ -330,6 +332,11 @@ class OwnedRequest:
             min_context_tokens=retries.min_context_tokens,
             excluded_node_ids=retries.refusing_node_ids,
         )
+
+    def _record_wait(self, now: float) -> None:
+        pool = self._dependencies.fleet.get_pool(self._ticket.demand.model)
+        if pool:
+            self._ticket.record_wait(pool, self.build_demand().get_context_tokens(pool), now)
 
     def _start_search(self, effect: events.StartSearch, now: float) -> None:
         demand = self.build_demand()
