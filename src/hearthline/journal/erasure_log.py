@@ -42,9 +42,12 @@ class ErasureLogs:
     own: ErasureLog = field(default_factory=ErasureLog)
     copies: ErasureLog = field(default_factory=ErasureLog)
     """Of the other routers' deletes. They are separate so that they evict none of `own`."""
+    deliveries: ErasureLog = field(default_factory=ErasureLog)
+    """The entries of `DeliveryLog`, which are far more frequent and must evict no delete."""
 
     def has_erasure(self, request_id: str) -> bool:
         return request_id in self.own.entries or request_id in self.copies.entries
 
     def list_cluster_ids(self) -> tuple[int, ...]:
-        return tuple(sorted(self.own.counts_by_cluster + self.copies.counts_by_cluster))
+        delete_counts = self.own.counts_by_cluster + self.copies.counts_by_cluster
+        return tuple(sorted(delete_counts + self.deliveries.counts_by_cluster))

@@ -20,6 +20,7 @@ from hearthline.journal.deliveries import (
     encode_pending_usage,
     get_pending_keys,
 )
+from hearthline.journal.delivery_log import DeliveryLog
 from hearthline.journal.erasure_log import Erasure, ErasureLogs
 from hearthline.journal.format_1_usage import (
     DeferredUsage,
@@ -46,6 +47,7 @@ from hearthline.journal.space import JournalSpace
 from hearthline.journal.state import JournalState
 from hearthline.journal.store import (
     ABSENT,
+    Entry,
     Result,
     Store,
     StoreFullError,
@@ -109,7 +111,8 @@ def encode_outcome(
     value = encode_value(outcome)
     if state.has_format_2 and not outcome.info.is_stored:
         text_state = TextState.UNDELIVERED if outcome.adjustment else TextState.DELIVERED
-        text_puts, value = [(keys.TEXT + name, value)], encode_value(_build_tombstone(outcome))
+        tombstone = replace(_build_tombstone(outcome), open_bill_copy=outcome.open_bill)
+        text_puts, value = [(keys.TEXT + name, value)], encode_value(tombstone)
     is_packable = len(value) <= packs.MAX_PACKED_OUTCOME_BYTES
     is_packable &= state.has_format_2 or outcome.info.is_stored
     pending = PendingUsage(
@@ -162,6 +165,7 @@ class OutcomeStore:
         self._pack_locks = weakref.WeakValueDictionary[bytes, asyncio.Lock]()
         """By pack key: concurrent rewrites of one pack would only conflict."""
         self.erasure_logs = erasure_logs or ErasureLogs()
+        self.delivery_log = DeliveryLog(store, state, self.erasure_logs.deliveries)
 
     async def read_outcome(self, request_id: str, tenant: str) -> Outcome | None:
         """`tenant` must own `request_id`, because it stands in for that of a corrupt value."""
@@ -173,6 +177,7 @@ class OutcomeStore:
         outcome = decode_entry(stored, Outcome)
         if outcome and outcome.info.tenant:
             is_erased = self.erasure_logs.has_erasure(request_id)
+            is_erased |= self.delivery_log.needs_erasure(request_id)
             return _build_billable_tombstone(outcome) if is_erased else outcome
         return build_corrupt_outcome(build_unknown_info(request_id, tenant))
 
@@ -184,10 +189,14 @@ class OutcomeStore:
             return await self._record_deferred_delivery(outcome, wall_time, receipt)
         if outcome.is_deleted:  # An earlier release's tombstone has no billing fields.
             await self._record_deferred_delivery(outcome, wall_time, receipt)
-        if not (outcome.awaits_receipt or outcome.is_deleted):
-            return True
-        modify = self._bind_receipt(receipt, wall_time)
-        return await self._rewrite_outcome(outcome.info, modify, is_receipt=True)
+        info, cluster_id = outcome.info, self.state.cluster_id
+        may_have_bill_copy = outcome.failure and receipt.token_count and not info.is_stored
+        if outcome.awaits_receipt or outcome.is_deleted or may_have_bill_copy:
+            modify = self._bind_receipt(receipt, wall_time)
+            if not await self._rewrite_outcome(info, modify, is_receipt=True):
+                return False
+        self.delivery_log.record_receipt(info, receipt, cluster_id)
+        return True
 
     async def _record_deferred_delivery(
         self, outcome: Outcome, wall_time: float, receipt: Receipt
@@ -209,17 +218,19 @@ class OutcomeStore:
         """Act as `record_delivery` for an unpacked outcome, without a task. False asks for that."""
         read = _select_own_keys(request_id, tenant, is_bulk=not receipt.is_small)
         modify = self._bind_receipt(receipt, wall_time)
-        return start_operation(self._store, self._try_delivery(read, request_id, modify))
+        return start_operation(self._store, self._try_delivery(read, request_id, receipt, modify))
 
     def _bind_receipt(self, receipt: Receipt, wall_time: float) -> _Modify:
         return functools.partial(
             apply_receipt, receipt=receipt, wall_time=wall_time, time_s=self.state.time_s
         )
 
-    def _try_delivery(self, read: Transaction, request_id: str, modify: _Modify) -> Operation[bool]:
+    def _try_delivery(
+        self, read: Transaction, request_id: str, receipt: Receipt, modify: _Modify
+    ) -> Operation[bool]:
         result = yield read
         stored = packs.find_outcome(result.entries, request_id)
-        before = decode_entry(stored, Outcome) if stored else None
+        before = _decode_with_bill(stored, result) if stored else None
         if not (stored and before) or before.has_deferred_usage or before.is_deleted:
             return False
         after, puts = modify(before, _find_pending_values(result, request_id))
@@ -228,6 +239,7 @@ class OutcomeStore:
             if not (yield write).is_applied:
                 return False
             self._count_rewrite(before, after, len(stored.value), write)
+        self.delivery_log.record_receipt(before.info, receipt, result.cluster_id)
         return True
 
     async def erase_outcome(self, outcome: Outcome) -> Erasure:
@@ -289,7 +301,7 @@ class OutcomeStore:
             result = await self._store.transact(read)
             if not (stored := packs.find_outcome(result.entries, info.request_id)):
                 return None
-            before = decode_entry(stored, Outcome) or build_corrupt_outcome(info)
+            before = _decode_with_bill(stored, result) or build_corrupt_outcome(info)
             after, puts = modify(before, _find_pending_values(result, info.request_id))
             if after == before:
                 return not before.is_deleted
@@ -325,6 +337,22 @@ class OutcomeStore:
             texts.add_bytes(info.tenant, -decay * stored_bytes)
 
 
+def _find_bill_copy(holder: Entry, result: Result) -> Outcome | None:
+    """Return the unpacked tombstone under the `TEXT` key `holder`, if it has `open_bill_copy`."""
+    if not holder.key.startswith(keys.TEXT):
+        return None
+    entry = result.find_entry(keys.OUTCOME + holder.key.removeprefix(keys.TEXT))
+    tombstone = decode_entry(entry, Outcome) if entry else None
+    return tombstone if tombstone and tombstone.open_bill_copy else None
+
+
+def _decode_with_bill(holder: Entry, result: Result) -> Outcome | None:
+    outcome = decode_entry(holder, Outcome)
+    if outcome and not outcome.open_bill and (tombstone := _find_bill_copy(holder, result)):
+        return replace(outcome, open_bill=tombstone.open_bill_copy)
+    return outcome
+
+
 def _find_pending_values(result: Result, request_id: str) -> PendingValues:
     entries = map(result.find_entry, get_pending_keys(request_id))
     return PendingValues(*[decode_entry(each, PendingUsage) if each else None for each in entries])
@@ -356,6 +384,12 @@ def _plan_rewrite(read: Result, outcome: Outcome, usage_puts: Puts) -> Transacti
             return Transaction()
         value = encode_value(pack | {request_id: value})
     conditions, puts = [(holder.key, holder.revision)], [(holder.key, value), *usage_puts]
+    if (
+        tombstone := _find_bill_copy(holder, read)
+    ) and tombstone.open_bill_copy != outcome.open_bill:
+        key = keys.OUTCOME + request_id.encode()
+        conditions.append((key, read.get_revision(key)))
+        puts.append((key, encode_value(replace(tombstone, open_bill_copy=outcome.open_bill))))
     if usage_puts:
         conditions += [(key, read.get_revision(key)) for key in get_pending_keys(request_id)]
     return Transaction(conditions, puts, is_quota_exempt=True, tenant=outcome.info.tenant)

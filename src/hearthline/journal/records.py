@@ -185,6 +185,9 @@ class Outcome(Stored, frozen=True):
     """Only with `history`: what was streamed before a move, for references to its items."""
     writer_id: str = ""
     """The router that counts it in its tenant's share. Release 0.7.0 stores none."""
+    open_bill_copy: "OpenBill | None" = None
+    """In the tombstone under a `TEXT` key, whose `open_bill` a rewrite by release 0.7.0 drops.
+    It is current only while both keys exist."""
 
     @property
     def has_deferred_usage(self) -> bool:

@@ -60,6 +60,7 @@ async def serve_router(
             erasure_logs = ErasureLogs(
                 FileErasureLog(state_directory / f"erasures-{config.router_id}.db"),
                 FileErasureLog(state_directory / f"copied-erasures-{config.router_id}.db"),
+                FileErasureLog(state_directory / f"deliveries-{config.router_id}.db"),
             )
             revocation_log = FileRevocationLog(
                 state_directory / f"revocations-{config.router_id}.db"

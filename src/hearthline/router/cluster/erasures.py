@@ -92,7 +92,8 @@ class ErasureReplication:
         """Store an `Erasure`, or look up a request ID."""
         argument: Erasure | str = _decode_argument(payload)
         if isinstance(argument, str):
-            return msgspec.msgpack.encode(self._logs.has_erasure(argument))
+            is_due = self._journal.delivery_log.is_due(argument)
+            return msgspec.msgpack.encode(is_due or self._logs.has_erasure(argument))
         return msgspec.msgpack.encode(await self._logs.copies.record_erasures([argument]))
 
     def _list_peers(self) -> dict[str, tuple[int, ...]]:

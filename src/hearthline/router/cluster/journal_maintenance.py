@@ -98,6 +98,9 @@ class JournalMaintenance:
         """A pass can take minutes after a restore. Otherwise it reads nothing, so has no jitter."""
         while True:
             with contextlib.suppress(StoreUnavailableError), _log_unexpected_error():
+                await self._outcomes.delivery_log.save_deliveries(self._runtime.get_time())
+                await self._outcomes.delivery_log.erase_restored_texts()
+            with contextlib.suppress(StoreUnavailableError), _log_unexpected_error():
                 await self._outcomes.repeat_erasures()
             await asyncio.sleep(_INTERVAL_S)
 
