@@ -169,7 +169,7 @@ async def test_replica_that_was_damaged_while_serving_sends_no_snapshot_to_a_sta
 
 
 async def test_restart_in_a_new_peer_epoch_verifies_the_checksums(start_lagging_group):
-    group, _, value, path = await start_lagging_group(has_checksum=True)
+    group, load, value, path = await start_lagging_group(has_checksum=True)
     await restart_a_as_leader(group)
     group.kill("b")
     await group.wait_for_phase("a", Phase.WAITING, "no write has committed")
@@ -179,7 +179,8 @@ async def test_restart_in_a_new_peer_epoch_verifies_the_checksums(start_lagging_
     await wait_for_result(lambda: has_found_damage(group, "a") or has_found_damage(group, "c"))
     await group.wait_for_phase("a", Phase.WAITING, "needs a leader")
     group.start("b")
-    await group.wait_for_voters()
+    await assert_recovered(group, load)
+    assert await group.read_replica("a", b"key") == {b"key": value}
     assert await list_archive_flags(group) == [True, False, False]
 
 
