@@ -8,7 +8,7 @@
 
 **Cause:** The SDK overwrites the fields of a delta that it does not know.
 
-**Fix:** The SDK copies a choice's other fields over its snapshot. So if the header `X-Stainless-Helper-Method` shows one of its stream helpers, and there is reasoning, the last choice has the whole `message`. The joined deltas are unchanged.
+**Fix:** The SDK copies a choice's other fields over its snapshot. So if the header `X-Stainless-Helper-Method` shows one of its stream helpers, and there is reasoning, the last choice has the whole `message`. The deltas and their numbers are unchanged ([K491](K491.md)).
 
 **Test:** `tests/api/test_node_helpers.py`
 

@@ -8,10 +8,10 @@
 
 **Cause:** Ollama replaces each byte of a partial character with U+FFFD before it computes `bytes`. llama-server sends nothing for a token that leaves a character incomplete; the entry of the character's last token has the whole character's text and only that token's probability.
 
-**Fix:** For Ollama, the agent takes the lost bytes from the content. They are null for an alternative, and if the entries do not spell the content. For llama-server, the token count in `timings` shows an entry of several tokens, and its `logprob` becomes null. Still open: the true probability.
+**Fix:** For Ollama, the agent takes the lost bytes from the content. They are null for an alternative, and if the entries do not spell the content. For llama-server, the token count in `timings` shows an entry of several tokens, and its `logprob` becomes -9999 ([K487](K487.md)). Still open: the true probability.
 
 **Test:** `tests/node/test_llama_tokens.py`, and `tests/node/test_ollama_logprobs.py`, with a recorded reply. The open part is `test_logprobs_have_an_entry_for_each_token` in `tests/known_issues/test_engine_finds.py`.
 
-**Cost:** A program that adds up `logprob` must handle null.
+**Cost:** A program that adds up `logprob` must handle -9999.
 
 **Failed attempts:** We tried llama-server b9222's other interfaces. A chat completion without streaming had 6 entries for 12 tokens, and `/completion` with `return_tokens`, streamed or not, 27 for 29. The engine never sends those probabilities.

@@ -12,6 +12,6 @@
 
 **Test:** `tests/node/test_message_names.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
 
-**Cost:** Such prompts change, by a few tokens. On vLLM, a template that renders the name shows it twice.
+**Cost:** Such prompts change, by a few tokens. On vLLM, a template that would render the name gets the prefix instead.
 
 **Failed attempts:** None was run.

@@ -1,6 +1,6 @@
 # K357: the patterns of formats were rendered into a tool's prompt
 
-**Status:** fixed
+**Status:** fixed, except for an engine that fails the probe
 
 **Found by:** an independent model-run test on real engines
 
@@ -10,7 +10,7 @@
 
 **Fix:** The agent passes the prompt's copy of the tools in `chat_template_kwargs`, which replaces the template's variable `tools`. It has the tenant's own patterns and bounds, and only the grammar's copy has the translated ones. A probe checks that the engine renders both ways alike. If not, one schema serves both: a `format` then gets no pattern, and a tenant's `pattern` is rendered in its longer form.
 
-**Test:** `test_only_the_grammar_of_a_tool_has_bounds_and_translated_patterns` in `tests/node/test_long_integers.py`, and `test_format_of_a_tool_is_checked_and_adds_nothing_to_the_prompt` in `tests/node/test_schema_formats.py`
+**Test:** `test_only_the_grammar_of_a_tool_has_bounds_and_translated_patterns` in `tests/node/test_long_integers.py`, and `test_format_of_a_tool_is_checked_and_adds_nothing_to_the_prompt` in `tests/node/test_schema_formats.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
 
 **Cost:** The agent rewrites and sends each tool twice.
 

@@ -8,10 +8,10 @@
 
 **Cause:** The engine attaches a token's entry to that token's delta, and sends nothing while its parser withholds text.
 
-**Fix:** Content that lacks entries gets one whose `logprob` is null, so no text is skipped silently. Still open: those probabilities, and the entries of a call's syntax, never reach the agent.
+**Fix:** Content that lacks entries gets one whose `logprob` is -9999 ([K487](K487.md)), so no text is skipped silently. Still open: those probabilities, and the entries of a call's syntax, never reach the agent.
 
 **Test:** `test_logprobs_spell_content_that_the_parser_withheld` in `tests/node/test_llama_tokens.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
 
-**Cost:** A program that adds up `logprob` must handle null.
+**Cost:** A program that adds up `logprob` must handle -9999.
 
 **Failed attempts:** The engine ignored `parse_tool_calls: false`. A call without streaming would lose the progress chunks that a timely cancel needs, and a refusal would bring back [K156](K156.md).

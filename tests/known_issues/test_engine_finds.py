@@ -109,3 +109,9 @@ async def test_raw_argument_keeps_an_indentation_that_is_a_token_of_its_own():
 async def test_last_tokens_that_begin_the_marker_are_delivered():
     choices = await decode_steps([build_step(1, " <", " ")], last_token_count=2)
     assert choices[-1]["delta"].get("content") == "<tool"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K357: the template renders it")
+def test_pattern_does_not_lengthen_a_prompt_whose_tools_cannot_be_replaced():
+    tools = [build_tool({"properties": {"a": {"pattern": "." * 20}}}, strict=True)]
+    assert len(str(adapt_request("llama-server", tools=tools)[0]["tools"])) < 2 * len(str(tools))
