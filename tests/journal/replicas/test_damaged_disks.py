@@ -50,7 +50,8 @@ async def wait_for_durable_index(group, name):
 
 async def store_value(group, load, name, has_checksum=False):
     """Return a random value of `b"key"`, and the database of replica `name` that now holds it."""
-    value, path = os.urandom(32), group.directory / name / "etcd/member/snap/db"
+    # A store would split a value whose first byte is a format version.
+    value, path = b"v" + os.urandom(31), group.directory / name / "etcd/member/snap/db"
     if has_checksum:
         await wait_for_result(lambda: load.store.transact(Transaction(puts=[(b"key", value)])))
     else:

@@ -229,10 +229,11 @@ class MemberRunner:
         durations_s = [report.write_duration_s for report in reports if not report.is_stale]
         durations_s.append(self._exchange.get_write_duration_s())
         majority = rules.count_majority(len(self._replica.config.replicas))
-        if not reports or sum(report.is_voter for report in reports) >= majority:
+        if majority == 1 or sum(report.is_voter for report in reports) >= majority:
             return self._election_timeout_ms
         return election_timeout.compute_timeout_ms(
-            self._election_timeout_ms, 1000 * max(sorted(durations_s)[:majority])
+            self._election_timeout_ms,
+            1000 * max(sorted(filter(None, durations_s))[:majority], default=0),
         )
 
     def _record_snapshots(self, metrics_text: str) -> None:
