@@ -18,3 +18,4 @@
 
 About 30 functions run once for each journal batch, so they count only in a run with small batches. The fixes of K74, K450 and K463 added six, which gave 401 to 437 in eight runs.
 The bound on growth was therefore raised from 430 to 450. Inlining those functions would have been speed work that only serves the test.
+An independent review found that bound too loose. A second one, of 380, leaves out the modules that depend on timing; eleven runs gave 363 to 369.

@@ -12,6 +12,6 @@
 
 **Test:** `tests/operations/test_model_changes.py::test_metro_without_entries_does_not_reset_another_metros_file`
 
-**Cost:** A copied entry no longer follows the file. Each copy is a change of its own, so a metro without entries lacks the later ones for a moment. With `--metro`, the other metros' files are not read.
+**Cost:** A copied entry no longer follows the file. The first version caused [K496](K496.md).
 
 **Failed attempts:** By reasoning only: leaving such a model out would end its service in the metro without a file.

@@ -10,7 +10,13 @@ from yarl import URL
 
 from hearthline.cli import _admin
 from hearthline.journal.models import Canary, Model
-from hearthline.journal.registry import Registry, SetModel, decode_change
+from hearthline.journal.registry import (
+    Registry,
+    SetModel,
+    decode_change,
+    describe_change,
+    split_change,
+)
 from hearthline.router.admin import application
 from hearthline.router.catalogue import ModelList
 from tests.support.operations import invoke_command
@@ -53,6 +59,67 @@ def test_metro_without_entries_does_not_reset_another_metros_file(tmp_path, monk
     invoke_command("model", "add", name, "--context-tokens", 8192, "--state-dir", tmp_path)
     assert registry.models["m"].canaries == MODEL.canaries
     assert registry.models[name].context_tokens == 8192
+
+
+def test_first_entry_keeps_every_model_of_a_file_if_one_metro_fails(tmp_path, monkeypatch):
+    registry, changes = Registry(), []
+
+    def call_router(client, url, path, reply_type, body=None):
+        has_file = client.name == "b"
+        if not body:
+            return ModelList(dict.fromkeys("mn", MODEL if has_file else Model()), has_file)
+        if has_file:
+            raise _admin.UnavailableError("the journal is unavailable")
+        changes.append(decode_change(msgspec.json.encode(body), URL(path).query))
+        return changes[-1].apply(registry, 0.0)
+
+    metros = [_admin.MetroClient(metro, ["url"], "") for metro in "ab"]
+    monkeypatch.setattr(_admin.MetroClient, "call_router", call_router)
+    monkeypatch.setattr(_admin, "_load_cluster", lambda _: metros)
+    invoke_command("model", "add", "new", "--state-dir", tmp_path, exit_code=1)
+    assert registry.models == {"m": MODEL, "n": MODEL, "new": Model()}
+    (change,) = changes
+    assert MODEL.canaries[0].prompt not in repr(describe_change(change))
+
+
+@pytest.mark.parametrize("has_table", [False, True])
+def test_first_entry_keeps_a_forwarded_model_without_homes(tmp_path, monkeypatch, has_table):
+    registry = Registry()
+
+    def call_router(client, url, path, reply_type, body=None):
+        if body:
+            return decode_change(msgspec.json.encode(body), URL(path).query).apply(registry, 0.0)
+        if path == "/forwarding":
+            return Mock(table=Mock() if has_table else None)
+        return ModelList({"m": MODEL}, True) if client.name == "b" else ModelList({}, False)
+
+    metros = [_admin.MetroClient(metro, ["url"], "") for metro in "ab"]
+    monkeypatch.setattr(_admin.MetroClient, "call_router", call_router)
+    monkeypatch.setattr(_admin, "_load_cluster", lambda _: metros)
+    invoke_command("model", "add", "new", "--state-dir", tmp_path)
+    assert registry.models.get("m") == (MODEL if has_table else None)
+
+
+def test_change_without_copies_has_only_the_body_fields_of_release_0_7_0():
+    body, _ = split_change(SetModel("m", MODEL))
+    assert body.keys() == {"type", "name", "model", "claimed_names"}
+
+
+def test_change_in_one_metro_keeps_the_settings_of_that_metros_file(tmp_path, monkeypatch):
+    registry = Registry()
+
+    def call_router(client, url, path, reply_type, body=None):
+        if body:
+            return decode_change(msgspec.json.encode(body), URL(path).query).apply(registry, 0.0)
+        return ModelList({"m": MODEL if client.name == "b" else Model()}, has_entries=True)
+
+    metros = [_admin.MetroClient(metro, ["url"], "") for metro in "ab"]
+    monkeypatch.setattr(_admin.MetroClient, "call_router", call_router)
+    monkeypatch.setattr(_admin, "_load_cluster", lambda _: metros)
+    invoke_command(
+        "model", "add", "m", "--metro", "b", "--context-tokens", 8192, "--state-dir", tmp_path
+    )
+    assert registry.models["m"] == msgspec.structs.replace(MODEL, context_tokens=8192)
 
 
 def test_first_entry_keeps_the_claims_of_a_metro_that_is_not_addressed(tmp_path, monkeypatch):

@@ -21,6 +21,16 @@ TARGET_FUNCTION_COUNT = 340
 """Python functions, including those of libraries."""
 MAX_FUNCTION_COUNT = 450
 """A bound on further growth, while the target is missed."""
+TIMING_DEPENDENT_PREFIXES = (
+    "etcd/",
+    "witness/",
+    "journal/commit_queue.",
+    "journal/deliveries.",
+    "journal/outcomes.",
+)
+"""Whether these run once for each stream depends on the batches and on the last receipt."""
+MAX_STABLE_FUNCTION_COUNT = 380
+"""A closer bound, without those modules."""
 REQUEST_COUNT = 200
 
 
@@ -78,3 +88,5 @@ def test_stream_stays_within_the_function_budget_and_spawns_no_task(functions):
     assert "requests/state.handle_event" in functions
     assert "hearthline/runtime.spawn_task" not in functions
     assert len(functions) <= MAX_FUNCTION_COUNT, " ".join(functions)
+    stable_names = [name for name in functions if not name.startswith(TIMING_DEPENDENT_PREFIXES)]
+    assert len(stable_names) <= MAX_STABLE_FUNCTION_COUNT, " ".join(stable_names)

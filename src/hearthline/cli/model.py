@@ -19,6 +19,7 @@ from hearthline.journal.registry import SetModel
 from hearthline.node.chunks import EngineError
 from hearthline.node.kinds.ollama import OllamaAdapter
 from hearthline.node.kinds.ollama_chat import OllamaStreamDecoder, translate_request
+from hearthline.router.admin.schema import ForwardingState
 from hearthline.router.audit.evidence import CANARY_TOKENS, get_message_text
 from hearthline.router.catalogue import ModelList
 
@@ -65,7 +66,7 @@ def add_model(metros: list[MetroClient], name: str, replace: bool, **flags: Any)
     flags["allowed_fields"] = flags["allowed_fields"] or None
     flags = {key: value for key, value in flags.items() if value is not None}
     load_config(None, Model, flags)
-    lists = _fetch_lists()
+    lists = _fetch_lists(metros)
     current = _collect_entries(lists).get(name, Model())
     settings = {} if replace else msgspec.to_builtins(current)
     model = load_config(None, Model, settings | flags)
@@ -77,7 +78,7 @@ def add_model(metros: list[MetroClient], name: str, replace: bool, **flags: Any)
 @_admin.metro_options
 def remove_model(metros: list[MetroClient], name: str) -> None:
     """Refuse new requests for the model NAME. Accepted requests finish."""
-    lists = _fetch_lists()
+    lists = _fetch_lists(metros)
     if len(lists) == len(_admin.list_all_metros()) and not any(
         name in item.models for item in lists
     ):
@@ -171,13 +172,14 @@ def _read_canaries(path: Path) -> list[Canary]:
         raise ConfigError(f"{path} is not a JSON array of canaries: {error}") from error
 
 
-def _fetch_lists() -> list[ModelList]:
-    """Read every metro, because a change replicates to all. Skip those that do not answer.
+def _fetch_lists(metros: list[MetroClient]) -> list[ModelList]:
+    """List `metros`, and then the others, to which a change replicates. Skip those that fail.
 
     While any lacks entries none may be skipped: its homes' claims or its file's settings would end.
     """
     results = _admin.call_concurrently(
-        lambda metro: metro.call_any_router("/models", ModelList), _admin.list_all_metros()
+        lambda metro: metro.call_any_router("/models", ModelList),
+        sorted(_admin.list_all_metros(), key=lambda metro: metro not in metros),
     )
     lists = [result for _, result in results if isinstance(result, ModelList)]
     causes = [f"{m.name}: {e.message}" for m, e in results if isinstance(e, _admin.AdminError)]
@@ -191,6 +193,10 @@ def _collect_entries(lists: list[ModelList]) -> dict[str, Model]:
     return dict(ChainMap(*(item.models for item in lists if item.has_entries)))
 
 
+def _is_forwarding(metros: list[MetroClient]) -> bool:
+    return any(metro.call_any_router("/forwarding", ForwardingState).table for metro in metros)
+
+
 def _set_model(
     metros: list[MetroClient],
     lists: list[ModelList],
@@ -201,18 +207,20 @@ def _set_model(
     """A registry's entry reaches every metro, so that of a claimed model copies any file's."""
     entries = _collect_entries(lists)
     names = {key for item in lists if not item.has_entries for key in item.models} - {name}
-    claimed = sorted(names - entries.keys())
+    unlisted_names = entries.keys() - names - {name}
+    if unlisted_names and not all(item.has_entries for item in lists) and _is_forwarding(metros):
+        names |= unlisted_names  # A forwarding metro does not list a model while it has no homes.
+    claimed, copied = sorted(names - entries.keys()), sorted(names & entries.keys())
     fields = {
         "name": name,
         "model": model,
         "claimed_names": claimed,
         "changed_fields": changed_fields,
+        "copied_models": {key: entries[key] for key in copied},
     }
-    change = load_config(None, SetModel, fields)
-    for key in sorted(names & entries.keys()):
-        _admin.apply_change(metros, SetModel(key, entries[key], change.claimed_names, ()))
+    _admin.apply_change(metros, load_config(None, SetModel, fields))
+    for key in copied:
         click.echo(f"Copied {key} from a router's file, which no longer applies to it.", err=True)
-    _admin.apply_change(metros, change)
     if claimed:
         click.echo(f"Also catalogued the models that homes served until now: {claimed}", err=True)
 

@@ -405,13 +405,15 @@ class SetModel(_Change, frozen=True):
     """The models that were served without a catalogue, and must stay served."""
     changed_fields: tuple[str, ...] | None = None
     """With None, all. The other fields of `model` apply only to a model that is not catalogued."""
+    copied_models: dict[ModelName, Model] = {}
+    """Further models that must stay served, each with its entry in a router's file."""
 
     def apply(self, registry: Registry, now: float) -> None:
         if unknown := set(self.changed_fields or ()).difference(Model.__struct_fields__):
             raise RegistryError(f"a model has no field {min(unknown)}")
-        for name in self.claimed_names:
+        for name in (*self.claimed_names, *self.copied_models):
             if name not in registry.models:
-                registry.set_fields("models", name, Model(), ())
+                registry.set_fields("models", name, self.copied_models.get(name, Model()), ())
         current = registry.models.get(self.name, self.model)
         if self.changed_fields is None or current.is_removed:
             registry.models[self.name] = self.model
@@ -440,6 +442,8 @@ _QUERY_FIELDS = ("issued_at", "changed_fields", "is_exclusive")
 def split_change(change: Change) -> tuple[dict[str, object], dict[str, str]]:
     """Return the JSON body and the query of the admin port's `POST /registry`."""
     body = msgspec.to_builtins(change)
+    if isinstance(change, SetModel) and not change.copied_models:
+        del body["copied_models"]
     values = {name: body.pop(name) for name in _QUERY_FIELDS if name in body}
     return body, {name: msgspec.json.encode(value).decode() for name, value in values.items()}
 
@@ -449,6 +453,8 @@ def describe_change(change: Change) -> dict[str, object]:
     fields = msgspec.to_builtins(change)
     if isinstance(change, SetModel) and change.model.canaries:
         fields["model"]["canaries"] = len(change.model.canaries)
+    if isinstance(change, SetModel):
+        fields["copied_models"] = list(change.copied_models)
     return dict(fields)
 
 
