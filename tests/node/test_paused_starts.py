@@ -17,7 +17,7 @@ from hearthline.node.state_files import AGENT_PID_FILE, lock_pid_file, map_engin
 from hearthline.node.watchdog.enforcer import HANG_TIMEOUT_S, LOAD_TIMEOUT_S, Enforcer
 from hearthline.node.watchdog.main import serve_watchdog
 from hearthline.node.watchdog.managed_engine import ManagedEngine
-from hearthline.runtime import read_lease_clock
+from hearthline.runtime import Runtime, read_lease_clock
 from tests.node.test_watchdog import WatchedHome
 from tests.support.node import (
     FULL_WATTS,
@@ -94,3 +94,17 @@ async def test_hang_timeout_starts_with_a_deferred_load(home):
     assert not home.engine.signals
     await asyncio.sleep(2)
     assert home.engine.signals == [SIGKILL]
+
+
+@pytest.mark.parametrize("has_served", [False, True])
+async def test_deferred_restart_is_a_failure_only_after_a_failed_start(tmp_path, has_served):
+    engine = replace(ENGINE, kind="llama-server", program="false")
+    user_name = pwd.getpwuid(os.geteuid()).pw_name
+    config = build_node_config(state_directory=tmp_path, engines=(engine,), engine_user=user_name)
+    watched = ManagedEngine(config, engine, Runtime(read_lease_clock))
+    watched.start_process()
+    watched.record.ready_at = read_lease_clock() * has_served
+    async with asyncio.timeout(30):
+        while watched.find_process_id() or b"status 1" not in watched.record.process_error:
+            await asyncio.sleep(0.01)
+    assert watched.record.process_error.decode().endswith(WAITING_FOR_POWER) == has_served

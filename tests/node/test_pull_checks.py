@@ -8,6 +8,7 @@ import pytest
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.health import HealthMonitor
 from hearthline.node.http import HttpPoller
+from hearthline.protocol.messages import Pull, Report, Reserve
 from tests.support.node import build_engine_config, with_home
 
 
@@ -47,3 +48,18 @@ async def test_pull_waits_for_an_immediate_check(home, monkeypatch, delay_s, is_
 async def test_check_that_is_always_slow_delays_no_pull(home, monkeypatch):
     health, _ = await start_monitor(home, monkeypatch, lambda: 1)
     assert not health.defer_until_checked(Mock())
+
+
+@pytest.mark.parametrize(("delay_s", "expected_count"), [(0.001, 0), (0.05, 1)])
+@with_home()
+async def test_slow_check_does_not_delay_the_links_probe(home, delay_s, expected_count):
+    home.agent._engines[0].defer_until_checked = defer_until_checked = Mock(return_value=True)
+    router, handle = home.router, 7
+    router.deliver(Reserve(handle, 0, 10, [], time_left_ms=800, hold_ms=300))
+    await sleep(delay_s)
+    assert not router.get_messages(handle)
+    defer_until_checked.call_args.args[0]()
+    await sleep(0.1)
+    assert router.get_messages(handle, Pull)
+    ping_ids = [message.ping_id for message in router.received if isinstance(message, Report)]
+    assert ping_ids.count(handle) == expected_count

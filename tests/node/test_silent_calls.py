@@ -126,3 +126,14 @@ async def test_vllms_counter_separates_a_buffered_call_from_a_hang(home, monkeyp
         assert await has_progress(listener)
     await sleep(31)
     assert not await has_progress(listener)
+
+
+@with_home()
+async def test_ollamas_slow_prefill_is_no_hang(home, monkeypatch):
+    reply = {"version": "0.24.0", "models": [{"name": "m"}], "capabilities": ["tools"]}
+    fetch_body = AsyncMock(return_value=json.dumps(reply | {"model_info": {}}).encode())
+    _, listener = await start_tool_call(home, monkeypatch, "ollama", fetch_body)
+    await sleep(200)
+    assert await has_progress(listener)
+    await sleep(100)
+    assert not await has_progress(listener)

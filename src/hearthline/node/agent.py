@@ -58,6 +58,8 @@ DRAIN_TIMEOUT_S = 60.0
 
 _STOPPING_REASON = "the agent is stopping"
 _PING_STATES_MAX_AGE_S = 0.1
+_MAX_PROBE_DELAY_S = 0.01
+"""A router times a reservation as a probe of the link, so a `Report` precedes a later pull."""
 _SWEEP_INTERVAL_S = 1.0
 _MIN_TIMER_DELAY_S = 0.001
 _STOP_POLL_INTERVAL_S = 0.01
@@ -226,7 +228,11 @@ class Agent:
             link.send(reply)
             return
 
+        def send_report() -> None:
+            link.send(Report(reply.handle, self.ledger.get_states(self._runtime.get_time())))
+
         def send_after_check() -> None:
+            report_timer.cancel()
             states = self.ledger.get_states(self._runtime.get_time())
             if reservation.gpu.is_healthy:
                 link.send(replace(reply, states=states))
@@ -234,7 +240,9 @@ class Agent:
                 self.ledger.release_reservation(route)
                 link.send(Decline(reply.handle, False, states))
 
-        if not self._engines[reservation.gpu.index].defer_until_checked(send_after_check):
+        if self._engines[reservation.gpu.index].defer_until_checked(send_after_check):
+            report_timer = asyncio.get_running_loop().call_later(_MAX_PROBE_DELAY_S, send_report)
+        else:
             link.send(reply)
 
     def _handle_grant(self, link: Link, grant: Grant, now: float) -> None:

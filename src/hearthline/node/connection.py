@@ -66,6 +66,10 @@ class EngineConnection(asyncio.Protocol):
             with contextlib.suppress(OSError):
                 self._transport.write_eof()
 
+    def has_response(self) -> bool:
+        """Return whether the headers have arrived, which Ollama sends after the prefill."""
+        return self._status != 0
+
     def has_hidden_output(self) -> bool:
         return self.decoder.has_hidden_output()
 

@@ -416,7 +416,7 @@ class HttpEngine:
                 call.cancel()  # It may have been deferred for a prefill that is now over.
             call.silent_check_count += 1
             check_count = call.silent_check_count if has_step_counter else 0
-            if self.health.adapter.streams_buffered_tokens:
+            if self.health.adapter.streams_buffered_tokens and call.connection.has_response():
                 call.connection.silent_check_count += 1
                 check_count = call.connection.silent_check_count
             is_within_limit = check_count * _SILENCE_CHECK_INTERVAL_S < _UNCONFIRMED_TOOL_SILENCE_S

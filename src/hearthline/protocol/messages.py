@@ -267,7 +267,10 @@ class Ping(Fields, frozen=True, tag=5):
 
 
 class Report(Fields, frozen=True, tag=6):
-    """Answer to `Ping`. A node also sends it, with `ping_id` 0, when `allowed_slots` changes."""
+    """Answer to `Ping`. A node also sends it, with `ping_id` 0, when `allowed_slots` changes.
+
+    While a `Pull` waits for a slow health check, it is sent with that handle as its `ping_id`.
+    """
 
     ping_id: int
     states: _GpuStates

@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from hearthline.node.engine_record import EngineRecord
-from hearthline.node.watchdog.kernel import DeathSignal, arm_signal, use_user_id
+from hearthline.node.watchdog.kernel import DeathSignal, arm_signal, set_targets
 from hearthline.protocol.messages import MAX_GPU_COUNT
 
 _SOCKET_FILE = "handover.socket"
@@ -28,13 +28,20 @@ def send_continue_signals(record: EngineRecord, targets: tuple[int, ...], user_i
     with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
         sender = stack.enter_context(_create_socket())
         sender.connect(stack.enter_context(_open_address(record.path.parent)))
-        descriptors: list[int] = []
-        for target in targets[:_MAX_TARGET_COUNT]:
-            death_signal = DeathSignal(signal.SIGCONT, is_armed=False)
-            stack.callback(death_signal.send_now)
-            with use_user_id(user_id), contextlib.suppress(ProcessLookupError):
-                death_signal.set_target(target)
-            descriptors += death_signal.descriptors
+        signals, targets = [], targets[:_MAX_TARGET_COUNT]
+        for _ in targets:
+            signals.append(DeathSignal(signal.SIGCONT, is_armed=False))
+            stack.callback(signals[-1].send_now)
+        if user_id or not os.geteuid():
+            set_targets(signals, targets, user_id)
+        elif child_id := os.fork():  # The child shares the pipes, and only it loses capabilities.
+            os.waitpid(child_id, 0)
+        else:
+            try:
+                set_targets(signals, targets, user_id)
+            finally:
+                os._exit(0)
+        descriptors = [descriptor for each in signals for descriptor in each.descriptors]
         socket.send_fds(sender, [record.path.name.encode()], descriptors)
 
 

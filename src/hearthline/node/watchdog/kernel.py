@@ -6,7 +6,7 @@ import fcntl
 import os
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Sequence
 from pathlib import Path
 
 _PR_SET_PDEATHSIG = 1
@@ -77,13 +77,17 @@ def arm_signal(descriptor: int) -> None:
     fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
 
 
-@contextlib.contextmanager
-def use_user_id(user_id: int) -> Iterator[None]:
-    """Take an effective user that may set a target of `user_id`. This needs `CAP_SETUID`."""
+def set_targets(signals: Sequence[DeathSignal], targets: Sequence[int], user_id: int) -> None:
+    """Give each signal its target, which belongs to `user_id`. This needs `CAP_SETUID`.
+
+    If `user_id` is 0, a caller of another user loses all its capabilities (capabilities(7)).
+    """
     own_user_id = os.geteuid()
     os.seteuid(user_id if own_user_id else 0)
     try:
-        yield
+        for death_signal, target in zip(signals, targets, strict=True):
+            with contextlib.suppress(ProcessLookupError):
+                death_signal.set_target(target)
     finally:
         os.seteuid(own_user_id)
 

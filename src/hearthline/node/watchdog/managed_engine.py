@@ -87,7 +87,7 @@ class ManagedEngine(EngineProcess):
         delay_s = min(max(2 * self._restart_delay_s, _MIN_RESTART_DELAY_S), _MAX_RESTART_DELAY_S)
         self._restart_delay_s = 0.0 if self._has_served() else delay_s
         self._restart_at = self._runtime.get_time() + self._restart_delay_s
-        self._absence_reason = reason
+        self._absence_reason = reason if self._restart_delay_s else f"{reason}; {WAITING_FOR_POWER}"
         details = {"reason": reason, "restart_delay_s": self._restart_delay_s}
         _logger.error("an engine is not running", extra=details)
 

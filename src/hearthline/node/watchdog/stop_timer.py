@@ -5,7 +5,6 @@ timer expires, the kernel kills this process and sends `SIGSTOP` to the engine. 
 lets a watchdog survive a pause, and lets its successor take over within the lease.
 """
 
-import contextlib
 import mmap
 import os
 import select
@@ -22,7 +21,7 @@ from hearthline.node.time_budget import (
     LEASE_CHECK_INTERVAL_S,
     START_WINDOW_S,
 )
-from hearthline.node.watchdog.kernel import DeathSignal, KillTimer, use_user_id
+from hearthline.node.watchdog.kernel import DeathSignal, KillTimer, set_targets
 
 _MIN_POLL_INTERVAL_S = 0.005
 
@@ -69,9 +68,7 @@ def _run_timer(record: EngineRecord, stops_idle_engine: int, user_id: int, *targ
     os.read(sys.stdin.fileno(), 1)  # `timer_process_id` has been written.
     timer = KillTimer()
     death_signals = [DeathSignal(signal.SIGSTOP) for _ in targets]
-    for death_signal, target in zip(death_signals, targets, strict=True):
-        with use_user_id(user_id), contextlib.suppress(ProcessLookupError):
-            death_signal.set_target(target)
+    set_targets(death_signals, targets, user_id)
     record.armed_process_id = os.getpid()
     while record.timer_process_id == os.getpid():
         now, deadline = time.clock_gettime(time.CLOCK_BOOTTIME), record.stop_at
