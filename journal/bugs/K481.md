@@ -1,6 +1,6 @@
 # K481: One faulty engine's crashes were blamed on valid requests
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** an independent model-run test
 
@@ -8,10 +8,11 @@
 
 **Cause:** As in [K474](K474.md): one home's word sufficed if no other was usable at that moment.
 
-**Fix:** Any other suitable home counts, and the request waits for it.
+**Fix:** Any other suitable home counts, and the request waits for it, unless the engine has served a request since the first crash.
+Still open: three crashes of such an engine are blamed on the request while no other home is usable. One engine cannot show which of the two is at fault.
 
-**Test:** `tests/simulator/test_waiting_work.py::test_one_faulty_home_does_not_use_up_the_attempts`
+**Test:** `tests/simulator/test_waiting_work.py::test_one_faulty_home_does_not_use_up_the_attempts`; the open part in `tests/known_issues/test_crashes.py`
 
-**Cost:** A request that does crash engines is proven, and counts against its tenant, only once a second home has power. Until then each such request can crash the one usable engine twice.
+**Cost:** A request that does crash engines is proven, and counts against its tenant, only once a second home has power or the first has served another request. Until then each such request can crash the one usable engine twice.
 
-**Failed attempts:** None.
+**Failed attempts:** Waiting in every case caused [K498](K498.md).

@@ -8,6 +8,7 @@ from hearthline.protocol.messages import CrashHistory, Grant, Stopped
 from tests.node.test_scheduler import FLEX
 from tests.simulator.test_blame import report_crash
 from tests.simulator.test_crash_isolation import create_metro
+from tests.simulator.test_waiting_work import crash_only_usable_engine
 from tests.support.node import with_home
 from tests.support.simulator import submit_request
 
@@ -43,3 +44,8 @@ async def test_flex_request_that_two_crashes_hit_is_not_preempted_beside_free_sl
     home.router.start_attempt()
     await asyncio.sleep(0.5)
     assert home.router.get_messages(handle, Stopped) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K481: the engine seems to work")
+def test_late_crashes_of_the_only_usable_engine_are_not_blamed_on_a_request():
+    assert crash_only_usable_engine([3, 15, 20]).error_code != "engine_crashed"

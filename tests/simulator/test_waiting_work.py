@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hearthline.node.ledger import GrantRejectedError
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.simulator import cluster as cluster_module
+from tests.simulator.test_blame import report_crash
 from tests.support.background_requests import (
     create_uniform_metro,
     list_runs,
@@ -101,3 +102,72 @@ def test_one_faulty_home_does_not_use_up_the_attempts(is_other_faulty, failure_c
 
     expected_code = failure_code if is_other_faulty else None
     assert cluster.scheduler.run(cut_power()).error_code == expected_code
+
+
+def crash_only_usable_engine(delays_s):
+    """Return the call that fetches the valid request which each crash has hit."""
+    cluster = create_uniform_metro(2, 1)
+    (usable_id, other_id), (router_id,) = cluster.homes, cluster.routers
+    (engine,) = cluster.homes[usable_id].engines
+
+    async def crash_engine():
+        await cluster.set_budget(other_id, 0)
+        await cluster.wait_until_ready()
+        record = await submit_background(cluster, router_id, 900)
+        for delay_s in delays_s:
+            await asyncio.sleep(delay_s)
+            assert engine.outputs
+            report_crash(engine)
+            engine.start()
+        await asyncio.sleep(60)
+        return await make_call(cluster, record, "fetch", router_id, 1)
+
+    return cluster.scheduler.run(crash_engine())
+
+
+def test_request_that_two_late_crashes_hit_restarts_on_the_only_usable_home():
+    assert crash_only_usable_engine([3, 15]).result == "completed"
+
+
+def test_crashing_tenant_is_refused_while_the_other_home_has_no_power():
+    cluster = create_uniform_metro(2, 1)
+    (usable_id, other_id), (router_id,) = cluster.homes, cluster.routers
+    (engine,) = cluster.homes[usable_id].engines
+    start_run = engine.start_run
+
+    def crash_bad_run(body, connection):
+        if b"crashing" in body:
+            connection.refuse(StopReason.ENGINE_CRASHED, "")
+        else:
+            start_run(body, connection)
+
+    async def submit_requests():
+        await cluster.set_budget(other_id, 0)
+        await cluster.wait_until_ready()
+        for _ in range(3):
+            assert (await submit_background(cluster, router_id, label="crashing")).request_id
+            await asyncio.sleep(5)
+            assert (await submit_background(cluster, router_id, tenant="other")).request_id
+        await asyncio.sleep(15)
+        return await submit_background(cluster, router_id, label="crashing")
+
+    engine.start_run = crash_bad_run
+    assert cluster.scheduler.run(submit_requests()).calls[0].error_code == "crash_limit_exceeded"
+
+
+def test_moved_work_leaves_the_reserved_slots_of_an_idle_gpu():
+    cluster = create_uniform_metro(4, 1)
+    (router_id,) = cluster.routers
+
+    async def restore_one_home():
+        await cluster.wait_until_ready()
+        for _ in range(36):
+            assert (await submit_background(cluster, router_id, 1800)).request_id
+        for node_id in cluster.homes:
+            await cluster.set_budget(node_id, 0)
+        await asyncio.sleep(10)
+        await cluster.set_budget(next(iter(cluster.homes)), 10_000)
+        await asyncio.sleep(10)
+        return await submit_background(cluster, router_id, tenant="other")
+
+    assert cluster.scheduler.run(restore_one_home()).request_id

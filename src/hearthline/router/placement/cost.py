@@ -119,9 +119,10 @@ class CostModel:
         if not gpu.node.is_local:
             gpu_fraction = SPILL_RESERVE_FACTOR * parameters.MAX_RESERVE_FRACTION
             slot_fraction = SPILL_RESERVE_FACTOR * parameters.MAX_SLOT_RESERVE_FRACTION
-        elif self.demand.is_starved and self._is_underused(gpu):
-            return 0, False  # It may be the only GPU that fits, and no slot needs to become free.
         kept_slots = math.ceil(slot_fraction * gpu.state.allowed_slots - gpu.reserve_rank)
+        if self.demand.is_starved and gpu.node.is_local and self._is_underused(gpu):
+            # It may be the only GPU that fits, so one of its slots must be usable.
+            kept_slots, gpu_fraction = min(kept_slots, gpu.state.allowed_slots - 1), 0.0
         return max(0, kept_slots), gpu.reserve_rank < gpu_fraction
 
     def _is_underused(self, gpu: Gpu) -> bool:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from hearthline.journal.records import Record, Work
-from hearthline.protocol.messages import Priority, StopReason
+from hearthline.protocol.messages import CRASH_START_TOKENS, Priority, StopReason
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import Gpu, NodeLink
@@ -129,11 +129,10 @@ class Blame:
         if not has_waited:
             groups.append([lost.node_id or "" for lost in history if lost.cause in _AVOIDED_CAUSES])
         node_ids = self._list_sole_faulty_node(demand, record)
-        for group in groups:
-            is_optional = group is not groups[0]  # A third crash would be final.
-            if group and self.has_other_node(
-                demand, (*node_ids, *group), must_be_usable=is_optional
-            ):
+        for group in filter(None, groups):
+            # A third crash would be final.
+            is_optional = group is not groups[0] or self._has_working_engine(group[0], record)
+            if self.has_other_node(demand, (*node_ids, *group), must_be_usable=is_optional):
                 node_ids += tuple(group)
         return node_ids
 
@@ -163,6 +162,17 @@ class Blame:
             if demand.allows_node(node.node_id, node.is_local)
             for info in node.gpus
         )
+
+    def _has_working_engine(self, node_id: str, record: Record) -> bool:
+        """Return whether `node_id` has served a request since its first crash in `record`.
+
+        A wait for an unusable node would then let a tenant crash that engine without limit.
+        """
+        history, node = record.abandoned_attempts, self._fleet.nodes.get(node_id)
+        crashes = [c for c in history if c.cause in CRASH_CAUSES and (c.node_id or "") == node_id]
+        if node and node.reputation.completed_wall_time > crashes[0].abandoned_at:
+            return True
+        return (crashes[-1].token_count or 0) > CRASH_START_TOKENS
 
     def _list_sole_faulty_node(self, demand: Demand, record: Record) -> tuple[str, ...]:
         """Keep the last attempt for another node, also for one that lacks power at present."""

@@ -319,6 +319,7 @@ class OwnedRequest:
             demand = self.build_demand()
             result = dependencies.blame.record_loss(result, attempt, self._work, demand, now)
         else:
+            attempt.node.reputation.completed_wall_time = dependencies.runtime.get_wall_time()
             refusing_ids = retries.blamed_node_ids if retries else ()
             dependencies.blame.record_completion(attempt, self._work, result, refusing_ids)
         self.handle_event(result)
