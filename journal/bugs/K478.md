@@ -18,7 +18,7 @@ expired since the backup also return, for the rest of their retention in journal
 **Test:** `tests/simulator/test_restored_texts.py`; the open part in `tests/known_issues/test_restored_text.py`
 
 **Cost:** A router holds up to 100,000 deliveries in memory and in a file. For a minute after a restore, a fetch asks each router with a recent delivery,
-and gets 503 while one that has a session does not answer. A restart and a restore, both within a minute of a delivery, erase that text early.
+and gets 503 while one that has a session does not answer. See also [K509](K509.md).
 
 **Failed attempts:** By reasoning only. Copies at the other routers would multiply each log's rate by their number, and so shorten the time that it covers.
 Erasing every restored `store: false` text would lose answers that nobody has received.

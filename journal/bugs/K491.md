@@ -8,7 +8,7 @@
 
 **Cause:** The fix of [K160](K160.md) split that chunk, because the SDK applies a choice's delta after its `message`.
 
-**Fix:** The chunk keeps its choice as in a replay, and the `message` is in a second entry of `choices` with index 0.
+**Fix:** The chunk keeps its choice as in a replay, and if its delta has reasoning or begins a call, the `message` is in a second entry of `choices` with index 0 ([K506](K506.md)).
 
 **Test:** `test_helpers_stream_has_the_same_numbered_deltas_as_any_other` in `tests/api/test_node_helpers.py`
 

@@ -15,29 +15,35 @@ const [baseURL, apiKey, request] = process.argv.slice(1);
 const stream = new OpenAI({ baseURL, apiKey }).chat.completions.stream(JSON.parse(request));
 let reasoning = "";
 stream.on("chunk", (chunk) => (reasoning += chunk.choices[0].delta.reasoning ?? ""));
+let doneCount = 0;
+stream.on("tool_calls.function.arguments.done", () => doneCount++);
 const { message } = (await stream.finalChatCompletion()).choices[0];
-process.stdout.write(JSON.stringify([message, reasoning]));
+process.stdout.write(JSON.stringify([message, reasoning, doneCount]));
 """
 CALL = {"id": "c", "type": "function", "function": {"name": "f", "arguments": "{}"}}
+CALL_DELTA = {"tool_calls": [{"index": 0} | CALL]}
 
 
 @requires_node_sdk
 @pytest.mark.parametrize(
-    ("last_delta", "expected"),
+    ("last_deltas", "expected"),
     [
-        ({"content": "b"}, {"content": "ab"}),
-        ({"reasoning": "3"}, {"reasoning": "123"}),
-        ({"tool_calls": [{"index": 0} | CALL]}, {"tool_calls": [CALL]}),
+        ([{"content": "b"}], {"content": "ab"}),
+        ([{"reasoning": "3"}], {"reasoning": "123"}),
+        ([CALL_DELTA], {"tool_calls": [CALL]}),
+        ([CALL_DELTA, {"content": "b"}], {"content": "ab", "tool_calls": [CALL]}),
     ],
 )
-async def test_node_sdk_assembles_the_whole_reasoning(port, service, last_delta, expected):
+async def test_node_sdk_assembles_the_whole_reasoning(port, service, last_deltas, expected):
     deltas = {"role": "assistant", "reasoning": "1"}, {"reasoning": "2"}
-    service.events = [*map(build_chunk, deltas), "a", build_chunk(last_delta, "stop")]
+    service.events = [*map(build_chunk, deltas), "a", *map(build_chunk, last_deltas[:-1])]
+    service.events.append(build_chunk(last_deltas[-1], "stop"))
     request = json.dumps({"model": MODEL, "messages": MESSAGES})
     arguments = f"http://127.0.0.1:{port}/v1", API_KEY, request
     command = ["node", "--input-type=module", "--eval", PRINT_RESULTS, *arguments]
     output = await asyncio.to_thread(subprocess.check_output, command, cwd=SDK_DIRECTORY)
-    message, joined_reasoning = json.loads(output)
+    message, joined_reasoning, done_count = json.loads(output)
+    assert done_count == len(expected.get("tool_calls", ()))
     assert message.items() >= ({"content": "a", "reasoning": "12"} | expected).items()
     assert joined_reasoning == message["reasoning"]
 
@@ -50,6 +56,7 @@ async def test_helpers_stream_has_the_same_numbered_deltas_as_any_other(http, se
         response = await http.post("/v1/chat/completions", json=request, headers=headers)
         lines = (await response.text()).splitlines()
         chunks = [json.loads(line[6:]) for line in lines if line.startswith("data: {")]
+        chunks[-1]["choices"][0].pop("message", None)
         return [(chunk["hearthline"], chunk["choices"][0]) for chunk in chunks]
 
     expected = await fetch_choices({})

@@ -194,3 +194,15 @@ async def test_whole_call_before_lost_text_is_not_reported_as_truncated():
     async with serve_ollama(lambda _: lines) as run_request:
         recorder = await run_request(tools=[build_tool({})])
     assert recorder.finish[0]["choices"][0]["finish_reason"] == "tool_calls"
+
+
+@pytest.mark.parametrize("stop", ["END", "\n"])
+@pytest.mark.parametrize(
+    ("parser", "arguments"),
+    [(None, '{"name": "f", "arguments": {"a": "}} END'), ("qwen3.5", "<parameter=a>END")],
+)
+async def test_stop_sequence_does_not_match_in_a_later_call(parser, arguments, stop):
+    opening, *remaining_lines = build_call_lines("f", 2, 2)
+    lines = [*build_call_lines("f", 1, 1), opening, build_line(arguments, content="")]
+    content, calls = await fetch_answer([*lines, *remaining_lines], parser, stop=stop)
+    assert (content, len(calls)) == ("", 2)

@@ -59,7 +59,8 @@ def test_restore_returns_only_undelivered_text(monkeypatch, should_restart, is_e
     assert len(text_keys) == (3 if is_erasure_pending else 1)
 
 
-def test_restore_leaves_a_delivered_text_its_minute(monkeypatch):
+@pytest.mark.parametrize("should_restart", [False, True])
+def test_restore_leaves_a_delivered_text_its_minute(monkeypatch, should_restart):
     cluster = create_cluster()
     database, (router_id, *_) = cluster.journals[METRO].database, cluster.routers
 
@@ -68,6 +69,9 @@ def test_restore_leaves_a_delivered_text_its_minute(monkeypatch):
         backup, text_key = dict(database.entries), keys.TEXT + record.request_id.encode()
         await make_call(cluster, record, "fetch", router_id, 1)
         await asyncio.sleep(3)
+        if should_restart:
+            cluster.routers[router_id].kill()
+            cluster.routers[router_id].start()
         restore_database(database, backup)
         await asyncio.sleep(50)
         assert text_key in database.entries

@@ -2,6 +2,8 @@
 
 A restore loses the later receipts and moves journal time back, so the journal alone cannot tell
 which of its texts had been erased. Without a restore, only journal time decides.
+
+An entry loses its `tenant` when its text is due, so that a restart makes no text due early.
 """
 
 import itertools
@@ -23,6 +25,8 @@ class DeliveryLog:
         self._state = state
         self._log = log
         self._unsaved = deque[Erasure](maxlen=MAX_REMEMBERED_ERASURES)
+        self._inherited = [each for each in log.entries.values() if each.tenant]
+        """The previous process's entries that were not due. Their retention starts again."""
         self._due_times: OrderedDict[str, float] = OrderedDict()
         """By request ID, for the entries of `_log` whose text may still be fetched."""
 
@@ -32,7 +36,7 @@ class DeliveryLog:
             self._unsaved.append(Erasure(info.request_id, info.tenant, cluster_id))
 
     def is_due(self, request_id: str) -> bool:
-        return request_id in self._log.entries and request_id not in self._due_times
+        return request_id in self._log.entries and not self._log.entries[request_id].tenant
 
     def needs_erasure(self, request_id: str) -> bool:
         """Return whether the text is due, and a restore may have returned it."""
@@ -41,17 +45,21 @@ class DeliveryLog:
 
     async def save_deliveries(self, now: float) -> None:
         """Write the new deliveries at once, so that no receipt waits for the local disk."""
-        erasures = [each for each in self._unsaved if each.request_id not in self._log.entries]
+        entries, due_times = self._log.entries, self._due_times
+        erasures = [each for each in self._unsaved if each.request_id not in entries]
+        for each in (*self._inherited, *erasures):
+            due_times[each.request_id] = now + TEXT_RETENTION_S
         self._unsaved.clear()
-        due_times = self._due_times
-        due_times.update((each.request_id, now + TEXT_RETENTION_S) for each in erasures)
+        self._inherited.clear()
+        due_entries = []
         while (
             len(due_times) > MAX_REMEMBERED_ERASURES
             or next(iter(due_times.values()), math.inf) <= now
         ):
-            due_times.popitem(last=False)
-        if erasures:
-            await self._log.record_erasures(erasures)
+            if entry := entries.get(due_times.popitem(last=False)[0]):
+                due_entries.append(entry._replace(tenant=""))
+        if due_entries or erasures:
+            await self._log.record_erasures(due_entries + erasures)
 
     async def erase_restored_texts(self) -> None:
         """Delete the `TEXT` keys that are due, which uncovers their tombstones."""

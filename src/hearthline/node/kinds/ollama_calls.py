@@ -21,6 +21,7 @@ _MAX_CANDIDATE_COUNT = 16
 _MAX_TOKEN_LENGTH = 256
 _MARKER = re.compile(r"<[^\s<>]{1,64}>|\[/?[A-Z_]{1,64}\]|```\w{0,16}")
 _CLOSING_MARKERS = re.compile(r"\A(\s*+(<[^\w\s<>][^\s<>]{1,64}>|\[/[A-Z_]{1,64}\]|```|[\]}]))*+")
+_STRING = re.compile(r'"(?:[^"\\]++|\\.)*+"?')
 _RAW_DECODER = json.JSONDecoder(parse_int=msgspec.Raw, parse_float=msgspec.Raw)
 
 
@@ -70,7 +71,10 @@ class CallRestorer:
         matches = [
             (offset, sequence)
             for sequence in self._content_stops
-            if self._has_call and (offset := self._buffer.find(sequence.encode())) >= 0
+            if self._has_call
+            and sequence.strip()  # Whitespace separates calls.
+            and (offset := self._buffer.find(sequence.encode())) >= 0
+            and not self._is_inside_call(offset)
         ]
         if not matches:
             return ""
@@ -96,6 +100,14 @@ class CallRestorer:
         if not self._has_call:
             return text
         return _CLOSING_MARKERS.sub("", text) if re.search(r"\w", _MARKER.sub("", text)) else ""
+
+    def _is_inside_call(self, offset: int) -> bool:
+        """A built-in parser withholds only calls, and a template's calls are JSON objects."""
+        text = _CLOSING_MARKERS.sub("", self._buffer[:offset].decode())
+        if not self._has_template_parser:
+            return bool(text.strip())
+        structure = _STRING.sub("", "".join(text.partition("{")[1:]))
+        return structure.count("{") > structure.count("}")
 
     def _truncate_at_lost_character(self, text: str) -> str:
         """In `logprobs`, each byte of a character that spans several tokens is U+FFFD."""

@@ -116,22 +116,32 @@ class _NodeHelperRenderer(ChatRenderer):
         self._builder = CompletionBuilder()
 
     def render_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> bytes:
-        for event in events:
+        for event in events[:-1]:
             self._builder.add_event(event)
-        choice = self._builder.render_choice()
-        has_reasoning = any(map(choice["message"].get, ("reasoning", "reasoning_content")))
         last = events[-1] if events else ""
-        if isinstance(last, str) or not (choice["finish_reason"] and has_reasoning):
+        chunk = {} if isinstance(last, str) else msgspec.json.decode(last.json)
+        choice: dict[str, Any] = next(iter(chunk.get("choices", ())), {})
+        if choice.get("finish_reason"):
+            choice["message"] = msgspec.Raw(self._builder.encode_message())
+        if events:
+            self._builder.add_event(last)
+        message = self._builder.render_choice()["message"]
+        if not (choice.get("finish_reason") and _has_reasoning(message)):
             return super().render_events(attempt, sequence, events)
         frames = super().render_events(attempt, sequence, events[:-1])
-        chunk = msgspec.json.decode(last.json)
-        choices = chunk["choices"]
-        # A further chunk would need a sequence number, which replays lack.
-        if not choices or choices[-1].get("delta"):
-            choices.append({"index": 0, "delta": {}, "finish_reason": None})
-        choices[-1]["message"] = msgspec.Raw(self._builder.encode_message())
+        delta = choice.get("delta", {})
+        # For each finished choice, the SDK emits the `done` event of the last call that began
+        # before its delta. A further chunk would need a sequence number, which replays lack.
+        if _has_reasoning(delta) or any(call.get("id") for call in delta.get("tool_calls") or ()):
+            del choice["message"]
+            chunk["choices"].append({"index": 0, "delta": {}, "finish_reason": None})
+            chunk["choices"][-1]["message"] = msgspec.Raw(self._builder.encode_message())
         sequence += len(events) - 1
         return frames + self._render_chunk(_encode_json(chunk)[1:-1], attempt, sequence)
+
+
+def _has_reasoning(message: dict[str, Any]) -> bool:
+    return bool(message.get("reasoning") or message.get("reasoning_content"))
 
 
 class ChatEndpoints(Endpoints):

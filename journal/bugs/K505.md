@@ -1,0 +1,17 @@
+# K505: On Ollama, a stop sequence inside a second call dropped that call
+
+**Status:** fixed
+
+**Found by:** an independent model-run test on real engines. The fix of [K484](K484.md) caused it, and it was never released.
+
+**Symptom:** With a reasoning model, `stop: "."` and two calls with a full stop in their arguments, the answer had one call, and half of the other as its content. `stop: "\n"` dropped every call but the first.
+
+**Cause:** After a call, the agent matched `stop` in all withheld tokens, which include the next call.
+
+**Fix:** It ignores a match inside a call, and a sequence of only whitespace.
+
+**Test:** `test_stop_sequence_does_not_match_in_a_later_call` in `tests/node/test_ollama_tools.py`
+
+**Cost:** With a `TEMPLATE`, such a sequence truncates the text after the last call only when the generation ends, so the later tokens are billed.
+
+**Failed attempts:** None.
