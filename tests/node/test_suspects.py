@@ -2,6 +2,10 @@
 
 from asyncio import sleep
 
+import pytest
+
+from hearthline.node.jobs import Job, Timestamp
+from hearthline.node.suspects import can_share_gpu
 from hearthline.protocol.messages import (
     CRASH_START_TOKENS,
     CrashHistory,
@@ -51,3 +55,12 @@ async def test_crash_is_reported_for_a_prefill_that_another_has_overtaken(home):
     await sleep(0.1)
     (stopped,) = home.router.get_messages(handle, Stopped)
     assert (stopped.reason, stopped.is_shared_crash) == (StopReason.ENGINE_FAILED, True)
+
+
+@pytest.mark.parametrize(
+    ("token_count", "is_expected"), [(83, True), (84, False), (100, False), (101, True)]
+)
+def test_no_prefill_starts_while_a_suspect_approaches_its_crash(token_count, is_expected):
+    suspect = Job(10, (), is_suspect=True, crashes=CrashHistory(1, 100))
+    suspect.first_output, suspect.token_count = Timestamp(0.0), token_count
+    assert can_share_gpu(Job(10, ()), [suspect]) == is_expected
