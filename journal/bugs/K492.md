@@ -1,6 +1,6 @@
 # K492: A finished answer was generated again although another router reached its home
 
-**Status:** fixed
+**Status:** partly fixed. Open if the attempt ends within 1.25 s of the owner's last message.
 
 **Found by:** an independent model-run test
 
@@ -8,10 +8,10 @@
 
 **Cause:** A home reported only active attempts as unclaimed.
 
-**Fix:** It also reports those that finished in the last 10 s and are unconfirmed.
+**Fix:** It also reports those that finished in the last 10 s and are unconfirmed, if their link is closed or had missed a ping by then.
 
-**Test:** `tests/simulator/test_isolated_owner.py::test_attempt_that_finishes_while_its_owner_is_cut_off_is_adopted`
+**Test:** `tests/simulator/test_isolated_owner.py::test_attempt_that_finishes_while_its_owner_is_cut_off_is_adopted`, and the expected failure in `tests/known_issues/test_finished_attempts.py`
 
 **Cost:** After a router's death, each such attempt costs a few reads of the journal, also if its outcome is committed.
 
-**Failed attempts:** None.
+**Failed attempts:** Reporting each after 3 s of silence also reported those of live owners, because an idle link is pinged every 5 s. After 6.5 s, the owner had already moved the request. Untried: confirming each outcome within a second.

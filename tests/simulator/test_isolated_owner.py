@@ -5,6 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from hearthline.node import agent
+from hearthline.node.unclaimed import assign_unclaimed
 from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
 from hearthline.testbed.scenario import GpuClass, Metro
 from hearthline.testbed.simulator.network import cut_routes
@@ -184,13 +186,13 @@ def test_short_fetches_keep_a_queued_flex_request_whose_owner_they_cannot_reach(
     assert cluster.scheduler.run(poll_request()).result == "completed"
 
 
-def test_attempt_that_finishes_while_its_owner_is_cut_off_is_adopted():
+def count_runs_after_partition(output_tokens):
     cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=2),))
     owner_id, adopter_id = cluster.routers
 
     async def cut_owner():
         await cluster.wait_until_ready()
-        record = await submit_request(cluster, owner_id, 60, is_background=True)
+        record = await submit_request(cluster, owner_id, output_tokens, is_background=True)
         await asyncio.sleep(0.5)
         (home_id,) = (key for key, home in cluster.homes.items() if home.engines[0].outputs)
         with cut_routes(cluster.hosts[owner_id], [cluster.hosts[k] for k in (home_id, adopter_id)]):
@@ -198,4 +200,24 @@ def test_attempt_that_finishes_while_its_owner_is_cut_off_is_adopted():
         return await make_call(cluster, record, "fetch", adopter_id, 30)
 
     assert cluster.scheduler.run(cut_owner()).result == "completed"
-    assert len(cluster.collect_history(0, [], []).engine_runs) == 1
+    return len(cluster.collect_history(0, [], []).engine_runs)
+
+
+def test_attempt_that_finishes_while_its_owner_is_cut_off_is_adopted():
+    assert count_runs_after_partition(150) == 1
+
+
+def test_finished_attempt_of_a_live_owner_is_not_reported(monkeypatch):
+    cluster, reports = create_cluster(), []
+    monkeypatch.setattr(
+        agent, "assign_unclaimed", lambda *a: reports.extend(assign_unclaimed(*a)) or {}
+    )
+
+    async def submit_requests():
+        await cluster.wait_until_ready()
+        for _ in range(5):
+            assert (await submit_request(cluster, next(iter(cluster.routers)), 60)).request_id
+            await asyncio.sleep(12)
+
+    cluster.scheduler.run(submit_requests())
+    assert not reports

@@ -65,13 +65,10 @@ class AttemptTable:
     def has_running_attempt(self, link: Link) -> bool:
         return any(attempt.is_held_by(link) for attempt in self._charged.values())
 
-    def list_holders(self, now: float) -> list[tuple[str, Link | None, float]]:
-        """Return the request ID, holder and `unclaimed_since` of active and recent attempts."""
+    def list_recent_attempts(self, now: float) -> list[Attempt]:
+        """Return the active attempts, and the unconfirmed ones that have just finished."""
         finished = (a for a in self._retained.values() if now - a.finished_at < UNCLAIMED_TIMEOUT_S)
-        return [
-            (attempt.key[0], attempt.route[0] if attempt.route else None, attempt.unclaimed_since)
-            for attempt in (*self._list_active(), *finished)
-        ]
+        return [*self._list_active(), *finished]
 
     def has_buffer_space(self) -> bool:
         return self._retained_bytes < MAX_RETAINED_BYTES
