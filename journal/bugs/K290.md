@@ -16,6 +16,6 @@
 
 **Failed attempts:** No speed work was tried.
 
-About 30 functions run once for each journal batch, so they count only in a run with small batches. The fixes of K74, K450 and K463 added six, which gave 401 to 437 in eight runs.
-The bound on growth was therefore raised from 430 to 450. Inlining those functions would have been speed work that only serves the test.
+About 30 functions run once for each journal batch, so they count only in a run with small batches. The fixes of K74, K450 and K463 added three that remain. Runs gave 388 to 437.
+The bound on growth was therefore raised from 430 to 450, and after an independent review a bound of 380 was added for the other modules. Inlining those functions would have been speed work that only serves the test.
 An independent review found that bound too loose. A second one, of 380, leaves out the modules that depend on timing; eleven runs gave 363 to 369.
