@@ -26,7 +26,7 @@ By reading, the same holds for a leader that is disputed or is damaged between t
 4. Damage that all voters share, or that a restore installs, is replaced by an undecodable value. Otherwise every replica would stop for it.
    A start without a leader cannot compare the databases, so there they do all stop, until `force-recovery`.
 5. If no replica serves, the scan of part 1 remembers up to 500,000 values without a checksum, in memory (`supervisor/prior_values.py`). If a snapshot then changes one, the replica stops, and it gives no hash before it knows. So neither it nor its source serves.
-6. Before a replica that may need a snapshot starts etcd, the leader or else each running one verifies its checksums, and stops if it is damaged (`supervisor/scan_requests.py`). One that restarts etcd without a leader, beside a restarted peer, scans a copy as in part 1, because it serves no reads until the election.
+6. Before a replica that may need a snapshot starts etcd, each running one verifies its checksums, and stops if it is damaged (`supervisor/scan_requests.py`). One that restarts etcd without a leader, beside a restarted peer, scans a copy as in part 1, because it serves no reads until the election.
 7. A serving replica verifies its checksums after it has received a snapshot, and when another turns stale. The periodic check can be hours away on a large database.
 
 **Test:** `tests/journal/replicas/test_damaged_entries.py`, on real replicas. Damage without a checksum is an expected failure in `tests/known_issues/test_replicas.py`.
@@ -44,5 +44,5 @@ Such a start also waits for that scan. With 157 MB and a scan at every start, a 
 
 With parts 1 to 5 only, a replica test lost the value on all three replicas in 1 of 4 full runs: the leader was damaged while it served, and sent its database to both others as they restarted.
 We first marked that outcome as an expected failure, which was wrong. Parts 6 and 7 fix it, and the same sequence must now recover without an operator.
-At first every running replica had to scan, and a throttled follower delayed another's restart by over 130 s.
+A throttled follower's scan delayed another's restart by over 130 s. Asking only the leader lost data ([K511](K511.md)), and was undone.
 Keeping a hard link to the database that a snapshot replaces was rejected by reading: that file lacks the later writes, and etcd supports no way to merge two databases.

@@ -72,14 +72,18 @@ async def restart_a_as_leader(group):
     group.kill("a")
     group.start("a")
     await group.wait_for_voters()
-    parameters = {"targetID": (await group.fetch_status("a")).member_id}
+    await move_leader(group, "a")
+
+
+async def move_leader(group, target_name):
+    parameters = {"targetID": (await group.fetch_status(target_name)).member_id}
     async with Group(group.config) as client:
 
         async def transfer_leadership():
-            if (name := await group.wait_for_leader()) != "a":
+            if (name := await group.wait_for_leader()) != target_name:
                 method = b"maintenance/transfer-leadership"
                 await call_method(client.get_endpoint(name), method, parameters, object)
-            return name == "a"
+            return name == target_name
 
         await wait_for_result(transfer_leadership)
 
@@ -166,6 +170,20 @@ async def test_replica_that_was_damaged_while_serving_sends_no_snapshot_to_a_sta
     for name in group.names:
         assert await group.read_replica(name, b"key") == {b"key": value}
     assert await list_archive_flags(group) == [True, False, False]
+
+
+async def test_damaged_follower_stops_before_a_lagging_replica_starts(start_lagging_group):
+    """It would send its database if the leader died before `c` had caught up."""
+    group, load, value, path = await start_lagging_group(has_checksum=True)
+    await restart_a_as_leader(group)
+    await move_leader(group, "b")
+    corrupt_value(path, value)
+    group.start("c")
+    await group.wait_for_phase("c", Phase.VOTER)
+    assert has_found_damage(group, "a")
+    await assert_recovered(group, load)
+    for name in group.names:
+        assert await group.read_replica(name, b"key") == {b"key": value}
 
 
 async def test_restart_in_a_new_peer_epoch_verifies_the_checksums(start_lagging_group):

@@ -22,13 +22,13 @@ _MAX_LOG_CATCH_UP_COUNT = 2500
 
 
 async def request_peer_scans(replica: Replica, should_stop: Callable[[], bool]) -> None:
-    """Return when the leader is verified, or else each running member that responds."""
+    """Return when each running member has been scanned, has stopped or does not respond."""
 
     def can_lead(name: str) -> bool:
         report = replica.exchange.get_reports().get(name)
         return bool(report and report.is_etcd_running and report.candidate_index is not None)
 
-    async def request_scan(name: str) -> bool:
+    async def request_scan(name: str) -> None:
         async def should_wait() -> bool:
             return can_lead(name) and not should_stop()
 
@@ -39,12 +39,7 @@ async def request_peer_scans(replica: Replica, should_stop: Callable[[], bool]) 
         except (ConfigError, StoreUnavailableError) as error:
             _logger.warning("a replica's checksums are not verified", extra={"error": str(error)})
             await asyncio.sleep(STOP_TIMEOUT_S)  # If it is damaged, its etcd is exiting.
-            return False
-        return True
 
-    leader = await replica.group.find_leader()
-    if leader and can_lead(leader[0]) and await request_scan(leader[0]):
-        return  # A slow follower must not delay the start.
     await asyncio.gather(*map(request_scan, filter(can_lead, replica.exchange.get_reports())))
 
 
