@@ -9,12 +9,12 @@
 
 **Cause:** Each connection keeps about 550 KiB that no tenant's account counts. The size suggests uvloop's read buffer of 256 KiB and OpenSSL's memory BIO, which does not shrink. It was not profiled.
 
-**Fix:** The router sums each TLS connection's largest read. Above half of `api_memory_limit_mib`, such a connection closes after its call. Above all of it, a connection is reset
-if input other than an admitted body enlarges its buffers. The same 9,000 connections then took 1,008 MiB.
+**Fix:** The router sums twice each TLS connection's largest read. Above half of `api_memory_limit_mib`, such a connection closes after its call. Above all of it, a connection is reset
+if input other than an admitted body enlarges its buffers.
 
 **Test:** `tests/e2e/test_tls_memory.py`
 
-**Cost:** Beyond about 500 connections that have sent 256 KiB at once, each further large request needs a new handshake. Beyond 1,000, the sender of a large refused body can get a reset in place of the refusal.
+**Cost:** Beyond about 250 connections that have sent 256 KiB at once, each further large request needs a new handshake. Beyond 500, the sender of a large refused body can get a reset in place of the refusal.
 A closing connection keeps its buffers for up to 30 s if the client ignores the close; only each tenant's CPU budget limits their number.
 
-**Failed attempts:** By reasoning only: a small receive buffer would slow every upload, and evicting connections by their size would cut the running streams of a large tenant.
+**Failed attempts:** Counting each read once left 1,008 MiB for those 9,000 connections, but 1,649 MiB for 9,900 with smaller bodies. By reasoning only: a small receive buffer would slow every upload, and evicting connections by their size would cut the running streams of a large tenant.

@@ -171,7 +171,7 @@ class Accounts:
 
     @property
     def tls_buffer_fraction(self) -> float:
-        return self.tls_buffer_bytes / self._max_held_bytes
+        return 2 * self.tls_buffer_bytes / self._max_held_bytes
 
     def get_account(self, tenant: str) -> Account:
         account = self._accounts.get(tenant)
