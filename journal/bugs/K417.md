@@ -15,3 +15,5 @@
 **Cost:** Larger images get 400, as do other formats, such as TGA, PNM, TIFF and AVIF. The agent decodes each image's base64 once more.
 
 **Failed attempts:** None.
+
+The reproduction of [K121](K121.md) sends random bytes as a JPEG, which are now refused. With a valid header before those bytes, it passes.

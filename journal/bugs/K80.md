@@ -1,6 +1,6 @@
 # K80: The goodput ratio was deleted from a test
 
-**Status:** fixed
+**Status:** the strict test is back as an expected failure; the speed goal is still missed
 
 **Found by:** the project's records
 
@@ -8,10 +8,10 @@
 
 **Cause:** The test was relaxed after it failed.
 
-**Fix:** The assertion is restored. It now passes with 92.7%, as a side effect of other fixes. We did not find out which.
+**Fix:** The assertion is restored.
 
 **Test:** `tests/simulator/test_overload.py::test_sustained_overload_keeps_92_percent_of_the_peak_goodput`
 
 **Cost:** None.
 
-**Failed attempts:** No speed work was tried.
+**Failed attempts:** No speed work was tried. Unrelated fixes moved the figure to 92.7% and back to 91.7%, so the expected failure can flip.

@@ -22,7 +22,7 @@ MAX_BYTES_PER_CONNECTION = (96 << 10) + 3 * (MEMORY_LIMIT_MIB << 20) / CONNECTIO
 """With the default 10,000 connections and 256 MiB, their total is 1.7 GiB."""
 
 
-def measure_bytes_per_connection(router, api_key):
+def measure_bytes_per_connection(router, api_key, has_idle_connections):
     """Pins the calling thread and the router to one core, so that the router's reads are large."""
     process, cores = psutil.Process(router.pid), [min(os.sched_getaffinity(0))]
     for process_id in (0, router.pid):
@@ -40,10 +40,14 @@ def measure_bytes_per_connection(router, api_key):
                 connection.getresponse().read()
             except (ConnectionError, ssl.SSLEOFError):
                 connection.close()
+            if has_idle_connections:
+                connection.close()
+                connection.request("GET", "/healthz")
+                connection.getresponse().read()
         return (process.memory_info().rss - initial_bytes) / CONNECTION_COUNT
 
 
-async def test_idle_tls_connections_fit_in_2_gib_after_large_bodies(tmp_path):
+async def measure_router(tmp_path, has_idle_connections=False):
     identity = Identity(role=Role.ROUTER, metro="metro", name="router")
     Authority.create(tmp_path / "authority").issue_credentials(tmp_path / "router", identity)
     path = tmp_path / "router" / CREDENTIAL_FILE
@@ -61,7 +65,13 @@ async def test_idle_tls_connections_fit_in_2_gib_after_large_bodies(tmp_path):
     scenario = resize_scenario(DEFAULT_SCENARIO, 1, 1)
     settings = ClusterSettings(adjust_config=adjust_config)
     async with run_local_cluster(scenario, tmp_path / "cluster", settings, 0) as (_, cluster):
-        byte_count = await asyncio.to_thread(
-            measure_bytes_per_connection, cluster.routers[0], cluster.api_keys[0]
+        return await asyncio.to_thread(
+            measure_bytes_per_connection,
+            cluster.routers[0],
+            cluster.api_keys[0],
+            has_idle_connections,
         )
-    assert byte_count < MAX_BYTES_PER_CONNECTION
+
+
+async def test_idle_tls_connections_fit_in_2_gib_after_large_bodies(tmp_path):
+    assert await measure_router(tmp_path) < MAX_BYTES_PER_CONNECTION

@@ -56,6 +56,7 @@ _MAX_DISCARDED_BYTES = 64 << 20
 _UNTIMED_BODY_BYTES = 16 << 10
 _FREE_BODY_COST_S = 0.002
 """Admission accounts for this much of each request's CPU time."""
+_MAX_TLS_READ_BYTES = 256 << 10
 _KEEP_ALIVE_TLS_BUFFER_FRACTION = 0.5
 """Above it, a connection with enlarged TLS buffers closes after its call."""
 _T = TypeVar("_T")
@@ -147,10 +148,13 @@ class ClientConnection(asyncio.Protocol):
             self._writer.resume_writing()
 
     def data_received(self, data: bytes) -> None:
-        is_over_limit = len(data) > MAX_HEAD_BYTES and self._record_large_read(len(data))
+        # Small reads of a large body count too: freed bodies become later connections' buffers.
+        byte_count = max(len(data), min(self._remaining_bytes, _MAX_TLS_READ_BYTES))
+        byte_count = len(data) if self._chunked_decoder else byte_count
+        is_over_limit = byte_count > MAX_HEAD_BYTES and self._record_large_read(byte_count)
         self._parse_input(data)
         # An admitted body is within its tenant's share, so only other input loses its connection.
-        if is_over_limit and len(data) > MAX_HEAD_BYTES + (
+        if is_over_limit and byte_count > MAX_HEAD_BYTES + (
             self.call.held_bytes if self.call else 0
         ):
             self.abort()
