@@ -16,4 +16,4 @@
 
 **Failed attempts:** None.
 
-The reproduction of [K121](K121.md) sends random bytes as a JPEG, which are now refused. With a valid header before those bytes, it passes.
+Two reproductions of other bugs, among them [K121](K121.md), send random bytes as an image, which are now refused. They need a valid header before those bytes.
