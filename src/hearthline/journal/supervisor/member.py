@@ -98,7 +98,7 @@ class MemberRunner:
         await self._exchange.save_state()
         if replica.revocations:
             await replica.revocations.prepare_start()
-        self._election_timeout_ms = self._choose_first_election_timeout_ms()
+        self._election_timeout_ms = self._choose_first_election_timeout_ms(is_overdue=False)
         override_flags = {**overrides.flags, "election-timeout": self._election_timeout_ms}
         overrides = dataclasses.replace(overrides, flags=override_flags)
         replica.set_phase(Phase.LEARNER if state.is_learner else Phase.STARTING, "")
@@ -219,14 +219,16 @@ class MemberRunner:
                     is_spare=voter_count >= rules.count_majority(len(config.replicas)),
                 )
             elif replica.etcd_responded_at == math.inf and self._runtime.get_time() > due_at:
-                timeout_ms = self._choose_first_election_timeout_ms()
+                timeout_ms = self._choose_first_election_timeout_ms(is_overdue=True)
         self._election_timeout_ms = timeout_ms
         return f"restarting etcd with an election timeout of {timeout_ms} ms, to match the disks"
 
-    def _choose_first_election_timeout_ms(self) -> int:
+    def _choose_first_election_timeout_ms(self, *, is_overdue: bool) -> int:
         """etcd serves no metrics before its first election, so the supervisors' writes decide."""
         reports = self._exchange.get_reports().values()
         durations_s = [report.write_duration_s for report in reports if not report.is_stale]
+        if not is_overdue:
+            durations_s.clear()  # A faster majority may be about to start.
         durations_s.append(self._exchange.get_write_duration_s())
         majority = rules.count_majority(len(self._replica.config.replicas))
         if majority == 1 or sum(report.is_voter for report in reports) >= majority:
