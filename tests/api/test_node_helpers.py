@@ -24,6 +24,17 @@ CALL = {"id": "c", "type": "function", "function": {"name": "f", "arguments": "{
 CALL_DELTA = {"tool_calls": [{"index": 0} | CALL]}
 
 
+async def run_stream_helper(port, service, last_deltas):
+    deltas = {"role": "assistant", "reasoning": "1"}, {"reasoning": "2"}
+    service.events = [*map(build_chunk, deltas), "a", *map(build_chunk, last_deltas[:-1])]
+    service.events.append(build_chunk(last_deltas[-1], "stop"))
+    request = json.dumps({"model": MODEL, "messages": MESSAGES})
+    arguments = f"http://127.0.0.1:{port}/v1", API_KEY, request
+    command = ["node", "--input-type=module", "--eval", PRINT_RESULTS, *arguments]
+    output = await asyncio.to_thread(subprocess.check_output, command, cwd=SDK_DIRECTORY)
+    return json.loads(output)
+
+
 @requires_node_sdk
 @pytest.mark.parametrize(
     ("last_deltas", "expected"),
@@ -35,14 +46,7 @@ CALL_DELTA = {"tool_calls": [{"index": 0} | CALL]}
     ],
 )
 async def test_node_sdk_assembles_the_whole_reasoning(port, service, last_deltas, expected):
-    deltas = {"role": "assistant", "reasoning": "1"}, {"reasoning": "2"}
-    service.events = [*map(build_chunk, deltas), "a", *map(build_chunk, last_deltas[:-1])]
-    service.events.append(build_chunk(last_deltas[-1], "stop"))
-    request = json.dumps({"model": MODEL, "messages": MESSAGES})
-    arguments = f"http://127.0.0.1:{port}/v1", API_KEY, request
-    command = ["node", "--input-type=module", "--eval", PRINT_RESULTS, *arguments]
-    output = await asyncio.to_thread(subprocess.check_output, command, cwd=SDK_DIRECTORY)
-    message, joined_reasoning, done_count = json.loads(output)
+    message, joined_reasoning, done_count = await run_stream_helper(port, service, last_deltas)
     assert done_count == len(expected.get("tool_calls", ()))
     assert message.items() >= ({"content": "a", "reasoning": "12"} | expected).items()
     assert joined_reasoning == message["reasoning"]
@@ -56,9 +60,11 @@ async def test_helpers_stream_has_the_same_numbered_deltas_as_any_other(http, se
         response = await http.post("/v1/chat/completions", json=request, headers=headers)
         lines = (await response.text()).splitlines()
         chunks = [json.loads(line[6:]) for line in lines if line.startswith("data: {")]
-        chunks[-1]["choices"][0].pop("message", None)
         return [(chunk["hearthline"], chunk["choices"][0]) for chunk in chunks]
 
     expected = await fetch_choices({})
     assert len(expected) == 2
-    assert await fetch_choices({"X-Stainless-Helper-Method": "stream"}) == expected
+    choices = await fetch_choices({"X-Stainless-Helper-Method": "stream"})
+    message = choices[-1][1].pop("message")
+    assert (message["reasoning"], message["content"] or "") == ("1", "")
+    assert choices == expected

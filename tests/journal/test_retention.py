@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -18,15 +19,18 @@ from hearthline.journal.records import (
     encode_value,
 )
 from hearthline.journal.scans import split_prefix
+from hearthline.journal.state import JournalState
 from hearthline.journal.store import KeyRange, Transaction, select_prefix
 from hearthline.journal.stores import open_store
 from hearthline.journal.usage_export import (
     UsageReader,
     discard_usage,
-    read_backlog_age_s,
     read_usage_backlog,
 )
 from hearthline.protocol.request_ids import format_request_id
+from hearthline.router.admin.monitor import Monitor
+from hearthline.router.cluster.journal_maintenance import JournalMaintenance
+from hearthline.runtime import Runtime
 from tests.support.records import (
     NOW,
     RECORD,
@@ -190,11 +194,34 @@ async def test_history_gets_the_margin_of_a_raised_retention(tmp_path):
             assert bool(await journal.read_outcome("r1", "acme")) == is_expected
 
 
+async def test_maintenance_applies_the_margin_of_its_present_retention(tmp_path):
+    retention_s = 10 * RETENTION_S
+    async with open_store_with_sessions(tmp_path) as store:
+        journal, work = create_journal(store), build_work()
+        outcome, usage = build_ending(work)
+        current = await journal.create_request(work, RECORD, b"")
+        await journal.finalize_request(current, replace(outcome, history=b"[]"), usage)
+        await batch_usage(store)
+        membership = Mock(journal_state=JournalState(format_version=2), members={})
+        for fraction, is_expected in ((0.5, True), (2, False)):
+            await set_journal_time(store, retention_s * (1 + fraction * HISTORY_MARGIN_FRACTION))
+            maintenance = JournalMaintenance(
+                "metro", Runtime(), membership, Mock(), store, retention_s
+            )
+            await maintenance._expire_outcomes()
+            assert bool(await journal.read_outcome("r1", "acme")) == is_expected
+
+
+async def sample_backlog_age_s(store, wall_time):
+    """Return the value of the metric `usage_unexported_age_seconds`."""
+    config = Mock(credentials_directory=None, journal=Mock(credentials_directory=None))
+    runtime = Mock(get_time=lambda: 0.0, get_wall_time=lambda: wall_time)
+    monitor = Monitor(Mock(store=store, runtime=runtime, config=config))
+    return (await monitor.sample_journal()).unexported_age_s
+
+
 @pytest.mark.parametrize("is_first_empty", [False, True])
 async def test_backlog_ages_from_the_creation_of_its_first_batch(tmp_path, is_first_empty):
-    async def read_age_s():
-        return await read_backlog_age_s(store, await read_usage_backlog(store), wall_time)
-
     async with open_store_with_sessions(tmp_path) as store:
         journal = create_journal(store)
         for work in (build_work("r1"), build_work("r2")):
@@ -207,6 +234,6 @@ async def test_backlog_ages_from_the_creation_of_its_first_batch(tmp_path, is_fi
             await store.transact(Transaction(puts=[(key, encode_value([]))]))
         wall_time = usage.finished_at + 10_000
         await set_journal_time(store, 30)
-        assert await read_age_s() == 30
+        assert await sample_backlog_age_s(store, wall_time) == 30
         await expire_batches(store, ExpiryBound(30))
-        assert await read_age_s() == 10_000
+        assert await sample_backlog_age_s(store, wall_time) == 10_000
