@@ -39,6 +39,17 @@ def test_readme_lists_every_bug_that_has_an_expected_failure():
     assert tested_ids - listed_ids == set()
 
 
+def test_readme_lists_exactly_the_bugs_whose_status_is_not_fixed():
+    paths = REPOSITORY.glob("journal/bugs/K*.md")
+    unfixed_ids = set()
+    for path in paths:
+        status = re.search(r"\*\*Status:\*\* (fixed|partly fixed|open|no bug)\b", path.read_text())
+        assert status, f"{path.name}: expected the status fixed, partly fixed, open or no bug"
+        if status[1] in ("partly fixed", "open"):
+            unfixed_ids.add(path.stem)
+    assert unfixed_ids == set(re.findall(r"\bK\d+", (REPOSITORY / "README.md").read_text()))
+
+
 @pytest.mark.parametrize("path", MANUAL_PATHS, ids=lambda path: path.name)
 def test_every_command_and_flag_exists(path):
     text = path.read_text().replace("\\\n", " ")

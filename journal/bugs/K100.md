@@ -1,6 +1,6 @@
 # K100: A restore in format 1 deleted tenants and keys that routers knew
 
-**Status:** fixed
+**Status:** partly fixed. A paused router can write back an older setting. That is an expected failure in `tests/known_issues/test_registry_changes.py`.
 
 **Found by:** an independent model-run test
 

@@ -1,6 +1,6 @@
 # K118: On slow disks a dead router was never fenced
 
-**Status:** fixed
+**Status:** partly fixed. A request restarts if journal calls take over about 2 s. That is an expected failure in `tests/known_issues/test_interrupted_work.py`.
 
 **Found by:** an independent model-run test
 

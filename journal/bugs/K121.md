@@ -1,6 +1,6 @@
 # K121: Large prompts stalled an adoption
 
-**Status:** fixed
+**Status:** partly fixed. Requests restart if their prompts cannot be read within 10 s. No test shows that.
 
 **Found by:** an independent model-run test
 

@@ -1,6 +1,6 @@
 # K130: A call that delivered no text counted as the delivery
 
-**Status:** fixed
+**Status:** partly fixed. A receipt can be lost with its router. That is an expected failure in `tests/known_issues/test_lost_receipt.py`.
 
 **Found by:** an independent model-run test
 

@@ -1,6 +1,6 @@
 # K14: Audits miss some cheating
 
-**Status:** a limit, not fixed
+**Status:** open, as a [limit](../../README.md#limits) of the design
 
 **Found by:** the project's records
 

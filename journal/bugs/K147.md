@@ -1,6 +1,6 @@
 # K147: A prompt that fits got `context_length_exceeded`
 
-**Status:** fixed
+**Status:** partly fixed. It remains for text that repeats a long token. That is an expected failure in `tests/known_issues/test_long_tokens.py`.
 
 **Found by:** an independent model-run test
 

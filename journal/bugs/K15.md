@@ -1,5 +1,5 @@
 # K15: Audits miss some cheating
 
-**Status:** a limit, not fixed
+**Status:** open, as a [limit](../../README.md#limits) of the design
 
 See [K14](K14.md).

@@ -1,6 +1,6 @@
 # K185: An ordinary schema crashed Ollama's runner
 
-**Status:** fixed
+**Status:** partly fixed. An ambiguous recursive schema can slow the sampling. No test shows that.
 
 **Found by:** an independent model-run test
 

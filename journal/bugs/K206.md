@@ -1,6 +1,6 @@
 # K206: One of two concurrent `forwarding set` commands had no effect
 
-**Status:** fixed
+**Status:** partly fixed. Commands that different metros order can collide. No test shows that.
 
 **Found by:** an independent model-run test
 

@@ -1,6 +1,6 @@
 # K221: Two tenants' samples quarantined every honest home
 
-**Status:** fixed
+**Status:** partly fixed. By reasoning, rare anomalies of two tenants can still quarantine a home. No test shows that.
 
 **Found by:** an independent model-run test
 

@@ -1,6 +1,6 @@
 # K226: Tool calls without `index` and `id` merged
 
-**Status:** fixed
+**Status:** partly fixed. Two such calls of one function still merge. That is an expected failure in `tests/known_issues/test_engine_finds.py`.
 
 **Found by:** an independent model-run test
 

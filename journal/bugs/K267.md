@@ -1,6 +1,6 @@
 # K267: a streamed answer that failed its schema check is free
 
-**Status:** fixed for each known way in which an engine departs from a grammar; open for an engine that ignores it, and for a truncated integer
+**Status:** partly fixed. Each known way in which an engine departs from a grammar is fixed. It is open for an engine that ignores it, and for the failures of [K415](K415.md) and [K416](K416.md).
 
 **Found by:** an independent model-run test
 

@@ -1,6 +1,6 @@
 # K283: A partial cut stops all streams of an engine without a gauge
 
-**Status:** fixed for Ollama; open for other servers without a gauge
+**Status:** partly fixed: fixed for Ollama, and open for other servers without a gauge.
 
 **Found by:** an independent model-run test
 

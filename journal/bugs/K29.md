@@ -1,6 +1,6 @@
 # K29: A router that does not run refuses late
 
-**Status:** a limit, not fixed
+**Status:** open, as a [limit](../../README.md#limits) of the design
 
 **Found by:** the project's records
 

@@ -1,6 +1,6 @@
 # K290: A stream's function budget rose from 340 to 430
 
-**Status:** the strict test is back as an expected failure; the speed goal is still missed
+**Status:** open. The strict test is back as an expected failure, but the speed goal is still missed.
 
 **Found by:** a model-run review of the changed tests
 

@@ -1,6 +1,6 @@
 # K292: A test allows 3 s for the adoption of an unacknowledged request
 
-**Status:** not a regression; the test is unchanged
+**Status:** no bug. It is no regression, and the test is unchanged.
 
 **Found by:** a model-run review of the changed tests
 

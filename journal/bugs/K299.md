@@ -1,6 +1,6 @@
 # K299: for multibyte text, `logprobs` lacks tokens on llama-server and has wrong `bytes` on Ollama
 
-**Status:** fixed for Ollama; partly fixed for llama-server
+**Status:** partly fixed: wholly for Ollama, and partly for llama-server.
 
 **Found by:** an independent model-run test on real engines
 

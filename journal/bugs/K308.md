@@ -1,6 +1,6 @@
 # K308: Fetching a cancelled request could erase the bill of its stream
 
-**Status:** fixed
+**Status:** partly fixed. A delete through a router of 0.7.0 drops what is unbilled. No test shows that.
 
 **Found by:** an independent model-run test
 

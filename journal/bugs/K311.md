@@ -1,6 +1,6 @@
 # K311: A closed stream was not billed if its receipt was over 30 s late
 
-**Status:** fixed
+**Status:** partly fixed. A receipt is lost after 5 minutes. That is an expected failure in `tests/known_issues/test_lost_receipt.py`.
 
 **Found by:** an independent model-run test
 

@@ -1,6 +1,6 @@
 # K35: Erased text stays in backups
 
-**Status:** a limit, not fixed
+**Status:** open, as a [limit](../../README.md#limits) of the design
 
 **Found by:** the project's records
 

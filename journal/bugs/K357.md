@@ -1,6 +1,6 @@
 # K357: the patterns of formats were rendered into a tool's prompt
 
-**Status:** fixed, except for an engine that fails the probe
+**Status:** partly fixed. It is open for an engine that fails the probe.
 
 **Found by:** an independent model-run test on real engines
 

@@ -1,6 +1,6 @@
 # K377: A router of 0.7.0 in the owning metro dropped forwarded receipts
 
-**Status:** fixed
+**Status:** partly fixed. A receipt is lost after 5 minutes without an upgraded router. No test shows that.
 
 **Found by:** an independent model-run test
 

@@ -1,6 +1,6 @@
 # K392: Queued prompts left their tenant's share of the journal
 
-**Status:** fixed
+**Status:** partly fixed. A restarted router forgets the outcomes that it wrote. No test shows that.
 
 **Found by:** an independent model-run test
 

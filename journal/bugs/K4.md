@@ -1,6 +1,6 @@
 # K4: A router with an unwritable `witness_directory` counted as a witness
 
-**Status:** fixed, with the exception below.
+**Status:** partly fixed. A file that can be neither written nor deleted passes for current. No test shows that.
 
 **Found by:** the project's records.
 

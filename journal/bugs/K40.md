@@ -1,6 +1,6 @@
 # K40: One or two homes could fail a valid request by refusing it
 
-**Status:** fixed, apart from the limit that two homes can agree
+**Status:** partly fixed. That two homes can agree is a [limit](../../README.md#limits) of the design.
 
 **Found by:** the project's records
 

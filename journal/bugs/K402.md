@@ -1,6 +1,6 @@
 # K402: The repeat of `key rotate` revoked later keys
 
-**Status:** fixed
+**Status:** partly fixed. A key of the next 2 minutes can still be revoked. That is an expected failure in `tests/known_issues/test_registry_changes.py`.
 
 **Found by:** an independent model-run test
 

@@ -1,6 +1,6 @@
 # K41: Fields that the operator allows reach the engine unchecked
 
-**Status:** a limit, not fixed
+**Status:** open, as a [limit](../../README.md#limits) of the design
 
 **Found by:** the project's records
 

@@ -1,6 +1,6 @@
 # K414: A start waited for an election that needed a paused etcd
 
-**Status:** fixed
+**Status:** partly fixed. The later failure below is unexplained, and no test shows it.
 
 **Found by:** `scripts/journal-faults`, with seed 1 in round 5
 

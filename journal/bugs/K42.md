@@ -1,5 +1,5 @@
 # K42: Some machines must be trusted
 
-**Status:** a limit, not fixed
+**Status:** open, as a [limit](../../README.md#limits) of the design
 
 See [K36](K36.md).

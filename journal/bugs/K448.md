@@ -1,6 +1,6 @@
 # K448: A forwarded completion was not billed
 
-**Status:** fixed
+**Status:** partly fixed. A receipt is lost if every router that has it dies first. That is an expected failure in `tests/known_issues/test_lost_receipt.py`.
 
 **Found by:** the fault simulator at 88f712d, seeds 4009 and 9609
 

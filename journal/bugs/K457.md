@@ -1,6 +1,6 @@
 # K457: A slow journal failed every request while homes missed one router
 
-**Status:** fixed
+**Status:** partly fixed. Generations still restart if commits take over 4.8 s. That is an expected failure in `tests/known_issues/test_interrupted_work.py`.
 
 **Found by:** an independent model-run test. The lease of [K111](K111.md) caused it.
 

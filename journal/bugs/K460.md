@@ -1,6 +1,6 @@
 # K460: an Ollama template without the role `tool` dropped tools' results
 
-**Status:** fixed
+**Status:** partly fixed. A template without `.ToolCalls` drops the calls. That is an expected failure in `tests/known_issues/test_engine_finds.py`.
 
 **Found by:** an independent model-run test on real engines
 

@@ -1,6 +1,6 @@
 # K463: A metro did not apply its catalogue to forwarded requests
 
-**Status:** fixed
+**Status:** partly fixed. `allowed_fields` is still the entering router's. No test shows that.
 
 **Found by:** an independent model-run test
 

@@ -1,5 +1,5 @@
 # K47: A router that does not run refuses late
 
-**Status:** a limit, not fixed
+**Status:** open, as a [limit](../../README.md#limits) of the design
 
 See [K29](K29.md).

@@ -1,6 +1,6 @@
 # K472: A queued flex chat was cancelled while its client polled it
 
-**Status:** fixed
+**Status:** partly fixed. A router without memory for flex work cannot keep the request. That is an expected failure in `tests/known_issues/test_interrupted_work.py`.
 
 **Found by:** an independent model-run test
 

@@ -1,6 +1,6 @@
 # K476: `UsageNotExported` stayed silent, or fired without cause
 
-**Status:** fixed
+**Status:** partly fixed. The age is 0 behind 16 empty batches. That is an expected failure in `tests/known_issues/test_backlog_age.py`.
 
 **Found by:** an independent model-run test
 

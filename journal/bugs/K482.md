@@ -1,6 +1,6 @@
 # K482: A cancel through a router of 0.7.0 dropped the bill of a `store: false` stream
 
-**Status:** fixed
+**Status:** partly fixed. A receipt that is over 30 s late is not billed. That is an expected failure in `tests/known_issues/test_late_bills.py`.
 
 **Found by:** an independent model-run test
 

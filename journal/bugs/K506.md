@@ -1,6 +1,6 @@
 # K506: Node's stream helper announced one call twice
 
-**Status:** fixed
+**Status:** partly fixed. It remains if the last chunk has reasoning. That is an expected failure in `tests/known_issues/test_node_events.py`.
 
 **Found by:** an independent model-run test on real engines. The fix of [K491](K491.md) caused it, and it was never released.
 

@@ -1,6 +1,6 @@
 # K509: A restart and a restore erased a `store: false` text early
 
-**Status:** fixed
+**Status:** partly fixed. The texts of a router's last minute are now erased late. That is an expected failure in `tests/known_issues/test_restored_text.py`.
 
 **Found by:** an independent model-run test. The fix of [K478](K478.md) caused it, and had recorded it as a cost. It was never released.
 

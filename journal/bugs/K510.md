@@ -1,6 +1,6 @@
 # K510: A bystander was blamed for two crashes at the same token
 
-**Status:** fixed, unless a prefill that was accepted earlier outlasts 16 tokens of the suspect
+**Status:** partly fixed. It remains if a prefill that was accepted earlier outlasts 16 tokens of the suspect. That is an expected failure in `tests/known_issues/test_crashes.py`.
 
 **Found by:** the scenario `crashes` of `scripts/check-promises`, seed 1
 

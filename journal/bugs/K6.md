@@ -1,6 +1,6 @@
 # K6: A restore loses the writes after its backup
 
-**Status:** a limit, not fixed
+**Status:** open, as a [limit](../../README.md#limits) of the design
 
 **Found by:** the project's records
 

@@ -1,6 +1,6 @@
 # K65: Claims about vLLM and GPUs had no run
 
-**Status:** the claim is qualified; the run is still missing
+**Status:** partly fixed. The claim is qualified, but the run is still missing.
 
 **Found by:** the project's records
 

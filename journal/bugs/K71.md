@@ -1,6 +1,6 @@
 # K71: Published figures were presented as this release's
 
-**Status:** the claim is corrected; no run was repeated
+**Status:** partly fixed. The claim is corrected, but no run was repeated.
 
 **Found by:** the project's records
 

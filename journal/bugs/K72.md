@@ -1,6 +1,6 @@
 # K72: The failure cases at full load did not use a stock SDK
 
-**Status:** the claim is corrected
+**Status:** partly fixed. The claim is corrected, but no run was repeated.
 
 **Found by:** the project's records
 

@@ -1,6 +1,6 @@
 # K73: The published runs did not use netem
 
-**Status:** the claim is corrected; no run was repeated
+**Status:** partly fixed. The claim is corrected, but no run was repeated.
 
 **Found by:** the project's records
 

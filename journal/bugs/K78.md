@@ -1,6 +1,6 @@
 # K78: The testbed's checker allowed more than the promises
 
-**Status:** fixed in the simulator; real processes keep a tolerance
+**Status:** partly fixed. The simulator is strict, but real processes keep a tolerance.
 
 **Found by:** the project's records
 

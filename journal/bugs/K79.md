@@ -1,6 +1,6 @@
 # K79: The limit for busy replies rose from 150 to 300 ms
 
-**Status:** the speed goal is still missed
+**Status:** open. The speed goal is still missed.
 
 **Found by:** the project's records
 

@@ -1,6 +1,6 @@
 # K8: SQLite has one disk
 
-**Status:** a limit, not fixed
+**Status:** open, as a [limit](../../README.md#limits) of the design
 
 **Found by:** the project's records
 

@@ -1,6 +1,6 @@
 # K82: A gray home could pull for 7 s instead of 2 s
 
-**Status:** the strict test is back as an expected failure; the speed goal is still missed
+**Status:** open. The strict test is back as an expected failure, but the speed goal is still missed.
 
 **Found by:** the project's records
 

@@ -1,6 +1,6 @@
 # K83: The test of load beyond neighbours was replaced
 
-**Status:** the strict test is back as an expected failure; the speed goal is still missed
+**Status:** open. The strict test is back as an expected failure, but the speed goal is still missed.
 
 **Found by:** the project's records
 

@@ -1,6 +1,6 @@
 # K86: The tests with every link gray were relaxed
 
-**Status:** the strict tests are back; two are expected failures
+**Status:** partly fixed. The strict tests are back, and two are expected failures.
 
 **Found by:** the project's records
 

@@ -1,6 +1,6 @@
 # K89: Intact replicas left the group, until two of five disks held every write
 
-**Status:** fixed.
+**Status:** partly fixed. By reasoning, a paused replacement with a new name can still change the order of two rejoins. No test shows that.
 
 **Found by:** an independent model-run test.
 

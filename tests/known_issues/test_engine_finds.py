@@ -1,9 +1,12 @@
 """The agent's part of bugs that were found on real engines."""
 
+import json
+
 import pytest
 
 from hearthline.node.chunks import EngineError
 from hearthline.node.kinds.llama_forced_calls import find_call_marker
+from hearthline.protocol.events import Chunk, ChunkSanitizer
 from tests.node.test_llama_tokens import build_step, decode_argument, decode_steps
 from tests.node.test_long_integers import rewrite_format
 from tests.node.test_ollama_images import adapt_image, create_vision_adapter, encode_image
@@ -16,7 +19,7 @@ from tests.node.test_ollama_tools import fetch_answer
 from tests.node.test_schema_alternatives import find_refusal
 from tests.node.test_structured_output import build_tool
 from tests.support.engine_calls import adapt_request, build_request, read_recording
-from tests.support.scripted_ollama import build_line, serve_ollama
+from tests.support.scripted_ollama import build_end, build_line, join_content, serve_ollama
 
 
 @pytest.mark.xfail(
@@ -100,6 +103,7 @@ def test_integer_can_have_more_than_64_bits():
 
 @pytest.mark.xfail(strict=True, raises=EngineError, reason="K416: the engine never sends the token")
 async def test_raw_argument_keeps_an_indentation_that_is_a_token_of_its_own():
+    """Token 8 was the tab. A fix needs more data from the engine, and these steps must gain it."""
     assert await decode_argument((7, "\n", '"a":"'), (9, "x", "x")) == "\tx"
 
 
@@ -115,3 +119,28 @@ async def test_last_tokens_that_begin_the_marker_are_delivered():
 def test_pattern_does_not_lengthen_a_prompt_whose_tools_cannot_be_replaced():
     tools = [build_tool({"properties": {"a": {"pattern": "." * 20}}}, strict=True)]
     assert len(str(adapt_request("llama-server", tools=tools)[0]["tools"])) < 2 * len(str(tools))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K416: a draft's token has no entry")
+async def test_raw_argument_keeps_a_space_that_is_in_a_drafted_token():
+    assert await decode_argument((7, "\n", '"a":"'), (8, "", "return"), draft_n=4) == " return"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K460: only `.Content` is rendered")
+async def test_earlier_call_reaches_a_template_without_tool_calls():
+    def generate_lines(request):
+        return [build_line(str([each.get("content") for each in request["messages"]])), build_end()]
+
+    call = {"id": "c", "type": "function", "function": {"name": "get_time", "arguments": "{}"}}
+    messages = [{"role": "assistant", "tool_calls": [call]}, {"role": "tool", "content": "5"}]
+    template = "{{ range .Messages }}{{ .Role }}{{ .Content }}{{ end }}"
+    async with serve_ollama(generate_lines, template=template) as run_request:
+        assert "get_time" in join_content(await run_request(messages=messages))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K226: it equals a repeated name")
+def test_calls_of_one_function_without_index_and_id_stay_separate():
+    calls = [{"function": {"name": "get_time", "arguments": ""}}] * 2
+    raw = json.dumps({"choices": [{"delta": {"tool_calls": calls}}]}).encode()
+    chunk = json.loads(ChunkSanitizer().sanitize_chunk(Chunk(raw), is_last=False).json)
+    assert [call["index"] for call in chunk["choices"][0]["delta"]["tool_calls"]] == [0, 1]

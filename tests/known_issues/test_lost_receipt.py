@@ -5,6 +5,8 @@ import asyncio
 from msgspec.structs import replace
 
 from tests.known_issues.test_core_finds import expect_failure
+from tests.simulator.test_bills import OWNER_ROUTER, TOKEN_COUNT
+from tests.simulator.test_pending_receipts import bill_delivery_during_outage
 from tests.support.simulator import create_cluster, make_call, submit_request
 
 
@@ -33,3 +35,19 @@ def test_unstored_text_is_erased_after_its_receipt(monkeypatch):
 @expect_failure("K440: only the receipt starts the erasure")
 def test_delivered_unstored_text_is_erased_without_its_receipt(monkeypatch):
     assert fetch_unstored_text(monkeypatch, is_receipt_lost=True).http_status == 410
+
+
+@expect_failure("K130, K448: only a router's memory has a receipt before its commit")
+def test_delivery_is_billed_if_its_router_dies_during_a_journal_outage(monkeypatch):
+    async def kill_router(cluster):
+        await cluster.kill("router", OWNER_ROUTER)
+
+    assert bill_delivery_during_outage(monkeypatch, OWNER_ROUTER, kill_router) == TOKEN_COUNT
+
+
+@expect_failure("K311: a router retries a receipt for 5 minutes")
+def test_delivery_is_billed_after_a_journal_outage_of_6_minutes(monkeypatch):
+    billed_count = bill_delivery_during_outage(
+        monkeypatch, OWNER_ROUTER, lambda _: asyncio.sleep(360)
+    )
+    assert billed_count == TOKEN_COUNT

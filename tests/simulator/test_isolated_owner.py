@@ -169,8 +169,7 @@ def test_blocking_call_ends_in_time_if_its_owner_is_cut_off_with_another_home(mo
     assert cluster.scheduler.run(fetch_after_error()).result == "completed"
 
 
-@pytest.mark.parametrize("wait_s", [0, 1])
-def test_short_fetches_keep_a_queued_flex_request_whose_owner_they_cannot_reach(wait_s):
+def poll_queued_request_in_partition(wait_s):
     cluster = create_slow_cluster()
     owner_id, other_id = cluster.routers
 
@@ -183,7 +182,12 @@ def test_short_fetches_keep_a_queued_flex_request_whose_owner_they_cannot_reach(
                 await make_call(cluster, record, "fetch", other_id, wait_s)
         return await make_call(cluster, record, "fetch", other_id, 300)
 
-    assert cluster.scheduler.run(poll_request()).result == "completed"
+    return cluster.scheduler.run(poll_request())
+
+
+@pytest.mark.parametrize("wait_s", [0, 1])
+def test_short_fetches_keep_a_queued_flex_request_whose_owner_they_cannot_reach(wait_s):
+    assert poll_queued_request_in_partition(wait_s).result == "completed"
 
 
 def count_runs_after_partition(output_tokens):

@@ -1,0 +1,15 @@
+# K56: The fleet's first tokens miss 800 ms at p99
+
+**Status:** open
+
+**Found by:** the project's records
+
+**Symptom:** At 9,000 requests/s with power losses, [98.75% of the streams were clean](../../docs/fleet.md#results).
+
+**Cause:** Not investigated beyond that page.
+
+**Fix:** None.
+
+**Test:** None: it needs a benchmark.
+
+**Failed attempts:** No speed work was tried.

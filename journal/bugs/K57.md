@@ -1,0 +1,15 @@
+# K57: Conversations, and engines like llama-server, miss 800 ms at p99
+
+**Status:** open
+
+**Found by:** the project's records
+
+**Symptom:** [67% of the streams in conversations](../../docs/results.md#conversations) are clean, and under 99% [on such engines](../../docs/results.md#variants-of-the-peak-load).
+
+**Cause:** In conversations, 28% of the prompts are too long for any of the GPUs to start in time. The rest was not investigated further.
+
+**Fix:** None.
+
+**Test:** None: it needs a benchmark.
+
+**Failed attempts:** No speed work was tried.

@@ -1,0 +1,15 @@
+# K59: Busy replies miss 150 ms as an overload begins
+
+**Status:** open
+
+**Found by:** the project's records
+
+**Symptom:** Their simulated p99 is 265 ms.
+
+**Cause:** A tenant within its share is refused only after [three rounds of a search](../shares-by-cost.md#slow-busy-replies).
+
+**Fix:** None.
+
+**Test:** The expected failure `tests/simulator/test_overload.py::test_onset_of_an_overload_meets_the_busy_reply_target`
+
+**Failed attempts:** No speed work was tried.

@@ -1,0 +1,15 @@
+# K68: No deployment has run on real servers
+
+**Status:** open
+
+**Found by:** the project's records
+
+**Symptom:** SSH, systemd, `deploy/install-server` and the steps for adopting a fleet file are untested.
+
+**Cause:** `tests/operations/test_fleet_file.py` replaces SSH with a shell that installs into a local directory.
+
+**Fix:** None.
+
+**Test:** None.
+
+**Failed attempts:** None.

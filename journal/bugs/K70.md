@@ -1,0 +1,15 @@
+# K70: The models and the random faults omit some faults
+
+**Status:** open
+
+**Found by:** the project's records
+
+**Symptom:** Their passing runs say nothing about what they omit.
+
+**Cause:** The Raft model and `scripts/journal-faults` have [known gaps](../replica-supervisor.md#known-gaps), and the simulator [leaves out](../../docs/simulator.md#what-is-modelled) etcd, TLS, HTTP and CPU time.
+
+**Fix:** None.
+
+**Test:** None.
+
+**Failed attempts:** None.

@@ -1,0 +1,13 @@
+"""Events of the Node SDK's stream helper."""
+
+from tests.api.conftest import api_server, port, service  # noqa: F401
+from tests.api.test_node_helpers import CALL_DELTA, run_stream_helper
+from tests.e2e.test_node_sdk import requires_node_sdk
+from tests.known_issues.test_core_finds import expect_failure
+
+
+@requires_node_sdk
+@expect_failure("K506: a last chunk with reasoning has two entries in `choices`")
+async def test_call_is_announced_once_if_the_last_chunk_has_reasoning(port, service):  # noqa: F811
+    *_, done_count = await run_stream_helper(port, service, [CALL_DELTA, {"reasoning": "3"}])
+    assert done_count == 1
