@@ -15,7 +15,7 @@ print(*(run_trial(seed).digest for seed in (0, 1)))
 """
 
 
-@pytest.mark.parametrize("seed", [*range(30), 950, 327, 1764, 6394, 7507])
+@pytest.mark.parametrize("seed", [*range(30), 950, 327, 1764, 6394, 7507, 4009, 9108, 9192, 9609])
 def test_seed_keeps_every_promise(seed):
     assert run_trial(seed).failures == [], f"hearthline simulate-faults --seeds {seed} --trace"
 
