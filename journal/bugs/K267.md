@@ -23,3 +23,15 @@ one got all of it at once, and one with an exact grammar was streamed. The remai
 **Failed attempts:** 7aa64cb ended a relayed stream at its first violation, and billed the text received. The script passed on both engines. We undid it, because it
 needed exceptions in two promises: one untrusted home's word failed a request, and a failed request was billed. Refusing every such keyword beforehand would refuse
 ordinary schemas, such as one with a float between 0 and 1.
+
+For the remainder, we built a filter of about 50 lines that ends a relayed answer at a truncated integer, and sent it and K416's failure down the path for an answer that the engine aborts. The result is a billed completion with the finish reason `length`. It ran on two homes with the real llama-server:
+
+| | Without it | With it | With the integer's digits withheld too |
+|---|---|---|---|
+| Stream with a truncated integer: billed prompt and completion tokens | 0, 0 | 160, 34 | 160, 15 |
+| Stream with an unknown indentation | 0, 0 | 275, 8 | 275, 8 |
+| Valid stream | 106, 21 | 106, 21 | 106, 21 |
+| The truncated integer without streaming | 400 that names the cause | 200, from which a partial JSON parser reads the wrong ID | 200 with incomplete JSON |
+| Failures among 20 requests without streaming for "a long numeric ID" | 6, not billed | 10, billed | 11, billed |
+
+It closes both ways, but was not kept. A customer who never streams would lose the second attempt and the error's explanation, and pay for incomplete JSON that no higher `max_tokens` completes. Limiting it to streaming requests would close nothing: a background request that was read with `stream=true` also delivered its text unbilled. Only reasoned: withholding the output from the integer on fails if the integer comes last, and withholding it for prompts with a long integer misses a computed one and restores [K432](K432.md).

@@ -14,4 +14,11 @@
 
 **Cost:** Rare formats that the runner may decode, such as PNM and TGA, get 400 too, as do damaged files of which it would decode a part, and a GIF with data after its trailer.
 
-**Failed attempts:** None.
+**Failed attempts:** We made the agent decode each image with Pillow in a subprocess first, which took 0.07 s for a small one. The real Ollama, with a projector of random weights, got 50 GIFs and 50 progressive JPEGs with one or three random bytes changed, all of which pass the container check.
+
+| | The runner crashed | The runner answered |
+|---|---|---|
+| Pillow refused it | 28 | 24 |
+| Pillow decoded it | 5 | 43 |
+
+So a tenant can still crash the runner, and a third of the images that it serves would get 400. Encoded again as PNG, those five were served. But that took 1.1 s for a noisy JPEG of 12 megapixels, and grew it from 2.8 to 22.7 MB. Neither was kept: both slow every request with an image, and add a native decoder of tenants' bytes to each home, under the agent's user. A sandbox for it was not built.

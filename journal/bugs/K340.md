@@ -14,4 +14,12 @@
 
 **Cost:** A request that used `[img]` to position its image gets 400.
 
-**Failed attempts:** None.
+**Failed attempts:** We made the agent insert a character after the `[`, and asked SmolLM2 with a projector on the real Ollama to repeat six texts. Unchanged, all six got `invalid image index`. With `[pic-N]` instead, the model copied that marker in all six.
+
+| Inserted | Result |
+|---|---|
+| U+200B, or U+2060 | All six answers had the invisible character, as within the code `a[img-2] = 5` |
+| A backslash | All six answers had it |
+| A space | All six were right. With the texts in the assistant's earlier turns, four of six answers had `[ img-N]`, against none for `[pic-N]` |
+
+Each turns an explicit refusal into a silently changed answer, so none was kept. Only reasoned: removing the character from the output needs a filter across the tokens of content, reasoning, arguments and `logprobs`, and the model would still read another text than the customer's.

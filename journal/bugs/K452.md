@@ -14,4 +14,9 @@
 
 **Cost:** As for [K416](K416.md).
 
-**Failed attempts:** None.
+**Failed attempts:** Both ran on the real llama-server b9222.
+
+- We completed the text from the marker's own tokens and the count of omitted ones. That restored `<tool`, `<tool_` and `<tool_call`, but invented text for the other four endings: `<t`, `<to` and `<too` became `<tool`, and `<tool_c` became `<tool_call`. The engine's last delta, token and count are the same for `<t`, `<to`, `<too` and `<tool`, so no rule on them can be right.
+- We asked for the raw text with `verbose`, `return_tokens`, `response_fields`, `parse_tool_calls` and `chat_format`. No stream had it. Only a reply without streaming did, in the debug field `__verbose`, from a server with debug logging.
+
+Only reasoned: the native `/completion` has no parser, but the agent would then have to parse each template's calls itself.

@@ -16,6 +16,7 @@ from tests.node.test_ollama_reasoning import (
     generate_without_reasoning,
 )
 from tests.node.test_ollama_tools import fetch_answer
+from tests.node.test_pattern_matcher import ORDERED_PAIRS
 from tests.node.test_schema_alternatives import find_refusal
 from tests.node.test_structured_output import build_tool
 from tests.support.engine_calls import adapt_request, build_request, read_recording
@@ -83,10 +84,9 @@ def test_name_of_an_assistant_reaches_ollama():
     assert "Ann" in str(adapt_request("ollama", messages=messages)[0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K368: no `pattern` is run")
-def test_patterns_that_differ_only_in_their_inner_order_are_told_apart():
-    schema = {"oneOf": [{"pattern": "[0-9][a-z]"}, {"pattern": "[a-z][0-9]"}]}
-    assert find_refusal(schema, '"1a"', strict=True) is None
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K368: it exceeds the step limit")
+def test_patterns_are_told_apart_in_a_long_string():
+    assert find_refusal(ORDERED_PAIRS, f'"1{"a" * 20_000}"', strict=True) is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K398: no prefill reaches a header")
