@@ -1,6 +1,6 @@
 # K502: `hearthline up` does not start with a paused home
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
@@ -8,9 +8,9 @@
 
 **Cause:** `wait_for_routers` expects every home in `local_node_count`, which counts only homes that offer a slot. The fix of [K409](K409.md) exempted a paused home only from the wait for its engines.
 
-**Fix:** None was tried. The expected count could omit paused homes.
+**Fix:** The expected count omits the homes that are paused when the wait begins.
 
-**Test:** `tests/known_issues/test_paused_up.py`
+**Test:** `tests/cluster/test_paused_up.py`
 
 **Cost:** None.
 

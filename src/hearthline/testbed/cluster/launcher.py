@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import signal
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 
 from hearthline.config import ConfigError
 from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.node.pauses import read_pause_reason
 from hearthline.node.watchdog.enforcer import LOAD_TIMEOUT_S
 from hearthline.testbed.cluster import readiness
 from hearthline.testbed.cluster.configs import ConfigBuilder
@@ -118,10 +120,15 @@ class Cluster:
             if any(engine.is_managed for engine in config.engines):
                 await wait_for_managed_engines(config)
 
+    def _find_paused_homes(self) -> set[str]:
+        homes = self.layout.homes.values()
+        configs = (self.configs.build_node_config(home, is_packed=False) for home in homes)
+        return {config.node_id for config in configs if read_pause_reason(config, time.time())}
+
     async def _wait_for_routers(self) -> None:
         for metro in self.layout.metros.values():
             if not self.settings.uses_proxies:
-                await readiness.wait_for_routers(metro)
+                await readiness.wait_for_routers(metro, self._find_paused_homes())
                 continue
             for router in metro.routers:
                 config = self.configs.build_proxy_config(metro, router)

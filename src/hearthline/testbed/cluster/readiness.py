@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Container, Iterable
 from typing import TypeVar
 
 import aiohttp
@@ -50,14 +50,15 @@ async def wait_for_journal(config: SupervisorConfig) -> list[SupervisorStatus]:
     return list(statuses.values())
 
 
-async def wait_for_routers(metro: MetroLayout) -> None:
+async def wait_for_routers(metro: MetroLayout, paused_node_ids: Container[str] = ()) -> None:
     """Wait until each router has a session and knows the other routers and the homes.
 
-    A home whose link is too bad for a timely handshake is not waited for.
+    A home that is paused, or whose link is too bad for a timely handshake, is not waited for.
     """
     home_count = sum(
         home.link.loss <= _MAX_USABLE_LOSS and home.link.rtt_ms <= _MAX_USABLE_RTT_MS
         for home in metro.plan.homes
+        if home.node_id not in paused_node_ids
     )
 
     async def is_ready(router: RouterLayout) -> bool:
