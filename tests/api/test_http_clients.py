@@ -217,7 +217,7 @@ def test_call_without_a_stream_outlasts_silence_only_while_a_router_answers(
         contextlib.suppress(openai.APITimeoutError),
     ):
         completion_id = client.chat.completions.create(model=MODEL, messages=MESSAGES).id
-    assert (completion_id, now) == (expected_id, answered_at_s or 75)
+    assert (completion_id, now) == (expected_id, answered_at_s or 77)
     assert len({request.headers["Idempotency-Key"] for request in posts}) == 1
 
 
@@ -242,3 +242,26 @@ def test_model_list_and_delete_succeed_after_a_lost_reply(method):
 
 def test_abandonment_names_no_cause_that_the_router_does_not_know():
     assert "offline" not in failures.describe_abandonment(REQUEST_ID, 1, 2).message
+
+
+@pytest.mark.parametrize(
+    ("probe_status", "expected_calls"),
+    [
+        (200, [("POST", 1), ("GET", 1), ("POST", 1)]),
+        (503, [("POST", 1), ("GET", 1), ("POST", 2)]),
+        (None, [("POST", 1), ("GET", 1), ("GET", 2), ("POST", 2)]),
+    ],
+)
+def test_long_call_leaves_its_router_only_if_the_probe_fails(probe_status, expected_calls):
+    received_calls = []
+
+    def handle_request(request):
+        received_calls.append((request.method, request.url.port))
+        status = probe_status if received_calls[-1] == ("GET", 1) else 200
+        if len(received_calls) == 1 or status is None:
+            raise httpx2.ReadTimeout("no response")
+        return httpx2.Response(status, json={})
+
+    with ResumingHttpClient(BASE_URLS, transport=httpx2.MockTransport(handle_request)) as client:
+        assert client.post(f"{BASE_URLS[0]}/responses", json={}).status_code == 200
+    assert received_calls == expected_calls

@@ -1,6 +1,5 @@
 """`hearthline up` with a paused home."""
 
-
 from hearthline.node.config import load_node_config
 from hearthline.node.pauses import set_paused
 from tests.support.cluster import fetch_json, start_cluster

@@ -185,6 +185,16 @@ def test_idle_engine_that_the_stop_timer_suspended_needs_a_lease_for_one_slot(tm
     assert watched.record.suspended_count == 1
 
 
+def test_stop_timer_arms_on_the_shorter_record_of_a_0_7_0_watchdog(tmp_path):
+    path = tmp_path / "engine.state"
+    old_size_bytes = EngineRecord.agent_checked_at.offset
+    path.write_bytes(bytes(old_size_bytes))
+    command = [sys.executable, "-m", "hearthline.node.watchdog.stop_timer", path, "0"]
+    with subprocess.Popen([*command, str(os.geteuid())], stdin=subprocess.DEVNULL) as timer:
+        assert timer.wait() == 0
+    assert EngineRecord.from_buffer_copy(path.read_bytes()).armed_process_id == timer.pid
+
+
 async def test_watchdog_starts_after_a_failed_write_of_its_configuration(tmp_path):
     directory, runtime = tmp_path / "missing", Runtime()
     launcher = WatchdogLauncher(build_node_config(state_directory=directory), runtime)

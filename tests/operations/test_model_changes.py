@@ -100,6 +100,53 @@ def test_first_entry_keeps_a_forwarded_model_without_homes(tmp_path, monkeypatch
     assert registry.models.get("m") == (MODEL if has_table else None)
 
 
+@pytest.mark.parametrize(
+    ("catalogued_names", "arguments", "is_applied"),
+    [
+        ("", ("add", "new", "--replace"), False),
+        ("", ("remove", "m"), False),
+        ("m", ("add", "new"), False),
+        ("m", ("add", "new", "--replace"), True),
+        ("m", ("add", "m"), True),
+        ("m", ("remove", "m"), True),
+    ],
+)
+def test_unreachable_metro_keeps_its_claims_and_its_file(
+    tmp_path, monkeypatch, catalogued_names, arguments, is_applied
+):
+    changes = []
+
+    def call_router(client, url, path, reply_type, body=None):
+        if client.name == "b":
+            raise _admin.UnavailableError("connection refused")
+        if body:
+            return changes.append(body)
+        if path == "/registry":
+            return Registry(models=dict.fromkeys(catalogued_names, MODEL))
+        return ModelList({"m": MODEL}, has_entries=True)
+
+    metros = [_admin.MetroClient(metro, ["url"], "") for metro in "ab"]
+    monkeypatch.setattr(_admin.MetroClient, "call_router", call_router)
+    monkeypatch.setattr(_admin, "_load_cluster", lambda _: metros)
+    invoke_command("model", *arguments, "--state-dir", tmp_path, exit_code=1)
+    assert bool(changes) == is_applied
+
+
+def test_copy_does_not_override_a_file_with_other_settings(tmp_path, monkeypatch):
+    changes = []
+
+    def call_router(client, url, path, reply_type, body=None):
+        if body:
+            return changes.append(body)
+        return ModelList({"m": MODEL if client.name == "b" else Model()}, client.name != "c")
+
+    metros = [_admin.MetroClient(metro, ["url"], "") for metro in "abc"]
+    monkeypatch.setattr(_admin.MetroClient, "call_router", call_router)
+    monkeypatch.setattr(_admin, "_load_cluster", lambda _: metros)
+    invoke_command("model", "add", "new", "--state-dir", tmp_path, exit_code=1)
+    assert not changes
+
+
 def test_change_without_copies_has_only_the_body_fields_of_release_0_7_0():
     body, _ = split_change(SetModel("m", MODEL))
     assert body.keys() == {"type", "name", "model", "claimed_names"}

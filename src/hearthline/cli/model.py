@@ -15,7 +15,7 @@ from hearthline.cli import _admin
 from hearthline.cli._admin import MetroClient
 from hearthline.config import ConfigError, load_config
 from hearthline.journal.models import MAX_CANARY_COUNT, Canary, Capability, Model
-from hearthline.journal.registry import SetModel
+from hearthline.journal.registry import Registry, SetModel
 from hearthline.node.chunks import EngineError
 from hearthline.node.kinds.ollama import OllamaAdapter
 from hearthline.node.kinds.ollama_chat import OllamaStreamDecoder, translate_request
@@ -66,7 +66,7 @@ def add_model(metros: list[MetroClient], name: str, replace: bool, **flags: Any)
     flags["allowed_fields"] = flags["allowed_fields"] or None
     flags = {key: value for key, value in flags.items() if value is not None}
     load_config(None, Model, flags)
-    lists = _fetch_lists(metros)
+    lists = _fetch_lists(metros, None if replace else name)
     current = _collect_entries(lists).get(name, Model())
     settings = {} if replace else msgspec.to_builtins(current)
     model = load_config(None, Model, settings | flags)
@@ -172,10 +172,11 @@ def _read_canaries(path: Path) -> list[Canary]:
         raise ConfigError(f"{path} is not a JSON array of canaries: {error}") from error
 
 
-def _fetch_lists(metros: list[MetroClient]) -> list[ModelList]:
+def _fetch_lists(metros: list[MetroClient], merged_name: str | None = None) -> list[ModelList]:
     """List `metros`, and then the others, to which a change replicates. Skip those that fail.
 
-    While any lacks entries none may be skipped: its homes' claims or its file's settings would end.
+    None may be skipped while the registry has no model, because its homes' claims would end, or
+    lacks the model `merged_name`, because its file's settings would.
     """
     results = _admin.call_concurrently(
         lambda metro: metro.call_any_router("/models", ModelList),
@@ -183,8 +184,18 @@ def _fetch_lists(metros: list[MetroClient]) -> list[ModelList]:
     )
     lists = [result for _, result in results if isinstance(result, ModelList)]
     causes = [f"{m.name}: {e.message}" for m, e in results if isinstance(e, _admin.AdminError)]
-    if causes and not (lists and all(item.has_entries for item in lists)):
-        raise _admin.AdminError(f"cannot read the models, so nothing changed: {'; '.join(causes)}")
+    if not causes:
+        return lists
+    message = f"cannot read the models, so nothing changed: {'; '.join(causes)}"
+    if not (lists and all(item.has_entries for item in lists)):
+        raise _admin.AdminError(message)
+    reachable_metro = next(metro for metro, result in results if isinstance(result, ModelList))
+    if not (models := reachable_metro.call_any_router("/registry", Registry).models):
+        raise _admin.AdminError(message)
+    if merged_name and merged_name not in models:
+        raise _admin.AdminError(
+            f"{message}. With --replace, {merged_name} gets no settings from any router's file"
+        )
     return lists
 
 
@@ -211,6 +222,12 @@ def _set_model(
     if unlisted_names and not all(item.has_entries for item in lists) and _is_forwarding(metros):
         names |= unlisted_names  # A forwarding metro does not list a model while it has no homes.
     claimed, copied = sorted(names - entries.keys()), sorted(names & entries.keys())
+    for key in copied:
+        if any(e.has_entries and e.models.get(key) not in (None, entries[key]) for e in lists):
+            raise _admin.AdminError(
+                f"the metros' files differ for {key}, and a copy would override all of them, so "
+                "nothing changed. First list it in the files of the metros that have no `models`"
+            )
     fields = {
         "name": name,
         "model": model,

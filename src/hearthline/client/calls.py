@@ -21,6 +21,7 @@ RECONNECTIONS_EXTENSION = "hearthline_reconnections"
 _CONNECT_TIMEOUT_S = 2.0
 _STREAM_TIMEOUT_S = 15.0
 """A healthy router sends a keep-alive comment after at most 10 s of silence."""
+_FIRST_PROBE_TIMEOUT_S = 2.0
 _BLOCKING_TIMEOUT_S = 600.0
 """The SDK's default."""
 _DEFAULT_WAIT_S = 30.0
@@ -96,6 +97,8 @@ class Call:
         self._has_output = self._has_finish_reason = self._is_callers_read_timeout = False
         self._is_probing = self._has_probed = False
         """A call that does not stream gets no keep-alives, so a probe follows each silence."""
+        self._is_first_probe = False
+        """It goes to the silent router, which may only be computing a long answer."""
         self._started_at = self._sent_at = time.monotonic()
         self._reset_backoff()
 
@@ -160,9 +163,11 @@ class Call:
     def check_response(self, response: httpx2.Response) -> float | None:
         """Return the seconds until the next try, or None if the complete `response` is final."""
         if self._is_probing:
-            self._is_probing, self._has_probed = False, True
             if not response.is_server_error:
                 self._reset_backoff()
+            elif self._is_first_probe:
+                self._select_next_router()
+            self._is_probing, self._is_first_probe, self._has_probed = False, False, True
             return 0.0
         if not response.is_error:
             return None
@@ -189,10 +194,15 @@ class Call:
     def check_exception(self, error: Exception) -> float:
         """Return the seconds until the next try, or raise an error that the SDK does not retry."""
         has_timed_out = isinstance(error, httpx2.TimeoutException)
-        delay_s = self._record_failure(has_timed_out=has_timed_out)
         is_silent = isinstance(error, httpx2.ReadTimeout)
-        self._is_probing |= is_silent and self._is_creation and not self._is_streaming
+        needs_probe = is_silent and self._is_creation and not self._is_streaming
+        self._is_first_probe = needs_probe and not self._is_probing
+        self._is_probing |= needs_probe
         is_callers_timeout = is_silent and self._is_callers_read_timeout
+        delay_s = self._record_failure(
+            has_timed_out=has_timed_out,
+            keeps_router=self._is_first_probe and not is_callers_timeout,
+        )
         if delay_s is not None and not is_callers_timeout and not self.is_closed:
             return delay_s
         if has_timed_out:
@@ -243,6 +253,8 @@ class Call:
         return True
 
     def _get_silence_timeout_s(self) -> float:
+        if self._is_first_probe:
+            return _FIRST_PROBE_TIMEOUT_S
         if self._is_streaming or self._is_creation:
             return _STREAM_TIMEOUT_S
         try:
@@ -262,15 +274,18 @@ class Call:
     def _reset_backoff(self) -> None:
         self._timeout_at, self._delay_s = math.inf, _FIRST_RETRY_DELAY_S
 
-    def _record_failure(self, *, has_timed_out: bool) -> float | None:
+    def _select_next_router(self) -> None:
+        if self._base_url in (base_urls := self._routers.base_urls):
+            self._routers.current_index = (base_urls.index(self._base_url) + 1) % len(base_urls)
+
+    def _record_failure(self, *, has_timed_out: bool, keeps_router: bool = False) -> float | None:
         """Select the next router. Return the backoff, or None after the recovery timeout."""
         now, routers, self._has_failed = time.monotonic(), self._routers, True
-        if self._base_url in routers.base_urls:
-            next_index = routers.base_urls.index(self._base_url) + 1
-            routers.current_index = next_index % len(routers.base_urls)
         if now - self._sent_at > _ESTABLISHED_S and not has_timed_out:
             self._reset_backoff()
         self._timeout_at = min(self._timeout_at, now + routers.recovery_timeout_s)
+        if not keeps_router or now >= self._timeout_at:
+            self._select_next_router()
         self._delay_s = min(2 * self._delay_s, _MAX_RETRY_DELAY_S)
         return random.uniform(0.1, 1) * self._delay_s if now < self._timeout_at else None
 

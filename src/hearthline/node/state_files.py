@@ -6,7 +6,6 @@ A file that exists is only overwritten in place, so both can restart on a full d
 import contextlib
 import ctypes
 import fcntl
-import mmap
 import os
 import time
 import zlib
@@ -21,6 +20,7 @@ from hearthline.config import ConfigError
 from hearthline.node.config import EngineConfig, NodeConfig
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.http import parse_endpoint
+from hearthline.node.record_file import map_record_file
 
 AGENT_PID_FILE = "agent.pid"
 WATCHDOG_PID_FILE = "watchdog.pid"
@@ -44,10 +44,9 @@ def map_engine_record(state_directory: Path, engine: EngineConfig) -> EngineReco
     name = f"engine-{endpoint.port}-{zlib.crc32(engine.url.encode()):08x}.state"
     with open_state_file(state_directory / name) as file:
         try:
-            os.posix_fallocate(file.fileno(), 0, size_bytes)
+            record = map_record_file(file.fileno())
         except OSError as error:
             raise ConfigError(f"state_directory is unusable: {error}") from error
-        record = EngineRecord.from_buffer(mmap.mmap(file.fileno(), size_bytes))
         fcntl.flock(file, fcntl.LOCK_EX)
         if record.boot_id != (boot_id := _BOOT_ID_PATH.read_bytes()):
             limits = record.slots, record.context_tokens

@@ -5,7 +5,6 @@ timer expires, the kernel kills this process and sends `SIGSTOP` to the engine. 
 lets a watchdog survive a pause, and lets its successor take over within the lease.
 """
 
-import mmap
 import os
 import select
 import signal
@@ -15,6 +14,7 @@ import time
 from pathlib import Path
 
 from hearthline.node.engine_record import EngineRecord
+from hearthline.node.record_file import map_record_file
 from hearthline.node.time_budget import (
     IDLE_TIMER_S,
     KILL_TIMER_S,
@@ -88,4 +88,4 @@ if __name__ == "__main__":
     for stop_signal in (signal.SIGINT, signal.SIGTERM):
         signal.signal(stop_signal, signal.SIG_IGN)
     with Path(sys.argv[1]).open("r+b") as file:
-        _run_timer(EngineRecord.from_buffer(mmap.mmap(file.fileno(), 0)), *map(int, sys.argv[2:]))
+        _run_timer(map_record_file(file.fileno()), *map(int, sys.argv[2:]))
