@@ -17,18 +17,40 @@ from tests.simulator.test_registry_staleness import (
     commit_change,
     sample_values,
 )
-from tests.support.journal_simulation import replace_machine, restore_database, run_script
+from tests.support.journal_simulation import (
+    call_router,
+    replace_machine,
+    restore_database,
+    run_script,
+)
 
 ROUTER_ID = "west-router-0"
 
 
-def start_on_format_1(cluster, *, is_restored=True):
-    database = cluster.journals["west"].database
+def start_on_format_1(cluster, metro="west", *, is_restored=True):
+    database = cluster.journals[metro].database
     restore_database(database, {})
     generation = encode_generation(database.cluster_id, is_restored=is_restored)
     puts = [(keys.FORMAT_1_REGISTRY, encode_value(Registry())), generation]
     database.apply_transaction(Transaction(puts=puts))
-    replace_machine(cluster.routers[ROUTER_ID])
+    for name, simulated in cluster.routers.items():
+        if name.startswith(metro):
+            replace_machine(simulated)
+
+
+def test_restored_metro_in_a_fleet_of_format_1_follows_no_later_switch():
+    cluster = create_fleet()
+    other_id = next(name for name in cluster.routers if not name.startswith("west"))
+
+    async def run_steps():
+        for metro in cluster.journals:
+            start_on_format_1(cluster, metro, is_restored=metro == "west")
+        await asyncio.sleep(20)
+        await call_router(cluster, other_id, lambda router: router.registry.upgrade_format())
+        await asyncio.sleep(20)
+        assert keys.REGISTRY_HEAD not in cluster.journals["west"].database.entries
+
+    run_script(cluster, run_steps)
 
 
 @pytest.mark.parametrize("are_others_down", [False, True])

@@ -30,6 +30,8 @@ _ENTRIES_PER_REPLY = 500
 """A reply ends with the shard that reaches this count."""
 _BYTES_PER_REPLY = 1 << 20
 """A reply ends with the entry that reaches this size. An oversized frame would close the link."""
+_FORMAT_1_ANSWER = b"\x01"
+"""To a pull of no shard. The caller takes an empty answer for a lost one."""
 
 _logger = logging.getLogger(__name__)
 
@@ -80,9 +82,9 @@ class RegistryReplication:
                     await self.pull_entries(metro, rng.choice(self._metros.list_addresses(metro)))
 
     async def answer_pull(self, payload: bytes) -> bytes:
-        if not self._membership.journal_state.has_format_2:
-            return b""
         request = msgspec.msgpack.decode(payload, type=_Digests)
+        if not self._membership.journal_state.has_format_2:
+            return _FORMAT_1_ANSWER if request.start_index == SHARD_COUNT else b""
         reply, replica = self._list_differences(request), self._replica
         reply.table = None if request.table_digest == replica.digest else replica.table
         reply.settled_ids = replica.settled_ids
@@ -110,7 +112,8 @@ class RegistryReplication:
         body = msgspec.msgpack.encode(_Digests(SHARD_COUNT, self._registry.cache.digests))
         for address in self._runtime.rng.sample(addresses, min(max_tries, len(addresses))):
             with contextlib.suppress(PeerUnavailableError):
-                return 2 if await self._peers.invoke(address, Method.REGISTRY, body) else 1
+                answer = await self._peers.invoke(address, Method.REGISTRY, body)
+                return 1 if answer == _FORMAT_1_ANSWER else 2
         return None
 
     async def pull_entries(self, metro: str, address: str) -> None:

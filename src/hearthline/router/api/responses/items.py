@@ -185,6 +185,8 @@ class OutputBuilder:
         self._text_items: dict[type[_TextItem], _TextItem] = {}
         """Those that are not closed."""
         self._calls: dict[int, _CallItem] = {}
+        self._named_call: _CallItem | None = None
+        """Without `is_sequential`: a call that has a name, but no arguments and no event yet."""
 
     def add_events(self, events: Iterable[Event]) -> list[StreamEvent]:
         output: list[StreamEvent] = []
@@ -201,7 +203,8 @@ class OutputBuilder:
 
     def close_items(self, status: str) -> list[StreamEvent]:
         unclosed = [item for item in self._items if item.status in (None, "in_progress")]
-        return [event for item in unclosed for event in item.close(status)]
+        opening_events = self._open_named_call()
+        return opening_events + [event for item in unclosed for event in item.close(status)]
 
     def render_items(self) -> list[dict[str, Any]]:
         """Call `close_items` first."""
@@ -224,20 +227,34 @@ class OutputBuilder:
         self, call: _CallItem, fragment: dict[str, Any], output: list[StreamEvent]
     ) -> None:
         """A call is opened with its first arguments, because until then its name may grow."""
-        function = fragment.get("function")
+        if call is not self._named_call:
+            output += self._open_named_call()
+        function, self._named_call = fragment.get("function"), None
         call.call_id = call.call_id or _get_string(fragment, "id")
         name = call.function_name = extend_name(call.function_name, _get_string(function, "name"))
         call.tool = self._tool_aliases.get(name) or ToolAlias(name, None, is_custom=False)
         arguments = _get_string(function, "arguments")
         is_held = self._is_sequential and call is not next(iter(self._calls.values()))
-        if name and arguments and not (call.status or call.tool.is_custom or is_held):
-            output += call.open()
-            self.held_item_count -= 1
+        may_open = name and not (call.status or call.tool.is_custom or is_held)
+        if may_open and (arguments or not self._is_sequential):
+            self._named_call = call
+        if arguments:
+            output += self._open_named_call()
         output += call.append(arguments)
+
+    def _open_named_call(self) -> list[StreamEvent]:
+        """Call this before any other item's event. Stored streams are numbered in that order."""
+        call, self._named_call = self._named_call, None
+        if not call:
+            return []
+        self.held_item_count -= 1
+        return call.open()
 
     def _add_text(self, item_type: type[_TextItem], text: str, output: list[StreamEvent]) -> None:
         if not text:
             return
+        if self._named_call:
+            output += self._open_named_call()
         item = self._text_items.get(item_type)
         if item is None:
             self._close_text_items(output)
