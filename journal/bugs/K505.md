@@ -8,10 +8,10 @@
 
 **Cause:** After a call, the agent matched `stop` in all withheld tokens, which include the next call.
 
-**Fix:** It ignores a match inside a call, and a sequence of only whitespace.
+**Fix:** It ignores a match inside a call, and a single whitespace character that only separates calls ([K516](K516.md)).
 
 **Test:** `test_stop_sequence_does_not_match_in_a_later_call` in `tests/node/test_ollama_tools.py`
 
-**Cost:** With a `TEMPLATE`, such a sequence truncates the text after the last call only when the generation ends, so the later tokens are billed.
+**Cost:** See K516.
 
 **Failed attempts:** None.

@@ -206,3 +206,23 @@ async def test_stop_sequence_does_not_match_in_a_later_call(parser, arguments, s
     lines = [*build_call_lines("f", 1, 1), opening, build_line(arguments, content="")]
     content, calls = await fetch_answer([*lines, *remaining_lines], parser, stop=stop)
     assert (content, len(calls)) == ("", 2)
+
+
+@pytest.mark.parametrize(
+    ("stop", "text", "content", "call_count"),
+    [
+        ("\n\n", "\n</tool_call>\n\nObservation: it is done\n", "", 1),
+        ("\n\n", "\n</tool_call>\n\n", "", 1),
+        ("\n", "\n</tool_call>\nObservation: 5\n", "", 1),
+        ("\n", "\n</tool_call>It is done.\n", "It is done.", 1),
+        ("\n\n", "\n</tool_call>\n", "", 2),
+        ("\n\n", "\n</tool_call>\nIt is done.\n<tool_call>\n", "It is done.\n", 2),
+        ("\n", "\n```\n```json\n", "", 2),
+        ("\n", "\n```<|call_end|>\n<|call_begin|>function<|sep|>f\n", "", 2),
+    ],
+)
+async def test_whitespace_stop_sequence_matches_between_calls(stop, text, content, call_count):
+    lines = build_call_lines("f", 1, 1)[:2]
+    lines += [build_line(character, content="") for character in text]
+    lines += build_call_lines("f", 2, 2)[1:]
+    assert await fetch_answer(lines, stop=stop) == (content, [("f", 1), ("f", 2)][:call_count])

@@ -21,6 +21,7 @@ _MAX_CANDIDATE_COUNT = 16
 _MAX_TOKEN_LENGTH = 256
 _MARKER = re.compile(r"<[^\s<>]{1,64}>|\[/?[A-Z_]{1,64}\]|```\w{0,16}")
 _CLOSING_MARKERS = re.compile(r"\A(\s*+(<[^\w\s<>][^\s<>]{1,64}>|\[/[A-Z_]{1,64}\]|```|[\]}]))*+")
+_PROSE = re.compile(r"\s++\w|.*\w \w", re.DOTALL)
 _STRING = re.compile(r'"(?:[^"\\]++|\\.)*+"?')
 _RAW_DECODER = json.JSONDecoder(parse_int=msgspec.Raw, parse_float=msgspec.Raw)
 
@@ -58,7 +59,7 @@ class CallRestorer:
                 self._buffer += text[end:].encode()
                 if not self._has_template_parser:
                     break
-                prefix = _MARKER.sub("", text[: brace.start()])
+                prefix = self._remove_markers(text[: brace.start()])
                 if name in prefix:  # The template writes the name outside the object.
                     break
                 prefix = self._truncate_at_lost_character(prefix)
@@ -72,8 +73,7 @@ class CallRestorer:
             (offset, sequence)
             for sequence in self._content_stops
             if self._has_call
-            and sequence.strip()  # Whitespace separates calls.
-            and (offset := self._buffer.find(sequence.encode())) >= 0
+            and (offset := self._find_sequence(sequence)) >= 0
             and not self._is_inside_call(offset)
         ]
         if not matches:
@@ -100,6 +100,23 @@ class CallRestorer:
         if not self._has_call:
             return text
         return _CLOSING_MARKERS.sub("", text) if re.search(r"\w", _MARKER.sub("", text)) else ""
+
+    def _remove_markers(self, text: str) -> str:
+        """The whitespace on both sides of a marker must not join into a stop sequence."""
+        joined = _MARKER.sub("", text)
+        if any(sequence in joined and sequence not in text for sequence in self._content_stops):
+            return "".join(map(str.lstrip, _MARKER.split(text)))
+        return joined
+
+    def _find_sequence(self, sequence: str) -> int:
+        """Return its offset in `_buffer`, or -1. Whitespace may only separate two calls."""
+        if sequence.strip() or (self._has_template_parser and len(sequence) > 1):
+            return self._buffer.find(sequence.encode())
+        prefix = self._buffer.partition(b"{")[0] if self._has_template_parser else b""
+        text = _CLOSING_MARKERS.sub("", prefix.decode())
+        if not _PROSE.match(text):
+            return -1
+        return self._buffer.find(sequence.encode(), len(prefix) - len(text.encode()))
 
     def _is_inside_call(self, offset: int) -> bool:
         """A built-in parser withholds only calls, and a template's calls are JSON objects."""
