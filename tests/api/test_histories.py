@@ -34,7 +34,7 @@ class Responses:
     async def read_state(self, response_id):
         self.read_count += 1
         if isinstance(self.outcomes[response_id], RequestInfo):
-            return PartialOutput(self.outcomes[response_id], 1, [])
+            return PartialOutput(self.outcomes[response_id], 0, [])
         if self.now > self.outcomes[response_id].finished_at + RETENTION_S + MARGIN_S:
             raise RequestError(failures.EXPIRED)
         return self.outcomes[response_id]
@@ -158,6 +158,27 @@ async def test_cancelled_turn_keeps_its_copies_of_expired_answers():
     assert (await responses.add_turn(None, references))[1] == [first_id, ""]
     with pytest.raises(RequestError, match="request_cancelled"):
         await responses.add_turn(cancelled_id, [])
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_empty"),
+    [
+        pytest.param({}, False, id="no replay"),
+        pytest.param({"history": b"", "failure": failures.EXPIRED}, False, id="restore"),
+        pytest.param({"history": b""}, True, id="format 1"),
+        pytest.param({"writer_id": ""}, True, id="release 0.7.0"),
+    ],
+)
+async def test_missing_item_is_empty_only_if_its_writer_keeps_no_streamed_text(fields, is_empty):
+    responses = Responses()
+    response_id, _ = await responses.add_turn(None, [build_question("a")])
+    fields = {"failure": failures.CANCELLED, "events": [], "writer_id": "router"} | fields
+    responses.outcomes[response_id] = replace(responses.outcomes[response_id], **fields)
+    if is_empty:
+        assert (await responses.add_turn(None, [build_reference(response_id)]))[1] == [""]
+    else:
+        with pytest.raises(RequestError, match="was lost"):
+            await responses.add_turn(None, [build_reference(response_id)])
 
 
 @pytest.mark.parametrize("turn_count", [1, 3])

@@ -1,11 +1,13 @@
 """A reference to an unfinished answer."""
 
 import asyncio
+import functools
 
 import pytest
 from msgspec.structs import replace
 
 from hearthline.journal.requests import RequestJournal
+from hearthline.protocol.errors import RequestError
 from hearthline.router.api.responses.conversations import Conversation
 from hearthline.router.service import RouterService
 from hearthline.testbed.scenario import Links
@@ -113,6 +115,40 @@ def test_reference_after_a_move_has_the_text_that_was_streamed(monkeypatch, stat
 def set_partition(cluster, is_partitioned):
     for home in cluster.homes.values():
         home.host.is_partitioned = is_partitioned
+
+
+@pytest.mark.parametrize("ending", [None, "cancel", "fetch"])
+def test_reference_to_text_that_was_lost_with_owner_and_home_is_refused(monkeypatch, ending):
+    store_responses(monkeypatch)
+    cluster = create_cluster()
+    owner, other, _ = cluster.routers.values()
+
+    def lose_owner_and_home():
+        (request,) = owner.router.requests.by_id.values()
+        cluster.homes[request.state.record.node_id].host.is_partitioned = True
+        owner.kill()
+
+    async def read_error_code(request_id):
+        reference = {"type": "item_reference", "id": f"msg_{request_id}_1_0"}
+        read_state = functools.partial(other.router.service.read_output, "tenant")
+        try:
+            await Conversation(None, [reference], read_state).resolve_items()
+        except RequestError as error:
+            return error.failure.code
+        return None
+
+    async def refer_after_adoption():
+        record = await stream_until_fault(cluster, owner, lose_owner_and_home)
+        assert count_received_tokens(record)
+        if ending:
+            arguments = [WAITS_S["completed"]] if ending == "fetch" else []
+            call = await make_call(cluster, record, ending, other.host.name, *arguments)
+            assert (call.result == "completed") == (ending == "fetch")
+        task = other.process.start_task(read_error_code(record.request_id))
+        await asyncio.sleep(20)
+        return task.result()
+
+    assert cluster.scheduler.run(refer_after_adoption()) == "item_not_found"
 
 
 def has_abandoned_outputs(cluster):

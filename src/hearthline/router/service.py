@@ -332,7 +332,7 @@ class RouterService:
     ) -> PartialOutput | Outcome:
         query = Query(Operation.DESCRIBE, tenant, request_id, key_hash=key_hash, needs_output=True)
         answer = await self._resolver.resolve_query(query)
-        return answer.outcome or answer.output or PartialOutput(answer.info, 1, [])
+        return answer.outcome or answer.output or PartialOutput(answer.info, 0, [])
 
     async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
         try:

@@ -73,6 +73,7 @@ class PartialOutput(msgspec.Struct, frozen=True):
 
     info: RequestInfo
     attempt: int
+    """0 if the owner runs release 0.7.0, which reports no events."""
     events: list[Event]
     abandoned_outputs: tuple[AttemptOutput, ...] = ()
 

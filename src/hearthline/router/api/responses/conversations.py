@@ -18,6 +18,7 @@ from hearthline.protocol.engine_request import MAX_MESSAGE_COUNT
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.protocol.validation import create_invalid_request_error, validate_fields
+from hearthline.router import failures
 from hearthline.router.api.inputs import MAX_BODY_BYTES
 from hearthline.router.api.parsing import Label
 from hearthline.router.api.responses.items import build_empty_item, parse_item_id
@@ -67,6 +68,8 @@ class _Turn(NamedTuple):
     is_running: bool = False
     abandoned_items: Sequence[msgspec.Raw] = ()
     """Of attempts before a move. Only a reference gives them."""
+    has_empty_fallback: bool = False
+    """Whether a missing item counts as empty: release 0.7.0 and format 1 keep no streamed text."""
 
 
 class _Reference(msgspec.Struct):
@@ -171,10 +174,11 @@ class Conversation:
                 raise _create_missing_item_error(item_id, "is not an output item of a response")
             turn = await self._load_turn(response_id)
             if item_id not in self._items_by_id:
-                # An abandoned attempt's text is lost if its request has changed owners.
                 if turn.output is None or not (empty_item := build_empty_item(item_id)):
                     cause = turn.cause if turn.output is None else "has no such item"
                     raise _create_missing_item_error(item_id, f"belongs to a response that {cause}")
+                if not turn.has_empty_fallback:  # A client gets an item's ID with its first text.
+                    raise _create_missing_item_error(item_id, "was lost, or has never existed")
                 self._items_by_id[item_id] = response_id, _encode_item(empty_item)
         return self._items_by_id[item_id]
 
@@ -259,7 +263,9 @@ class Conversation:
         for each in state.abandoned_outputs:
             items = await render_partial_items(PartialOutput(info, each.attempt, each.events))
             abandoned_items += map(_encode_item, items)
-        return (await self._build_turn(state))._replace(abandoned_items=abandoned_items)
+        return (await self._build_turn(state))._replace(
+            abandoned_items=abandoned_items, has_empty_fallback=not _keeps_streamed_text(state)
+        )
 
     async def _build_turn(self, state: PartialOutput | Outcome) -> _Turn:
         info = state.info
@@ -274,6 +280,15 @@ class Conversation:
         return _Turn(
             history, "" if history else "was stored without its input", output, info.created_at
         )
+
+
+def _keeps_streamed_text(state: PartialOutput | Outcome) -> bool:
+    """Return whether only a fault or a size limit can have left streamed text out of `state`."""
+    if isinstance(state, PartialOutput):
+        return state.attempt > 0
+    # A request that fails for a restore or a corrupt value has no `history`, as in format 1.
+    has_fault = state.failure and state.failure.code != failures.CANCELLED.code
+    return bool(state.writer_id and (state.history or has_fault))
 
 
 def _encode_item(item: JsonObject) -> msgspec.Raw:
