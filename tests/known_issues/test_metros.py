@@ -91,9 +91,9 @@ def test_repeat_attaches_in_an_overload():
     assert cluster.scheduler.run(repeat_request())[0].calls[0].http_status == 200
 
 
-@expect_failure("K419: before its first settlement, an emptied metro resembles a new one")
-def test_metro_that_has_never_settled_keeps_its_keys_through_a_late_restore():
+@expect_failure("K419: until a table names it, an emptied metro resembles a new one")
+def test_metro_that_is_added_on_an_empty_journal_keeps_its_keys_through_a_late_restore():
     first_ids, repeat_ids = repeat_keys_after_late_restore(
-        is_empty=True, is_restarted=True, has_table=False
+        is_empty=True, is_restarted=True, has_table=False, is_moved_late=True
     )
     assert set(repeat_ids) <= {None, *first_ids}

@@ -167,7 +167,7 @@ def test_routers_of_a_settled_metro_of_weight_0_are_learned(is_pruned):
     cluster.scheduler.run(run_script())
 
 
-def repeat_keys_after_late_restore(*, is_empty, is_restarted, has_table=True):
+def repeat_keys_after_late_restore(*, is_empty, is_restarted, has_table=True, is_moved_late=False):
     """Return the IDs from west, and those of the repeats after a wrong journal and the backup."""
     metros = (Metro("east", nodes=2, routers=1), Metro("west", nodes=2, routers=1))
     cluster, requests = create_cluster(metros=metros), create_requests(2, output_tokens=2)
@@ -180,13 +180,17 @@ def repeat_keys_after_late_restore(*, is_empty, is_restarted, has_table=True):
         await asyncio.sleep(10)
         older_backup = dict(database.entries)
         first = await submit_keyed(cluster, requests, "west-router-0")
-        set_weights(cluster, "west-router-0", 2, east=1.0, west=0.0)
+        if not is_moved_late:
+            set_weights(cluster, "west-router-0", 2, east=1.0, west=0.0)
         await asyncio.sleep(5)
         backup = dict(database.entries)
         restore_database(database, {} if is_empty else older_backup)
         if is_restarted:
             await cluster.restart("router", "west-router-0", "intact")
         await asyncio.sleep(30)
+        if is_moved_late:
+            set_weights(cluster, "west-router-0", 2, east=1.0, west=0.0)
+            await asyncio.sleep(15)
         restore_database(database, backup)
         await asyncio.sleep(15)
         return first, await submit_keyed(cluster, requests, "east-router-0")
@@ -200,6 +204,13 @@ def repeat_keys_after_late_restore(*, is_empty, is_restarted, has_table=True):
 def test_metro_does_not_settle_on_the_journal_that_precedes_its_restore(is_empty, is_restarted):
     first_ids, repeat_ids = repeat_keys_after_late_restore(
         is_empty=is_empty, is_restarted=is_restarted
+    )
+    assert repeat_ids == first_ids != [None] * 2
+
+
+def test_metro_that_has_never_settled_keeps_its_keys_through_a_late_restore():
+    first_ids, repeat_ids = repeat_keys_after_late_restore(
+        is_empty=True, is_restarted=True, has_table=False
     )
     assert repeat_ids == first_ids != [None] * 2
 

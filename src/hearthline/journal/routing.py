@@ -22,6 +22,7 @@ MAX_ROUTING_COUNT = 32
 TABLE_ENTRY = "table"
 """The name of the only entry of `Registry.forwarding`."""
 
+_SEED_PREFIX = f"{0:09d}-"
 _Weight = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 
 
@@ -89,7 +90,7 @@ class ForwardingTable(Stored, frozen=True):
     def from_seed(cls, weights: dict[str, float]) -> "ForwardingTable":
         """Return a table whose only routing has a lower ID than any that an operator can set."""
         seed = Routing(1, weights)
-        return cls({f"{0:09d}-{seed.compute_id().partition('-')[2]}": seed})
+        return cls({f"{_SEED_PREFIX}{seed.compute_id().partition('-')[2]}": seed})
 
     def merge(self, other: "ForwardingTable | None") -> "ForwardingTable":
         if other is None:
@@ -120,6 +121,13 @@ class ForwardingTable(Stored, frozen=True):
             routing.weights.get(metro) or metro in routing.tenant_metros.values()
             for routing_id, routing in self.routings.items()
             if routing_id >= settled_ids[metro]
+        )
+
+    def has_added_metro(self, metro: str) -> bool:
+        """Return whether a routing other than a seed names `metro`."""
+        return any(
+            metro in routing.weights and not routing_id.startswith(_SEED_PREFIX)
+            for routing_id, routing in self.routings.items()
         )
 
     def list_metros(self) -> list[str]:

@@ -52,6 +52,8 @@ class TableReplica:
         self._key_lifetime_s = key_lifetime_s
         self._seed_weights = seed_weights
         self._may_seed = False
+        self._was_added_earlier = False
+        """Whether `forwarding set` had named this metro before its journal was verified."""
         self._checked_s = 0.0
         """The journal time at which `_settle_routing` last looked for claims."""
         registry.add_listener(self._apply_registry)
@@ -59,6 +61,7 @@ class TableReplica:
     def enable_seed(self) -> None:
         """Call this once the other metros have been asked for their registries and tables."""
         self._may_seed = True
+        self._was_added_earlier = bool(self.table and self.table.has_added_metro(self._metro))
         self._apply_registry({"forwarding"})
 
     def merge_table(self, table: ForwardingTable | None) -> None:
@@ -113,7 +116,8 @@ class TableReplica:
             times = registry.routing_times
             if name not in times:
                 earlier_names = [each for each in times if each.startswith(_CLUSTER_PREFIX)]
-                is_replacement = earlier_names or self._metro in self.settled_ids
+                has_served = self._was_added_earlier or self._metro in self.settled_ids
+                is_replacement = earlier_names or has_served
                 times[name] = time_s + self._key_lifetime_s if is_replacement else 0.0
                 for earlier_name in earlier_names:
                     del times[earlier_name]
