@@ -286,6 +286,32 @@ def test_change_of_owner_keeps_what_a_client_has_received_or_ordered(fault, endi
     assert token_count == expected_count > 0
 
 
+@pytest.mark.parametrize("router_id", [OWNER_ROUTER, ENTRY_ROUTER])
+@pytest.mark.parametrize("ending", ["closed", "fetched", "broken"])
+def test_stream_of_a_moved_request_is_billed_only_if_its_client_closed_it(router_id, ending):
+    cluster, records = create_fleet(), []
+
+    async def reclaim_power():
+        await asyncio.sleep(2)
+        (home,) = (each for each in cluster.homes.values() if each.engines[0].outputs)
+        home.panel.set_budget(0)
+
+    async def run_script():
+        timeout_s = None if ending == "broken" else 1.5
+        submission = submit(cluster, router_id, timeout_s=timeout_s, token_count=900)
+        records.append((await asyncio.gather(submission, reclaim_power()))[0])
+        if ending == "fetched":
+            await make_call(cluster, records[0], "fetch", router_id, 30)
+
+    bills, traces = run_and_read_bills(cluster, run_script)
+    ((prompt_tokens, token_count),), (trace,) = bills.values(), traces.values()
+    received_count = count_received_tokens(records[0])
+    assert (trace.outcome.attempt, received_count > 0) == (2, True)
+    assert (received_count == 900) == (ending == "fetched")
+    expected = (False, 0) if ending == "broken" else (True, received_count)
+    assert (prompt_tokens > 0, token_count) == expected
+
+
 @pytest.mark.parametrize("key", [None, "key"])
 def test_forwarded_background_response_is_billed_without_a_fetch(key):
     cluster = create_fleet()

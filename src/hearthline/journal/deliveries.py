@@ -51,8 +51,9 @@ def reduce_usage(total: UsageRecord, outcome: Outcome, receipt: Receipt) -> Usag
     mode = outcome.info.mode
     if mode is Mode.BACKGROUND or receipt.is_complete:
         return total
-    is_same_attempt = receipt.attempt in (None, outcome.attempt)
-    if not (is_same_attempt and (receipt.token_count or mode is Mode.STREAMING)):
+    # A move breaks an open stream, so an earlier attempt's receipt is from a client that closed.
+    is_known_attempt = (receipt.attempt or 0) <= outcome.attempt
+    if not (is_known_attempt and (receipt.token_count or mode is Mode.STREAMING)):
         return None
     return total.limit_tokens(receipt.token_count)
 
