@@ -109,6 +109,7 @@ class NodeLink:
         "_kept_alive_at",
         "_last_handle",
         "_message_count",
+        "answered_probe_handle",
         "gpus",
         "health",
         "hello",
@@ -150,6 +151,8 @@ class NodeLink:
         self._get_input_wait_s = get_input_wait_s
         self._kept_alive_at = 0.0
         self._last_handle = 0
+        self.answered_probe_handle = 0
+        """The node has processed the first message of every lower handle."""
         self._message_count = 0
         self._counted_since = get_time()
 
@@ -283,6 +286,7 @@ class NodeLink:
             is_overdrawn |= state.used_slots > state.allowed_slots
             gpu.state, gpu.state_at = state, now
         if handle == self.health.probe_handle:
+            self.answered_probe_handle = handle
             self._finish_probe(now)
         if is_overdrawn:
             # A home does not report that the work beyond its allowed slots has stopped.

@@ -166,12 +166,30 @@ class Attempt:
             if reply.is_invalid_output:
                 reason = StopReason.INVALID_OUTPUT
             cause = reason.name.lower()
-            self.end(AttemptLost(cause, reply.message, reason, token_count=reply.token_count))
+            loss = AttemptLost(
+                cause,
+                reply.message,
+                reason,
+                token_count=reply.token_count,
+                is_known_empty=self._is_known_empty(reply),
+            )
+            self.end(loss)
         else:
             raise ProtocolError(f"{type(reply).__name__} for an attempt that was already granted")
 
     def handle_link_close(self, reason: str) -> None:
         self.end(AttemptLost(LINK_CLOSED, reason))
+
+    def _is_known_empty(self, stop: Stopped) -> bool:
+        """A `token_count` of 0 is also the default: in protocol 1, with `SUPERSEDED`, and in the
+        answer of release 0.7.0 to an `Adopt` of an ended attempt, which precedes a later probe's.
+        """
+        has_count = (
+            self.node.link.version > 1
+            and stop.reason is not StopReason.SUPERSEDED
+            and self.node.answered_probe_handle > self._handle
+        )
+        return has_count and not (stop.token_count or self.events)
 
     def _append_events(self, sequence: int, events: list[Event], token_count: int) -> None:
         if sequence != len(self.events):

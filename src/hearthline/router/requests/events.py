@@ -67,6 +67,8 @@ class AttemptLost(_Value, frozen=True):
     """The router itself has received most of `MAX_OUTPUT_BYTES`."""
     is_tenant_blocked: bool = False
     """After a crash: whether the tenant has used up its crash budget."""
+    is_known_empty: bool = False
+    """The node has shown that it sent no event, also to an earlier owner."""
 
 
 class AttemptStopped(_Value, frozen=True):

@@ -129,13 +129,14 @@ class RetryHistory:
                 return self.refusal
             cause = f"{loss.cause} {loss.message}"
             return failures.describe_exhausted_attempts(started_count, cause)
+        may_have_been_seen = loss.was_relayed or (is_adopted and not loss.is_known_empty)
         return replace(
             record,
             attempt=record.attempt + 1,
             node_id=None,
             assigned_journal_s=None,
             started_count=started_count,
-            was_restarted=record.was_restarted or loss.was_relayed or is_adopted,
+            was_restarted=record.was_restarted or may_have_been_seen,
             previous_node_id=record.node_id,
             abandoned_attempts=extend_history(record, loss.cause, loss.wall_time, loss.token_count),
         )

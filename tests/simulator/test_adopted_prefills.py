@@ -1,0 +1,59 @@
+"""A stream without `attempt` follows a request that moves after its adoption."""
+
+import asyncio
+
+import pytest
+
+from hearthline.node import attempts
+from tests.simulator.test_bills import count_received_tokens, submit
+from tests.support.simulator import create_cluster, make_call
+
+
+def follow_moved_prefill(*, is_home_lost):
+    cluster = create_cluster()
+    owner, other, _ = cluster.routers.values()
+
+    async def follow_request():
+        await cluster.wait_until_ready()
+        record = await submit(cluster, owner.host.name, is_background=True, prompt_tokens=30_000)
+        (request,) = owner.router.requests.by_id.values()
+        home = cluster.homes[request.state.record.node_id]
+        call = asyncio.ensure_future(make_call(cluster, record, "resume", other.host.name, None, 0))
+        owner.process.start_task(owner.router.stop())
+        await asyncio.sleep(2.5)
+        if is_home_lost:
+            home.host.is_partitioned = True
+        else:
+            home.panel.set_budget(0)
+        return await call
+
+    return cluster.scheduler.run(follow_request())
+
+
+def test_stream_carries_the_next_attempt_if_an_adopted_one_had_no_token():
+    assert follow_moved_prefill(is_home_lost=False).result == "completed"
+
+
+@pytest.mark.parametrize("has_count", [True, False])
+def test_stream_does_not_carry_the_next_attempt_if_an_earlier_owner_relayed_tokens(
+    monkeypatch, has_count
+):
+    """Without `has_count`, the node answers for an ended attempt as release 0.7.0 does."""
+    if not has_count:
+        send_stop = attempts.send_stop
+        monkeypatch.setattr(attempts, "send_stop", lambda *arguments: send_stop(*arguments[:3]))
+    cluster = create_cluster()
+    owner, other, _ = cluster.routers.values()
+
+    async def follow_request():
+        await cluster.wait_until_ready()
+        record = await submit(cluster, owner.host.name, timeout_s=1.5)
+        assert count_received_tokens(record)
+        (request,) = owner.router.requests.by_id.values()
+        home = cluster.homes[request.state.record.node_id]
+        owner.kill()
+        home.panel.set_budget(0)
+        await asyncio.sleep(1)
+        return await make_call(cluster, record, "resume", other.host.name, None, 0)
+
+    assert cluster.scheduler.run(follow_request()).error_code == "attempt_abandoned"
