@@ -29,3 +29,10 @@ earlier list accept the revoked machine. Saved revocations are matched to roots 
 
 **Failed attempts:** Letting routers refuse a list that drops a revocation was rejected: they would also miss its new ones, and a restarted router has
 nothing to compare with. Keeping the lists in the journal was not tried.
+
+For new replicas, a prototype sent the earlier lists in a new field of the supervisors' `RevocationStatus`. With three real replicas, a replaced one then had the
+missing revocation, unless the other supervisors had restarted. With the lists also saved in a new file of the data directory, it had it in both cases (one run each).
+It works, and was left out only because it changes the supervisors' protocol and stored data just before a release. Mixed releases and root rotations were not run.
+
+It does not help the operator's commands, and the expected failure remained. By reasoning, `credentials revoke` cannot be fixed while it works offline: on another machine
+its inputs are the same whether or not anything was revoked after the backup.

@@ -20,4 +20,6 @@ delete old turns to lower its share. Refusing its next turn would end its conver
 
 **Cost:** None.
 
-**Failed attempts:** Nothing was built.
+**Failed attempts:** A prototype read the response behind each output item in a snapshot, and refused the turn if that was deleted. The expected failure then passed,
+but nothing was erased: in a conversation of 80 turns with outcomes in memory, 8 snapshots kept the text, and it reached the model again once the deleted response had expired.
+The last turn took 79 reads instead of 7, and 10 cases of `tests/api/test_histories.py` exceeded their bound on reads. The design above was not built.

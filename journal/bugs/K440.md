@@ -14,4 +14,6 @@
 
 **Cost:** None.
 
-**Failed attempts:** None.
+**Failed attempts:** A prototype counted a `store: false` outcome as delivered at its commit if a reader was waiting. The expected failure then passed. But with the owner killed
+between that commit and the write, a fetch 90 s later got 410 instead of 200 in 3 of 3 simulated runs, so a completion that the client never had was lost.
+By reasoning, a further commit before or after the write only moves that interval, because a socket's write and a commit cannot be atomic. Only the client knows, and its delete says so.

@@ -14,4 +14,7 @@
 
 **Cost:** After a router's death, each such attempt costs a few reads of the journal, also if its outcome is committed.
 
-**Failed attempts:** Reporting each after 3 s of silence also reported those of live owners, because an idle link is pinged every 5 s. After 6.5 s, the owner had already moved the request. Untried: confirming each outcome within a second.
+**Failed attempts:** Reporting each after 3 s of silence also reported those of live owners, because an idle link is pinged every 5 s. After 6.5 s, the owner had already moved the request.
+
+A prototype sent each `Confirm` at once and reported every unconfirmed attempt. The expected failure and `tests/simulator/test_isolated_owner.py` then passed. It was left out because it
+changes every request just before a release: it adds a write on the home's link, whose cost was not measured. With deferred confirmations, which routers of 0.7.0 send, it reported the attempts of live owners.

@@ -14,4 +14,5 @@
 
 **Cost:** None.
 
-**Failed attempts:** By reasoning only: counting the wait would give 503 to forwarded repeats that now attach, and skipping the slots would leave their reads of outcomes unbounded.
+**Failed attempts:** A prototype released a repeat's slot after 50 ms. The expected failure then passed, but with a mock service that takes 0.9 s, all 32 repeats of a key ran at once instead of 16.
+That weakens the bound on their reads of outcomes exactly when the journal is slow. By reasoning only: counting the wait would give 503 to forwarded repeats that now attach.

@@ -10,4 +10,10 @@
 
 **Test:** `tests/known_issues/test_time_limits.py::test_idle_fleet_refuses_nothing_when_every_link_turns_gray`
 
-**Failed attempts:** No fix was tried.
+**Failed attempts:** Two prototypes ran on the test's scenario with three seeds, 90 requests in all. Both trade refusals for late starts, so neither was kept.
+
+| Version | 429 | 503 | Slowest refusal | Accepted, without a first token in 800 ms |
+|---|---|---|---|---|
+| Unchanged | 18 | 0 | 0.75 s | 28 |
+| Search and grant may take 1 s longer | 9 | 5 | 1.26 s | 36 |
+| Search may take 1 s longer, and every default deadline is 0.8 s later | 0 | 0 | | 53 |
