@@ -18,7 +18,7 @@ from tests.node.test_ollama_reasoning import (
 from tests.node.test_ollama_tools import fetch_answer
 from tests.node.test_pattern_matcher import ORDERED_PAIRS
 from tests.node.test_schema_alternatives import find_refusal
-from tests.node.test_structured_output import build_tool
+from tests.node.test_structured_output import build_format, build_tool, get_engine_schema, get_root
 from tests.support.engine_calls import adapt_request, build_request, read_recording
 from tests.support.scripted_ollama import build_end, build_line, join_content, serve_ollama
 
@@ -144,3 +144,10 @@ def test_calls_of_one_function_without_index_and_id_stay_separate():
     raw = json.dumps({"choices": [{"delta": {"tool_calls": calls}}]}).encode()
     chunk = json.loads(ChunkSanitizer().sanitize_chunk(Chunk(raw), is_last=False).json)
     assert [call["index"] for call in chunk["choices"][0]["delta"]["tool_calls"]] == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K523: the engine allows 3 digits")
+def test_time_in_a_schema_that_is_not_enforced_can_have_microseconds():
+    response_format = build_format({"type": "string", "format": "time"}, strict=False)
+    schema = get_root(get_engine_schema("llama-server", response_format))
+    assert "pattern" in schema or "format" not in schema

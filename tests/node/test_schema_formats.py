@@ -71,7 +71,7 @@ def test_grammar_allows_exactly_the_dates_that_exist(name, suffix):
 @given(data=st.data())
 def test_check_accepts_what_an_exact_grammar_generates(name, data):
     text = data.draw(st.from_regex(get_grammar_pattern(name), fullmatch=True))
-    assert SchemaChecker({"format": name}).find_violation(text) is None
+    assert SchemaChecker({"format": name}).find_violation(json.loads(f'"{text}"')) is None
 
 
 @KINDS

@@ -5,7 +5,9 @@ import ipaddress
 import re
 from collections.abc import Callable
 
-_DOMAIN = r"([a-z0-9]+(-[a-z0-9]+)*\.)+[a-z]{2,20}"
+_DOMAIN = r"[A-Za-z0-9]+((\.|-+)[A-Za-z0-9]+)*"
+_ATOM = r"[\w!#$%&'*+/=?^`{|}~-]+"
+_QUOTED_CHARACTER = r"([ !#-\[\]-~]|\\[ -~])"
 _OCTET = r"(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)"
 _YEAR = r"([1-9]\d\d\d|0[1-9]\d\d|00[1-9]\d|000[1-9])"
 _MULTIPLE_OF_FOUR = "(0[48]|[2468][048]|[13579][26])"
@@ -14,19 +16,34 @@ _MONTH_AND_DAY = (
 )
 _DATE = rf"({_YEAR}-{_MONTH_AND_DAY}|(\d\d{_MULTIPLE_OF_FOUR}|{_MULTIPLE_OF_FOUR}00)-02-29)"
 _HOUR_AND_MINUTE = r"([01]\d|2[0-3]):[0-5]\d"
+_FRACTION = r"(\.\d{1,9})?"
+"""A model that would omit the offset repeats zeros up to this limit."""
+_FULL_TIME = (
+    rf"({_HOUR_AND_MINUTE}:[0-5]\d{_FRACTION}(Z|[+-]{_HOUR_AND_MINUTE})"
+    rf"|23:59:60{_FRACTION}(Z|[+-]00:00))"
+)
+_IPV4 = rf"({_OCTET}\.){{3}}{_OCTET}"
+_IPV6 = (  # From RFC 3986.
+    "(((G:){6}|::(G:){5}|(G)?::(G:){4}|(G(:G)?)?::(G:){3}|(G(:G){0,2})?::(G:){2}"
+    "|(G(:G){0,3})?::G:|(G(:G){0,4})?::)(G:G|" + _IPV4 + ")|(G(:G){0,5})?::G|(G(:G){0,6})?::)"
+).replace("G", "[0-9A-Fa-f]{1,4}")
 
 GRAMMAR_PATTERNS = {
     "date": f"^{_DATE}$",
-    "date-time": rf"^{_DATE}T{_HOUR_AND_MINUTE}:[0-5]\d(\.\d\d\d)?(Z|[+-]{_HOUR_AND_MINUTE})$",
-    "email": rf"^[\w%+-]+(\.[\w%+-]+)*@{_DOMAIN}$",
-    "hostname": rf"^(localhost|{_DOMAIN})$",
-    "ipv4": rf"^({_OCTET}\.){{3}}{_OCTET}$",
-    "ipv6": "^(G(:G){7}|(G(:G){0,3})?::(G(:G){0,2})?)$".replace("G", "[0-9a-f]{1,4}"),
-    "duration": r"^P(\d+W|(\d+Y(\d+M(\d+D)?)?|\d+M(\d+D)?|\d+D)(X)?|X)$".replace(
-        "X", r"T(\d+H(\d+M(\d+S)?)?|\d+M(\d+S)?|\d+S)"
+    "time": f"^{_FULL_TIME}$",
+    "date-time": f"^{_DATE}T{_FULL_TIME}$",
+    "email": (
+        rf'^({_ATOM}(\.{_ATOM})*|"{_QUOTED_CHARACTER}*")'
+        rf"@({_DOMAIN}|\[({_IPV4}|IPv6:[0-9A-Fa-f:.]+)\])$"
+    ),
+    "hostname": f"^{_DOMAIN}$",
+    "ipv4": f"^{_IPV4}$",
+    "ipv6": f"^{_IPV6}$",
+    "duration": r"^P(\d+W|(\d+Y(\d+M)?(\d+D)?|\d+M(\d+D)?|\d+D)(X)?|X)$".replace(
+        "X", r"T(\d+H(\d+M)?(\d+S)?|\d+M(\d+S)?|\d+S)"
     ),
 }
-"""The engine itself knows `time` and `uuid`. Its own dates have 31 days in every month."""
+"""The engine itself knows `uuid`. Its own months all have 31 days, and its fractions 3 digits."""
 INEXACT_FORMATS = frozenset({"hostname"})
 """Their patterns allow a value that is too long."""
 
@@ -37,9 +54,9 @@ _TIME = re.compile(f"{_HOUR_AND_MINUTE}{_SECOND}{_OFFSET}", _FLAGS)
 _PARTIAL_TIME = re.compile(f"{_HOUR_AND_MINUTE}{_SECOND}?{_OFFSET}?", _FLAGS)
 _LABEL = re.compile(r"(?!-)[a-z0-9-]{1,63}(?<!-)", _FLAGS)
 _MAILBOX = re.compile(
-    r'(ATOM(\.ATOM)*+|"([ !#-\[\]-~]|\\[ -~])*+")@(LABEL(\.LABEL)*+|\[[!-Z^-~]++\])'.replace(
-        "ATOM", r"[\w!#$%&'*+/=?^`{|}~-]++"
-    ).replace("LABEL", "(?!-)[a-z0-9-]++(?<!-)"),
+    rf'({_ATOM}+(\.{_ATOM}+)*+|"{_QUOTED_CHARACTER}*+")@(LABEL(\.LABEL)*+|\[[!-Z^-~]++\])'.replace(
+        "LABEL", "(?!-)[a-z0-9-]++(?<!-)"
+    ),
     _FLAGS,
 )
 
