@@ -90,6 +90,23 @@ async def test_quick_turns_store_only_their_own_input():
     assert [each.history.count(b"<") for each in responses.outcomes.values()] == [1] * (index + 1)
 
 
+async def encode_turn_after_skew(journal_time_s):
+    """Return the history of a turn whose parent is from journal time 0, but of no wall age."""
+    responses = Responses()
+    parent_id, _ = await responses.add_turn(None, [build_question("first")])
+    outcome = responses.outcomes[parent_id]
+    info = replace(outcome.info, created_journal_s=0.0)
+    responses.outcomes[parent_id] = replace(outcome, info=info)
+    conversation = Conversation(parent_id, [], responses.read_state)
+    await conversation.resolve_items()
+    return conversation.encode_history(responses.now, MARGIN_S, None, journal_time_s)
+
+
+async def test_turn_copies_an_old_source_whose_router_had_a_fast_clock():
+    assert b"first" in await encode_turn_after_skew(MARGIN_S + 1)
+    assert b"first" not in await encode_turn_after_skew(MARGIN_S - 1)
+
+
 async def test_edited_copy_of_an_item_does_not_replace_it():
     responses = Responses()
     first_id, _ = await responses.add_turn(None, [build_question("a")])

@@ -96,6 +96,9 @@ class ScriptedService:
     def get_retention_s(self, metro: str | None) -> float:
         return self.retention_s
 
+    def get_journal_time_s(self, metro: str | None) -> float | None:
+        return None
+
     def select_turn_metro(
         self, tenant: str, model: str, parent_metro: str, *, is_keyed: bool
     ) -> str | None:

@@ -109,6 +109,9 @@ class RouterService:
     def get_retention_s(self, metro: str | None) -> float:
         return self._resolver.get_retention_s(metro)
 
+    def get_journal_time_s(self, metro: str | None) -> float | None:
+        return self._membership.journal_state.time_s if metro == self._metro else None
+
     def select_turn_metro(
         self, tenant: str, model: str, parent_metro: str, *, is_keyed: bool
     ) -> str | None:

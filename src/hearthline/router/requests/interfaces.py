@@ -125,6 +125,9 @@ class RequestService(Protocol):
     def get_retention_s(self, metro: str | None) -> float:
         """Return the retention that `metro` stated in its latest answer, or else this metro's."""
 
+    def get_journal_time_s(self, metro: str | None) -> float | None:
+        """Return None unless `metro` is this router's."""
+
     def select_turn_metro(
         self, tenant: str, model: str, parent_metro: str, *, is_keyed: bool
     ) -> str | None:

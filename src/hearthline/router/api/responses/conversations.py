@@ -70,6 +70,7 @@ class _Turn(NamedTuple):
     """Of attempts before a move. Only a reference gives them."""
     has_empty_fallback: bool = False
     """Whether a missing item counts as empty: release 0.7.0 and format 1 keep no streamed text."""
+    created_journal_s: float | None = None
 
 
 class _Reference(msgspec.Struct):
@@ -140,12 +141,21 @@ class Conversation:
                 raise create_invalid_request_error(message, "input", "context_length_exceeded")
         return list(map(msgspec.json.decode, reversed(resolved)))
 
-    def encode_history(self, wall_time: float, max_source_age_s: float, metro: str | None) -> bytes:
+    def encode_history(
+        self,
+        wall_time: float,
+        max_source_age_s: float,
+        metro: str | None,
+        journal_time_s: float | None = None,
+    ) -> bytes:
         """Return what a later turn needs besides this request's output, which `metro` stores.
 
-        A source in another metro may expire or be lost before that output.
+        A source in another metro may expire or be lost before that output. `journal_time_s` is that
+        of `metro`, if known. Unlike the wall clocks of two routers, it has no skew.
         """
-        ages_s = [abs(wall_time - self._turns[each].created_at) for each in self.source_ids]
+        ages_s = [
+            _compute_age_s(self._turns[each], wall_time, journal_time_s) for each in self.source_ids
+        ]
         if (
             len(ages_s) > MAX_SOURCE_COUNT
             or max(ages_s, default=0) > max_source_age_s
@@ -264,7 +274,9 @@ class Conversation:
             items = await render_partial_items(PartialOutput(info, each.attempt, each.events))
             abandoned_items += map(_encode_item, items)
         return (await self._build_turn(state))._replace(
-            abandoned_items=abandoned_items, has_empty_fallback=not _keeps_streamed_text(state)
+            abandoned_items=abandoned_items,
+            has_empty_fallback=not _keeps_streamed_text(state),
+            created_journal_s=info.created_journal_s,
         )
 
     async def _build_turn(self, state: PartialOutput | Outcome) -> _Turn:
@@ -280,6 +292,13 @@ class Conversation:
         return _Turn(
             history, "" if history else "was stored without its input", output, info.created_at
         )
+
+
+def _compute_age_s(turn: _Turn, wall_time: float, journal_time_s: float | None) -> float:
+    age_s = abs(wall_time - turn.created_at)
+    if journal_time_s is None or turn.created_journal_s is None:
+        return age_s
+    return max(age_s, journal_time_s - turn.created_journal_s)
 
 
 def _keeps_streamed_text(state: PartialOutput | Outcome) -> bool:

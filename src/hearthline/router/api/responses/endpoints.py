@@ -95,7 +95,8 @@ class ResponsesEndpoints(Endpoints):
             if options.store is not False:
                 margin_s = HISTORY_MARGIN_FRACTION * self._service.get_retention_s(metro)
                 wall_time = self._runtime.get_wall_time()
-                parsed.history = conversation.encode_history(wall_time, margin_s, metro)
+                journal_s = self._service.get_journal_time_s(metro)
+                parsed.history = conversation.encode_history(wall_time, margin_s, metro, journal_s)
             return build(fields, parsed)
 
         result = connection.run_parser(build_submission)
