@@ -8,7 +8,7 @@
 
 **Cause:** After a home's second crash, a request waited for any other linked home, even if the engine served other requests. Only a final outcome counts against a tenant.
 
-**Fix:** It waits for an unusable home only if the second crash came within 32 tokens, and the home has completed no request of that router since the first.
+**Fix:** It waits for an unusable home only if the second crash came within 32 tokens, and the engine has completed no request since the first. [K514](K514.md), [K519](K519.md) and [K527](K527.md) corrected this rule.
 
 **Test:** `tests/simulator/test_waiting_work.py::test_request_that_two_late_crashes_hit_restarts_on_the_only_usable_home` and the test after it
 

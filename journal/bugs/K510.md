@@ -1,17 +1,17 @@
 # K510: A bystander was blamed for two crashes at the same token
 
-**Status:** partly fixed. It remains if a prefill that was accepted earlier outlasts 16 tokens of the suspect. That is an expected failure in `tests/known_issues/test_crashes.py`.
+**Status:** fixed
 
 **Found by:** the scenario `crashes` of `scripts/check-promises`, seed 1
 
 **Symptom:** Another tenant's prompts crashed two engines, each 5.7 s into the same valid request, which got the final `engine_crashed`.
 
-**Cause:** Inferred from those times, because the counts are not logged: both crashes came at the same token count, which counts as proof. A home kept other prefills away from a suspect only at the start of its output.
+**Cause:** Inferred from those times, because the counts are not logged: both crashes came at the same token count, which counted as proof. A home keeps other prefills away from a suspect of one crash only at the start of its output.
 
-**Fix:** A GPU also takes no work while a suspect is within 16 tokens before the point of its crash.
+**Fix:** Beyond 32 tokens, equal counts are no proof if either crash happened during another request's prefill. The third attempt decides, and no prefill starts beside it.
 
-**Test:** `tests/node/test_suspects.py::test_no_prefill_starts_while_a_suspect_approaches_its_crash`
+**Test:** `tests/simulator/test_crash_isolation.py::test_request_survives_two_crashes_at_one_token_during_long_prefills`
 
-**Cost:** Each restarted request of a crashed engine closes its new GPU to work for about 0.5 s.
+**Cost:** A request that crashes engines at one late token, during others' prefills, reaches three engines, not two. In 0.7.0 it reached five.
 
-**Failed attempts:** By reasoning only: ignoring equal counts during others' prefills would let a crashing request reach a third engine.
+**Failed attempts:** Closing a GPU to new work while a suspect was within 16 tokens of its crash missed longer prefills, and caused [K518](K518.md).

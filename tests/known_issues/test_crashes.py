@@ -5,14 +5,12 @@ import asyncio
 import pytest
 
 from hearthline.protocol.messages import CrashHistory, Grant, Stopped
-from hearthline.testbed.scenario import Engines, Metro
 from tests.node.test_scheduler import FLEX
-from tests.simulator.test_bills import submit
 from tests.simulator.test_blame import report_crash
-from tests.simulator.test_crash_isolation import GPU_CLASS, create_metro
-from tests.simulator.test_waiting_work import crash_only_usable_engine
+from tests.simulator.test_crash_isolation import create_metro
+from tests.simulator.test_waiting_work import crash_only_usable_engine, submit_crashing_requests
 from tests.support.node import with_home
-from tests.support.simulator import METRO, create_cluster, make_call, submit_request
+from tests.support.simulator import submit_request
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K281: each runs alone on its GPU")
@@ -53,39 +51,6 @@ def test_late_crashes_of_the_only_usable_engine_are_not_blamed_on_a_request():
     assert crash_only_usable_engine([3, 15, 20]).error_code != "engine_crashed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K510: equal counts pass for proof")
-def test_request_survives_two_crashes_at_one_token_during_long_prefills():
-    cluster = create_cluster(
-        metros=(Metro(METRO, nodes=2, routers=1),),
-        gpu_classes=(GPU_CLASS,),
-        engines=Engines(prefill_chunk_tokens=128),
-    )
-    (first_id, second_id), (router_id,) = cluster.homes, cluster.routers
-
-    async def wait_for_tokens(engine, token_count):
-        async with asyncio.timeout(60):
-            while not any(o.record.token_count >= token_count for o in engine.outputs.values()):
-                await asyncio.sleep(0.01)
-
-    async def crash_during_prefill(home_id, index):
-        (engine,) = cluster.homes[home_id].engines
-        await wait_for_tokens(engine, 60)
-        other = await submit(cluster, router_id, index, prompt_tokens=10_000, is_background=True)
-        await wait_for_tokens(engine, 90)
-        if all(output.record.token_count for output in engine.outputs.values()):
-            raise RuntimeError("expected a running prefill at the crash")
-        report_crash(engine)
-        await make_call(cluster, other, "cancel", router_id)
-
-    async def run_script():
-        await cluster.set_budget(second_id, 0)
-        await cluster.wait_until_ready()
-        record = await submit(cluster, router_id, token_count=600, is_background=True)
-        await crash_during_prefill(first_id, 1)
-        await cluster.set_budget(second_id, 1000)
-        await crash_during_prefill(second_id, 2)
-        for home in cluster.homes.values():
-            home.engines[0].start()
-        return await make_call(cluster, record, "fetch", router_id, 300)
-
-    assert cluster.scheduler.run(run_script()).error_code != "engine_crashed"
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K519: the engine may be faulty")
+def test_crashing_tenant_is_refused_although_the_only_usable_engine_completes_nothing():
+    assert submit_crashing_requests(1, has_valid_requests=False) == "crash_limit_exceeded"

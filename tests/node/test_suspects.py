@@ -2,10 +2,6 @@
 
 from asyncio import sleep
 
-import pytest
-
-from hearthline.node.jobs import Job, Timestamp
-from hearthline.node.suspects import can_share_gpu
 from hearthline.protocol.messages import (
     CRASH_START_TOKENS,
     CrashHistory,
@@ -57,10 +53,12 @@ async def test_crash_is_reported_for_a_prefill_that_another_has_overtaken(home):
     assert (stopped.reason, stopped.is_shared_crash) == (StopReason.ENGINE_FAILED, True)
 
 
-@pytest.mark.parametrize(
-    ("token_count", "is_expected"), [(83, True), (84, False), (100, False), (101, True)]
-)
-def test_no_prefill_starts_while_a_suspect_approaches_its_crash(token_count, is_expected):
-    suspect = Job(10, (), is_suspect=True, crashes=CrashHistory(1, 100))
-    suspect.first_output, suspect.token_count = Timestamp(0.0), token_count
-    assert can_share_gpu(Job(10, ()), [suspect]) == is_expected
+@with_home()
+async def test_gpu_takes_new_work_while_a_suspect_approaches_the_point_of_its_crash(home):
+    home.router.start_attempt(**describe_suspect(1, 100))
+    home.engine.calls[0].emit_text(token_count=80)
+    handle = home.router.reserve().handle
+    home.engine.calls[0].emit_text(token_count=15)
+    home.router.grant(handle)
+    assert home.router.get_stop_reasons(handle) == []
+    assert isinstance(home.router.reserve(), Pull)

@@ -6,7 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.testbed.outcomes import get_last_call, get_status
-from hearthline.testbed.scenario import GpuClass, Metro
+from hearthline.testbed.scenario import Engines, GpuClass, Metro
+from tests.simulator.test_bills import submit
 from tests.simulator.test_blame import create_bad_request, report_crash, split_records
 from tests.simulator.test_blame_evidence import submit_background
 from tests.support.simulator import (
@@ -138,3 +139,40 @@ def test_flex_request_that_two_crashes_hit_completes_beside_interactive_work():
     assert cluster.scheduler.run(run_script()).result == "completed"
     runs = cluster.collect_history(0, [], []).engine_runs
     assert sum(run.request_label == "r1" for run in runs) == 6
+
+
+def test_request_survives_two_crashes_at_one_token_during_long_prefills():
+    cluster = create_cluster(
+        metros=(Metro(METRO, nodes=2, routers=1),),
+        gpu_classes=(GPU_CLASS,),
+        engines=Engines(prefill_chunk_tokens=128),
+    )
+    (first_id, second_id), (router_id,) = cluster.homes, cluster.routers
+
+    async def wait_for_tokens(engine, token_count):
+        async with asyncio.timeout(60):
+            while not any(o.record.token_count >= token_count for o in engine.outputs.values()):
+                await asyncio.sleep(0.01)
+
+    async def crash_during_prefill(home_id, index):
+        (engine,) = cluster.homes[home_id].engines
+        await wait_for_tokens(engine, 60)
+        other = await submit(cluster, router_id, index, prompt_tokens=10_000, is_background=True)
+        await wait_for_tokens(engine, 90)
+        if all(output.record.token_count for output in engine.outputs.values()):
+            raise RuntimeError("expected a running prefill at the crash")
+        report_crash(engine)
+        await make_call(cluster, other, "cancel", router_id)
+
+    async def run_script():
+        await cluster.set_budget(second_id, 0)
+        await cluster.wait_until_ready()
+        record = await submit(cluster, router_id, token_count=600, is_background=True)
+        await crash_during_prefill(first_id, 1)
+        await cluster.set_budget(second_id, 1000)
+        await crash_during_prefill(second_id, 2)
+        for home in cluster.homes.values():
+            home.engines[0].start()
+        return await make_call(cluster, record, "fetch", router_id, 300)
+
+    assert cluster.scheduler.run(run_script()).error_code != "engine_crashed"

@@ -129,9 +129,46 @@ def test_request_that_two_late_crashes_hit_restarts_on_the_only_usable_home():
     assert crash_only_usable_engine([3, 15]).result == "completed"
 
 
-def test_crashing_tenant_is_refused_while_the_other_home_has_no_power():
+@pytest.mark.parametrize("is_flex", [False, True])
+def test_third_attempt_uses_a_home_that_becomes_usable_after_the_second_crash(is_flex):
     cluster = create_uniform_metro(2, 1)
-    (usable_id, other_id), (router_id,) = cluster.homes, cluster.routers
+    (faulty_id, healthy_id), (router_id,) = cluster.homes, cluster.routers
+    (engine,) = cluster.homes[faulty_id].engines
+
+    async def crash_engine():
+        await cluster.set_budget(faulty_id, 0)
+        await cluster.wait_until_ready()
+        await submit_background(cluster, router_id, 3600, tenant="other")  # Flex work waits for it.
+        fleet = cluster.routers[router_id].router.fleet
+        fleet.set_withheld(healthy_id, "test", True)
+        await cluster.set_budget(faulty_id, 10_000)
+        await asyncio.sleep(2)
+        records = [
+            await submit_background(cluster, router_id, 450, is_flex=is_flex)
+            for _ in range(1 if is_flex else 3)
+        ]
+        crash_count = 0
+        for _ in range(1500):
+            await asyncio.sleep(0.1)
+            due_count = 90 + 30 * crash_count
+            if any(output.record.token_count > due_count for output in engine.outputs.values()):
+                report_crash(engine)
+                crash_count += 1
+                await asyncio.sleep(1)
+                fleet.set_withheld(healthy_id, "test", crash_count < 2)
+                await asyncio.sleep(2)
+                engine.start()
+        calls = [await make_call(cluster, record, "fetch", router_id, 60) for record in records]
+        return crash_count, {call.result for call in calls}
+
+    assert cluster.scheduler.run(crash_engine()) == (2, {"completed"})
+
+
+def submit_crashing_requests(router_count, *, has_valid_requests):
+    """Return the error code of the fourth. Another tenant's requests use the last router."""
+    cluster = create_uniform_metro(2, router_count)
+    (usable_id, other_id), router_ids = cluster.homes, list(cluster.routers)
+    router_id = router_ids[0]
     (engine,) = cluster.homes[usable_id].engines
     start_run = engine.start_run
 
@@ -147,12 +184,19 @@ def test_crashing_tenant_is_refused_while_the_other_home_has_no_power():
         for _ in range(3):
             assert (await submit_background(cluster, router_id, label="crashing")).request_id
             await asyncio.sleep(5)
-            assert (await submit_background(cluster, router_id, tenant="other")).request_id
+            if has_valid_requests:
+                assert (await submit_background(cluster, router_ids[-1], tenant="other")).request_id
         await asyncio.sleep(15)
         return await submit_background(cluster, router_id, label="crashing")
 
     engine.start_run = crash_bad_run
-    assert cluster.scheduler.run(submit_requests()).calls[0].error_code == "crash_limit_exceeded"
+    return cluster.scheduler.run(submit_requests()).calls[0].error_code
+
+
+@pytest.mark.parametrize("router_count", [1, 2])
+def test_crashing_tenant_is_refused_while_the_other_home_has_no_power(router_count):
+    error_code = submit_crashing_requests(router_count, has_valid_requests=True)
+    assert error_code == "crash_limit_exceeded"
 
 
 def test_moved_work_leaves_the_reserved_slots_of_an_idle_gpu():

@@ -234,7 +234,7 @@ class Attempt:
         counts, self._body, self.finished_at = report.counts, b"", now
         self._end_job(State.FINISHED)
         self.send_updates()
-        gpu.record_success()
+        gpu.record_success(now)
         is_buffered = counts.completion_tokens > _MAX_TOKENS_PER_EVENT * (job.token_count + 1)
         job.is_distorted |= is_buffered
         gpu.learn_prefill(job, counts.prompt_tokens, report.cached_share)
@@ -246,6 +246,7 @@ class Attempt:
             if reason is StopReason.ENGINE_FAILED:
                 self.gpu.record_failure(self.key[0], self._get_time())
             elif reason in (StopReason.ENGINE_CRASHED, StopReason.SHARED_CRASH):
+                self.gpu.record_crash()
                 scheduler = self.gpu.scheduler
                 for job in scheduler.queue:
                     job.was_suspended_at_crash = job.call_count > 0 and job is not scheduler.running

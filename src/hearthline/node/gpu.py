@@ -14,6 +14,7 @@ from hearthline.protocol.messages import MAX_COUNT, BaselineRate, GpuAnomalies, 
 
 _MAX_FAILED_REQUESTS = 3
 _SUSPENSION_S = 2.0
+_MAX_RECOVERY_AGE_S = 3600.0
 _UNHEALTHY_STALL_TIMEOUT_S = 2.0
 _PREFILL_STALL_FACTOR = 4.0
 _MIN_DECODE_SAMPLE_TOKENS = 16
@@ -38,6 +39,9 @@ class Gpu:
         """Gets the samples of the scheduler's model, but its slowdowns never expire."""
         self._failed_request_ids: set[str] = set()
         self._suspended_until = 0.0
+        self._has_crashed = False
+        """Since the latest completion."""
+        self._recovered_at = -math.inf
         self._inflow_tokens_per_s = self._mean_used_slots = self._averaged_at = 0.0
         self._averaged_used_slots = 0
 
@@ -90,16 +94,18 @@ class Gpu:
             flex_slots=flex_slots,
             cache_tokens=int(cache_tokens) if cache_tokens < MAX_COUNT else 0,
             slot_limit=slot_limit,
-            anomalies=self._describe_anomalies(),
+            anomalies=self._describe_anomalies(now),
         )
 
-    def _describe_anomalies(self) -> GpuAnomalies | None:
+    def _describe_anomalies(self, now: float) -> GpuAnomalies | None:
         scheduler = self.scheduler
         slow_keys, line = scheduler.slow_tenants.list_keys(), scheduler.prefill_model.baseline_line
         baseline = BaselineRate(slow_keys, *line) if slow_keys and line else None
         is_isolating = any(
             job.crashes and job.crashes.count > 1 and not job.is_flex for job in self.jobs
         )
+        if (recovery_age_s := now - self._recovered_at) < _MAX_RECOVERY_AGE_S:
+            return GpuAnomalies(baseline, is_isolating, convert_to_ms(max(0.0, recovery_age_s)))
         return GpuAnomalies(baseline, is_isolating) if baseline or is_isolating else None
 
     def estimate_job(self, job: Job) -> None:
@@ -149,8 +155,13 @@ class Gpu:
                 stream_count = (last.stream_s - first.stream_s) / decode_s
                 self.scheduler.decode_model.learn_step(stream_count, decode_s / step_count)
 
-    def record_success(self) -> None:
+    def record_success(self, now: float) -> None:
         self._failed_request_ids.clear()
+        if self._has_crashed:
+            self._has_crashed, self._recovered_at = False, now
+
+    def record_crash(self) -> None:
+        self._has_crashed = True
 
     def record_failure(self, request_id: str, now: float) -> None:
         """Suspend an engine that passes its health check but fails request after request.

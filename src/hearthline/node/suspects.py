@@ -11,8 +11,6 @@ from hearthline.node.jobs import Job
 from hearthline.protocol.messages import CRASH_START_TOKENS
 
 _STAGGER_TOKENS = 4
-_APPROACH_TOKENS = 16
-"""Prefills that were accepted before a suspect comes this close to its crash usually end first."""
 
 
 def is_isolated(job: Job) -> bool:
@@ -33,20 +31,12 @@ def can_share_gpu(job: Job, others: Sequence[Job]) -> bool:
     """`others` are the GPU's granted jobs and holds. An isolated flex job gets preempted."""
     if any(is_isolated(other) and (job.is_flex or not other.is_flex) for other in others):
         return False
-    if any(map(_is_approaching_crash, others)):
-        return False
     if not job.is_suspect:
         return True
     suspects = [other for other in others if is_suspected(other)]
     if is_isolated(job):
         return not suspects and all(_is_prefilled_before(other, job) for other in others)
     return all(_reaches_crash_before(other, job) for other in suspects)
-
-
-def _is_approaching_crash(job: Job) -> bool:
-    if not (job.crashes and job.first_output):
-        return False
-    return 0 <= job.crashes.token_count - job.token_count <= _APPROACH_TOKENS
 
 
 def _is_prefilled_before(other: Job, job: Job) -> bool:

@@ -94,6 +94,8 @@ class GpuAnomalies(Fields, frozen=True):
     """Set while only a few tenants' requests have slowed the learned prefill rate."""
     is_isolating: bool = False
     """It takes no work until a request that two crashes have hit has ended."""
+    recovery_age_ms: _Count | None = None
+    """Time since the latest recovery: the engine's first completion after a crash."""
 
 
 class GpuState(Fields, frozen=True):

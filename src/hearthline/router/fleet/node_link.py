@@ -1,6 +1,7 @@
 """The router's end of a link to one node."""
 
 import hashlib
+import math
 from collections.abc import Callable, Sequence
 from typing import Protocol, TypeAlias
 
@@ -73,6 +74,7 @@ class Gpu:
     """The latest, and always stale, view of one GPU."""
 
     __slots__ = (
+        "completed_at",
         "id_hash",
         "index",
         "info",
@@ -89,6 +91,8 @@ class Gpu:
         self.info = info
         self.state = state
         self.state_at = 0.0
+        self.completed_at = -math.inf
+        """When it last completed an attempt that this router had granted."""
         self.id_hash = int.from_bytes(
             hashlib.sha256(f"{node.node_id}/{index}".encode()).digest()[:7]
         )

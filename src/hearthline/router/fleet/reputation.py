@@ -21,22 +21,13 @@ class Reputation:
     The penalty decays with time, so a node needs no success to return.
     """
 
-    __slots__ = (
-        "_banned_until",
-        "_lost_at",
-        "_penalty",
-        "completed_wall_time",
-        "expires_at",
-        "recent_cuts",
-    )
+    __slots__ = ("_banned_until", "_lost_at", "_penalty", "expires_at", "recent_cuts")
 
     def __init__(self) -> None:
         self.recent_cuts = DecayingSum(parameters.CUT_TIME_CONSTANT_S)
         """Power cuts, which are no fault but predict further ones."""
         self.expires_at = -math.inf
         """After this time, the penalty and `recent_cuts` are negligible."""
-        self.completed_wall_time = -math.inf
-        """Of its latest completion, for comparison with the times in a request's record."""
         self._penalty = DecayingSum(_PENALTY_HALF_LIFE_S / math.log(2))
         self._lost_at = -math.inf
         self._banned_until = -math.inf

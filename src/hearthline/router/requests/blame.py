@@ -51,6 +51,8 @@ class Blame:
         node, now = attempt.node, attempt.ended_at
         for observe_completion in self.completion_observers:
             observe_completion(attempt, work, completion)
+        if attempt.gpu_index is not None:
+            node.gpus[attempt.gpu_index].completed_at = now
         self._distrusted_node_ids.discard(node.node_id)
         for node_id in refusing_ids:
             self._distrusted_node_ids.add(node_id)
@@ -112,17 +114,17 @@ class Blame:
         self._admission.record_crash(tenant, now, weight / max(1, router_count))
 
     def list_avoided_nodes(
-        self, demand: Demand, record: Record, *, has_waited: bool
+        self, demand: Demand, record: Record, wall_offset_s: float, *, has_waited: bool
     ) -> tuple[str, ...]:
         """Return the nodes that the search skips, provided that another could take the request.
 
         A broken engine is idle and so attracts the retry, and one home alone must not be able to
         use up the attempts or to report every crash. With `has_waited`, the other nodes may stay
-        busy, so a single loss no longer counts.
+        busy, so a single loss no longer counts. `wall_offset_s` is wall time minus monotonic time.
         """
         history = record.abandoned_attempts
         crashed_ids = [lost.node_id or "" for lost in history if lost.cause in CRASH_CAUSES]
-        groups = [[node_id for node_id in crashed_ids if crashed_ids.count(node_id) > 1]]
+        groups = [_list_repeatedly_crashed_nodes(record)]
         if len(crashed_ids) > 1 and demand.priority is not Priority.FLEX:
             restarting_id = None if has_waited else crashed_ids[-1]
             groups.append(self._list_reserved_nodes(demand.model, restarting_id))
@@ -131,10 +133,17 @@ class Blame:
         node_ids = self._list_sole_faulty_node(demand, record)
         for group in filter(None, groups):
             # A third crash would be final.
-            is_optional = group is not groups[0] or self._has_working_engine(group[0], record)
+            is_optional = group is not groups[0] or self._has_working_engine(
+                group[0], demand.model, record, wall_offset_s
+            )
             if self.has_other_node(demand, (*node_ids, *group), must_be_usable=is_optional):
                 node_ids += tuple(group)
         return node_ids
+
+    def should_decline_offer(self, node_id: str, demand: Demand, record: Record) -> bool:
+        """Return whether `node_id` has two crashes in `record`, and another node is usable now."""
+        node_ids = _list_repeatedly_crashed_nodes(record)
+        return node_id in node_ids and self.has_other_node(demand, node_ids, must_be_usable=True)
 
     def has_other_node(
         self, demand: Demand, node_ids: Sequence[str] = (), *, must_be_usable: bool
@@ -163,14 +172,17 @@ class Blame:
             for info in node.gpus
         )
 
-    def _has_working_engine(self, node_id: str, record: Record) -> bool:
-        """Return whether `node_id` has served a request since its first crash in `record`.
+    def _has_working_engine(
+        self, node_id: str, model: str, record: Record, wall_offset_s: float
+    ) -> bool:
+        """Return whether the node's GPUs of `model` have worked since its first crash in `record`.
 
         A wait for an unusable node would then let a tenant crash that engine without limit.
         """
         history, node = record.abandoned_attempts, self._fleet.nodes.get(node_id)
         crashes = [c for c in history if c.cause in CRASH_CAUSES and (c.node_id or "") == node_id]
-        if node and node.reputation.completed_wall_time > crashes[0].abandoned_at:
+        gpus = [gpu for gpu in node.gpus if gpu.info.model == model] if node else []
+        if gpus and min(map(_get_completion_time, gpus)) + wall_offset_s > crashes[0].abandoned_at:
             return True
         return (crashes[-1].token_count or 0) > CRASH_START_TOKENS
 
@@ -216,6 +228,20 @@ class Blame:
         if is_overflow and context_tokens < max_context_tokens:
             return replace(loss, larger_context_tokens=context_tokens + 1)
         return loss
+
+
+def _list_repeatedly_crashed_nodes(record: Record) -> list[str]:
+    history = record.abandoned_attempts
+    node_ids = [lost.node_id or "" for lost in history if lost.cause in CRASH_CAUSES]
+    return [node_id for node_id in node_ids if node_ids.count(node_id) > 1]
+
+
+def _get_completion_time(gpu: Gpu) -> float:
+    """Return the time of the latest known completion on `gpu`, for any router."""
+    anomalies = gpu.state.anomalies
+    if not anomalies or anomalies.recovery_age_ms is None:
+        return gpu.completed_at
+    return max(gpu.completed_at, gpu.state_at - anomalies.recovery_age_ms / 1000)
 
 
 def _is_isolating(gpu: Gpu) -> bool:

@@ -319,7 +319,6 @@ class OwnedRequest:
             demand = self.build_demand()
             result = dependencies.blame.record_loss(result, attempt, self._work, demand, now)
         else:
-            attempt.node.reputation.completed_wall_time = dependencies.runtime.get_wall_time()
             refusing_ids = retries.blamed_node_ids if retries else ()
             dependencies.blame.record_completion(attempt, self._work, result, refusing_ids)
         self.handle_event(result)
@@ -352,8 +351,9 @@ class OwnedRequest:
             has_waited = self._search is not None
             if has_waited and not retries.refusal:  # No timeout would end a wait for another node.
                 demand = dataclasses.replace(demand, excluded_node_ids=())
+            wall_offset_s = self._dependencies.runtime.get_wall_time() - now
             avoided_ids = self._dependencies.blame.list_avoided_nodes(
-                demand, self.state.record, has_waited=has_waited
+                demand, self.state.record, wall_offset_s, has_waited=has_waited
             )
             is_temporary = avoided_ids or (demand.excluded_node_ids and not retries.refusal)
             self._search_restart_at = now + _AVOIDANCE_INTERVAL_S if is_temporary else math.inf
@@ -372,6 +372,12 @@ class OwnedRequest:
     def _handle_offer(self, offer: Reservation | None) -> None:
         dependencies, demand = self._dependencies, self._ticket.demand
         readiness, now = dependencies.readiness, dependencies.runtime.get_time()
+        if offer and self.state.retries:
+            node_id, record = offer.gpu.node.node_id, self.state.record
+            if dependencies.blame.should_decline_offer(node_id, self.build_demand(), record):
+                offer.release()
+                self._start_search(events.StartSearch(), now)  # The new search excludes `node_id`.
+                return
         self._search, self._offer = None, offer
         failure: Failure | None = None if offer else failures.NO_CAPACITY
         send_by = math.inf

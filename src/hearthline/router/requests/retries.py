@@ -1,7 +1,8 @@
 """Whether a lost attempt is retried, whether it counts, and who is to blame for it.
 
 Blame needs evidence from two engines. One refusal may be a broken home's, and one crash another
-request's doing. Two crashes at different points of the output may be the doing of two others.
+request's doing. Two crashes at different points of the output may be the doing of two others, as
+may two at the same late point if one of them happened during another request's prefill.
 """
 
 from msgspec.structs import replace
@@ -76,6 +77,7 @@ class RetryHistory:
         "_crash_node_id",
         "_crash_token_count",
         "_has_generated",
+        "_is_crash_shared",
         "_isolated_preemption_count",
         "_reclaimed_node_ids",
         "blamed_node_ids",
@@ -90,6 +92,7 @@ class RetryHistory:
         self.crash_count = len(crashes)
         self._crash_token_count = crashes[-1].token_count if crashes else None
         self._crash_node_id = crashes[-1].node_id if crashes else None
+        self._is_crash_shared = bool(crashes) and crashes[-1].cause != _CRASH_CAUSE
         self._has_generated = any(
             _disproves_refusals(lost.cause, lost.token_count) for lost in record.abandoned_attempts
         )
@@ -154,12 +157,15 @@ class RetryHistory:
     def _record_crash(self, node_id: str | None, loss: AttemptLost) -> bool:
         """Return whether the request is to blame."""
         count, previous = loss.token_count, self._crash_token_count
+        is_shared = loss.cause != _CRASH_CAUSE
+        has_other_cause = is_shared or self._is_crash_shared
         is_reproduced = previous is not None and (
-            count == previous or max(count, previous) <= CRASH_START_TOKENS
+            (count == previous and not has_other_cause)
+            or max(count, previous) <= CRASH_START_TOKENS
         )
         if node_id == self._crash_node_id and loss.has_other_node:
             is_reproduced = False  # The engine may be broken, and another can show that.
-        self._crash_node_id = node_id
+        self._crash_node_id, self._is_crash_shared = node_id, is_shared
         self.crash_count, self._crash_token_count = self.crash_count + 1, loss.token_count
         is_presumed = loss.is_tenant_blocked and loss.cause == _CRASH_CAUSE
         return is_reproduced or self.crash_count >= MAX_CRASH_COUNT or is_presumed
