@@ -12,4 +12,4 @@
 
 **Test:** None.
 
-**Failed attempts:** On a third-party build of 3.5.1, about 20 replica tests fail, for unknown reasons.
+**Failed attempts:** The only other build that we could install is 3.5.1. [K536](K536.md) has its results.

@@ -80,3 +80,13 @@ async def test_untested_etcd_version_is_refused_by_name(tmp_path, output, error)
             await check_etcd_version(str(path))
     else:
         assert await check_etcd_version(str(path)) == "3.6"
+
+
+async def test_etcd_without_tls_1_3_is_refused_only_with_tls(tmp_path):
+    (path := tmp_path / "etcd").write_text("#!/bin/sh\necho etcd Version: 3.5.16\n")
+    path.chmod(0o700)
+    assert await check_etcd_version(str(path), has_tls=True) == "3.5"
+    path.write_text("#!/bin/sh\necho etcd Version: 3.5.1\n")
+    assert await check_etcd_version(str(path)) == "3.5"
+    with pytest.raises(ConfigError, match="lacks TLS"):
+        await check_etcd_version(str(path), has_tls=True)

@@ -42,7 +42,7 @@ def build_environment() -> dict[str, str]:
     return {name: os.environ[name] for name in _INHERITED_VARIABLES if name in os.environ}
 
 
-async def check_etcd_version(etcd_command: str) -> str:
+async def check_etcd_version(etcd_command: str, *, has_tls: bool = False) -> str:
     """Return etcd's minor version, such as 3.5, or raise `ConfigError` if it is not supported."""
     path = find_etcd(etcd_command)
     output = await run_program(path, "--version")
@@ -53,6 +53,8 @@ async def check_etcd_version(etcd_command: str) -> str:
             f"{path} is etcd {match[1]}, and Hearthline does not support etcd {match[2]}; "
             f"install one of {', '.join(SUPPORTED_VERSIONS)}"
         )
+    if has_tls and re.match(r"3\.5\.[0-7]\b", match[1]):
+        raise ConfigError(f"{path} is etcd {match[1]}, which lacks TLS 1.3; install 3.5.8 or later")
     return match[2]
 
 

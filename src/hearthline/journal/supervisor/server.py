@@ -34,7 +34,7 @@ _ROUTER_PATHS = ("/status", WITNESS_PATH)
 
 async def serve_replica(config: SupervisorConfig) -> None:
     """Run until cancelled, or until a signal from elsewhere ends etcd."""
-    await check_etcd_version(config.etcd_command)
+    await check_etcd_version(config.etcd_command, has_tls=bool(config.credentials_directory))
     if config.other_replicas:
         find_tool("etcdctl", config.etcd_command)
     if config.credentials_directory:
