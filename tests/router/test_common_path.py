@@ -32,6 +32,8 @@ TIMING_DEPENDENT_PREFIXES = (
 MAX_STABLE_FUNCTION_COUNT = 380
 """A closer bound, without those modules."""
 REQUEST_COUNT = 200
+PROFILE_COUNT = 3
+"""The shortest list counts, because a slow run only adds the functions of timers and batches."""
 
 
 def run_streams(description, count):
@@ -51,6 +53,21 @@ def run_streams(description, count):
     return completed_count
 
 
+def profile_streams(router, description, profile_path):
+    profile_path.unlink(missing_ok=True)
+    router.send_signal(signal.SIGUSR1)
+    with ThreadPoolExecutor(5) as threads:
+        served_count = sum(threads.map(run_streams, [description] * 5, [REQUEST_COUNT // 5] * 5))
+    router.send_signal(signal.SIGUSR2)
+    wait_until(profile_path.exists)
+    assert served_count > REQUEST_COUNT / 2
+    return [
+        f"{Path(path).parent.name}/{Path(path).stem}.{name}"
+        for (path, line, name), (_, call_count, *_) in pstats.Stats(str(profile_path)).stats.items()
+        if line and call_count >= served_count
+    ]
+
+
 @pytest.fixture(scope="module")
 def functions(tmp_path_factory):
     """The names of the functions that a router calls at least once for each stream."""
@@ -63,20 +80,12 @@ def functions(tmp_path_factory):
         command = sys.executable, "-P", profiled_router.__file__, *arguments
         with run_program(command, tmp_path / "log") as router:
             wait_until(lambda: run_streams(cluster.description, 1))
-            router.send_signal(signal.SIGUSR1)
-            with ThreadPoolExecutor(5) as threads:
-                served_count = sum(
-                    threads.map(run_streams, [cluster.description] * 5, [REQUEST_COUNT // 5] * 5)
-                )
-            router.send_signal(signal.SIGUSR2)
-            wait_until(profile_path.exists)
+            samples = [
+                profile_streams(router, cluster.description, profile_path)
+                for _ in range(PROFILE_COUNT)
+            ]
             router.kill()
-    assert served_count > REQUEST_COUNT / 2
-    return sorted(
-        f"{Path(path).parent.name}/{Path(path).stem}.{name}"
-        for (path, line, name), (_, call_count, *_) in pstats.Stats(str(profile_path)).stats.items()
-        if line and call_count >= served_count
-    )
+    return sorted(min(samples, key=len))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K290: a speed goal; it is over 400")

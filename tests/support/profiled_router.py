@@ -13,6 +13,7 @@ def run_profiled(profile_path: Path, arguments: list[str]) -> None:
 
     def save_profile(*_):
         profile.dump_stats(temporary_path := profile_path.with_suffix(".tmp"))
+        profile.clear()
         temporary_path.rename(profile_path)
 
     signal.signal(signal.SIGUSR1, lambda *_: profile.enable())
