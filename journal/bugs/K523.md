@@ -19,10 +19,10 @@
 | `time`, `date-time` | A fraction of 1 to 9 digits, and a leap second in UTC |
 | `date`, `ipv4`, `uuid` | Nothing |
 
-Still open, as in 0.7.0: a time cannot have a longer fraction, a leap second with another offset, or a lower-case `t` or `z`. In a schema that is not enforced, and wherever else the engine's own rule applies, a fraction has exactly 3 digits. Neither the grammar nor the check has the year 0000.
+Still open, as in 0.7.0: a time cannot have a longer fraction, a leap second with another offset, or a lower-case `t` or `z`. A fraction has exactly 3 digits where the engine's own rule applies: in tools with raw arguments or on an engine that fails K357's probe, and after about 70 times in a `response_format` that is not enforced. Neither the grammar nor the check has the year 0000.
 
-**Test:** `tests/node/test_format_grammars.py`. Both real engines returned each of its 20 values unchanged. The open part is in `tests/known_issues/test_engine_finds.py`.
+**Test:** `tests/node/test_open_schemas.py` for schemas that are not enforced, and `tests/node/test_format_grammars.py`. Both real engines returned each of its 20 values unchanged. The open part is in `tests/known_issues/test_engine_finds.py`.
 
 **Cost:** A model that would omit a time's offset can write 9 zeros before it, instead of 3. The grammars are larger. A `response_format` can have 101 fields of `ipv6` instead of 288, 230 of `email` instead of 338, 299 of `date-time` instead of 369, and 393 of `time`. On an engine that fails [K357](K357.md)'s probe, a strict call with a `time` is withheld until it is checked.
 
-**Failed attempts:** With fractions of up to 18 digits, SmolLM2 wrote 18 zeros where it would have omitted the offset, so without a limit it would probably never end. Patterns for schemas that are not enforced were not tried.
+**Failed attempts:** With fractions of up to 18 digits, SmolLM2 wrote 18 zeros where it would have omitted the offset, so without a limit it would probably never end.

@@ -8,7 +8,7 @@ from hearthline.node.chunks import EngineError
 from hearthline.node.kinds.llama_forced_calls import find_call_marker
 from hearthline.protocol.events import Chunk, ChunkSanitizer
 from tests.node.test_llama_tokens import build_step, decode_argument, decode_steps
-from tests.node.test_long_integers import rewrite_format
+from tests.node.test_long_integers import is_integer_served, rewrite_format
 from tests.node.test_ollama_images import adapt_image, create_vision_adapter, encode_image
 from tests.node.test_ollama_reasoning import (
     CONVERSATION,
@@ -16,9 +16,10 @@ from tests.node.test_ollama_reasoning import (
     generate_without_reasoning,
 )
 from tests.node.test_ollama_tools import fetch_answer
+from tests.node.test_open_schemas import allows_string
 from tests.node.test_pattern_matcher import ORDERED_PAIRS
 from tests.node.test_schema_alternatives import find_refusal
-from tests.node.test_structured_output import build_format, build_tool, get_engine_schema, get_root
+from tests.node.test_structured_output import build_tool
 from tests.support.engine_calls import adapt_request, build_request, read_recording
 from tests.support.scripted_ollama import build_end, build_line, join_content, serve_ollama
 
@@ -146,8 +147,30 @@ def test_calls_of_one_function_without_index_and_id_stay_separate():
     assert [call["index"] for call in chunk["choices"][0]["delta"]["tool_calls"]] == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K523: the engine allows 3 digits")
-def test_time_in_a_schema_that_is_not_enforced_can_have_microseconds():
-    response_format = build_format({"type": "string", "format": "time"}, strict=False)
-    schema = get_root(get_engine_schema("llama-server", response_format))
-    assert "pattern" in schema or "format" not in schema
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K523: the grammar allows 9 digits")
+def test_time_can_have_picoseconds():
+    assert allows_string("03:04:05.123456789012Z", True, format="time")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K529: the engine allows 16 digits")
+def test_truncated_fraction_is_detected():
+    assert not is_integer_served("Copy 0.30000000000000004", "0.3000000000000000", type="number")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K537: the class is ASCII")
+def test_word_class_of_an_enforced_schema_allows_unicode_letters():
+    assert allows_string("José", True, pattern=r"^\w+$")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K540: the engine excludes prefixes")
+def test_additional_key_can_be_a_prefix_of_a_declared_name():
+    schema = rewrite_format({"properties": {"username": {}}, "additionalProperties": True})
+    assert "anyOf" in schema or "user" in schema["properties"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K532: Ollama omits the tags' tokens")
+async def test_usage_at_a_stop_sequence_counts_the_reasoning_tags():
+    lines = [build_line("Hm", content="", thinking="Hm"), build_line("a"), build_line("@")]
+    async with serve_ollama(lambda _: [*lines, build_end(10, 5)]) as run_request:
+        recorder = await run_request(stop="@")
+    assert recorder.finish[1]["completion_tokens"] == 5

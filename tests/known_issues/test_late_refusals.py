@@ -4,6 +4,7 @@ import pytest
 
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.scenario import Metro
+from tests.node.test_long_integers import JSON_MODE
 from tests.simulator.test_bills import (
     OWNER_ROUTER,
     count_received_tokens,
@@ -31,6 +32,6 @@ def test_streamed_text_that_violates_its_schema_is_not_free(monkeypatch):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K267: its check delays no stream")
 def test_answer_that_may_have_a_truncated_integer_is_provisional():
     _, decoder = adapt_request(
-        "ollama", content="1234567890123456789012", response_format={"type": "json_object"}
+        "ollama", content="1234567890123456789012", response_format=JSON_MODE
     )
     assert decoder.is_provisional()

@@ -13,7 +13,7 @@ from tests.support.engine_calls import adapt_request, build_request
 from tests.support.scripted_ollama import build_end, build_line
 
 PROMPT = "Cancel order 1234567890123456789."
-JSON_MODE = {"type": "json_object"}
+JSON_MODE = build_format({})
 BOUNDS = {"minimum": 2 - 2**63, "maximum": 2**63 - 2}
 
 

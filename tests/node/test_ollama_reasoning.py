@@ -125,3 +125,12 @@ async def test_homes_own_reasoning_setting_refuses_no_request():
         recorder = await run_request()
     assert recorder.failure is None
     assert join_content(recorder) == "Yes"
+
+
+async def test_logprobs_omit_the_first_generations_discarded_token():
+    lines = [build_line("Hm", content="", thinking="Hm"), build_line("The", content="")]
+    async with serve_ollama(lambda _: [*lines, build_line('"PAris"'), build_end()]) as run_request:
+        recorder = await run_request(response_format=PATTERN_FORMAT, logprobs=True)
+    logprobs = [chunk["choices"][0].get("logprobs") or {} for chunk in recorder.output]
+    tokens = [entry["token"] for part in logprobs for entry in part.get("content", ())]
+    assert tokens == ["Hm", '"PAris"']

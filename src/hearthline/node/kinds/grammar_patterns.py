@@ -39,6 +39,8 @@ _CLASSES: dict[str, _Ranges] = {
         *((0x2028, 0x2029), (0x202F, 0x202F), (0x205F, 0x205F), (0x3000, 0x3000)),
     ],
 }
+_UNICODE_WORD_RANGE = (0xAA, _MAX_CODE_POINT)
+"""It covers every word character outside ASCII."""
 _LINE_BREAKS: _Ranges = [(0x0A, 0x0A), (0x0D, 0x0D), (0x2028, 0x2029)]
 _ESCAPED_RANGES: _Ranges = [(0, 0x1F), (0x22, 0x22), (0x5C, 0x5C), (0xD800, 0xDFFF)]
 """The code points that the JSON text of a string cannot hold literally."""
@@ -65,7 +67,9 @@ class _Term(NamedTuple):
 
 
 class PatternTranslator:
-    def __init__(self, pattern: str) -> None:
+    def __init__(self, pattern: str, *, has_unicode_words: bool = False) -> None:
+        r"""With `has_unicode_words`, it allows the matches of both an ASCII and a Unicode `\w`."""
+        self._has_unicode_words = has_unicode_words
         self.repetition_count = 0
         """The number of grammar rules that the repetitions expand to."""
         self.bounds: PatternBounds
@@ -195,7 +199,7 @@ class PatternTranslator:
         while not self._take_text("]"):
             if self._pattern.startswith("[:", self._offset):
                 raise self._create_error("a POSIX class")
-            first = self._parse_character()
+            first = self._parse_character(is_negated=is_negated)
             is_last = self._pattern.startswith("-]", self._offset)
             if not is_last and _is_single(first) and self._take_text("-"):
                 last = self._parse_character()
@@ -205,7 +209,7 @@ class PatternTranslator:
             ranges += first
         return _invert_ranges(ranges) if is_negated else ranges
 
-    def _parse_character(self) -> _Ranges:
+    def _parse_character(self, *, is_negated: bool = False) -> _Ranges:
         is_escaped = self._take_text("\\")
         if is_escaped and (match := self._take_match(_HEX_ESCAPE)):
             code_point = int(match[1] or match[2], 16)
@@ -216,6 +220,8 @@ class PatternTranslator:
         code_point = ord(character)
         if is_escaped and character.isascii() and character.isalnum():
             if ranges := _CLASSES.get(character.lower()):
+                if self._has_unicode_words and character == ("W" if is_negated else "w"):
+                    ranges = [*ranges, _UNICODE_WORD_RANGE]
                 return ranges if character.islower() else _invert_ranges(ranges)
             if character not in _CONTROL_ESCAPES:
                 raise self._create_error(f"the unsupported escape \\{character}")

@@ -1,8 +1,8 @@
 """Rewrites a JSON Schema into the subset that llama.cpp compiles into a correct grammar.
 
 With a grammar that does not compile, llama-server generates freely and Ollama's runner crashes.
-The result enforces the structure and every `pattern`. A `SchemaChecker` must check the rest of the
-original schema, such as the bounds of a `number`, on the answer.
+The result enforces the structure and every `pattern`, except where it must be wider than the
+original schema. A `SchemaChecker` must check the rest, such as a `number`'s bounds, on the answer.
 """
 
 import contextlib
@@ -65,7 +65,9 @@ _TYPE_KEYWORDS = {
     "number": {*_BOUND_KEYWORDS, "multipleOf"},
 }
 _ALL_TYPES = ["object", "array", "string", "number", "boolean", "null"]
-_PLAIN_NAME = re.compile(r"[A-Za-z0-9_ .-]{1,64}")
+_PLAIN_NAME = re.compile(r"[A-Za-z0-9_ .@$#:/-]{1,64}")
+_TIME_FORMATS = ("time", "date-time")
+"""The engine's own rules for them allow a fraction only of exactly 3 digits."""
 
 
 class SchemaTooLargeError(SchemaError):
@@ -103,12 +105,13 @@ class SchemaRewriter:
         self._max_grammar_bytes = max_grammar_bytes
         self._is_compiled = is_compiled
         self._is_for_prompt = is_for_prompt
+        self._is_for_grammar = is_compiled and not is_for_prompt
         self._has_format_patterns = has_separate_prompt and not has_raw_arguments
         self._has_raw_arguments = has_raw_arguments
         self._has_built_in_value = False
         self._remaining_long_integers = _MAX_LONG_INTEGER_COUNT if has_long_integers else 0
         self._name_count = self._pattern_characters = 0
-        self._translations: dict[str, tuple[str, PatternTranslator]] = {}
+        self._translations: dict[tuple[str, bool], tuple[str, PatternTranslator]] = {}
         self._root: JsonObject = {}
         self._is_enforced = self._is_tool = False
         self._names: dict[str, str] = {}
@@ -178,6 +181,8 @@ class SchemaRewriter:
                 constraints = self._flatten_constraints(constraints, hints, depth)
                 if is_inlined and "properties" in constraints:
                     self._remove_alternatives(constraints, hints)
+                elif constraints.get("properties") == {}:  # A tool without parameters stays closed.
+                    constraints.setdefault("additionalProperties", True)
                 rewritten |= self._rewrite_constraints(constraints, hints, name_bytes, depth + 1)
         except SchemaError as error:
             if self._is_enforced or isinstance(error, SchemaTooLargeError):
@@ -358,7 +363,7 @@ class SchemaRewriter:
         if "object" in types:
             rewritten |= self._rewrite_object(constraints, keywords, hints, name_bytes + 2, depth)
         if "array" in types:
-            rewritten |= self._rewrite_array(keywords, hints, name_bytes + 2, depth)
+            rewritten |= self._rewrite_array(constraints, keywords, hints, name_bytes + 2, depth)
         if "string" in types:
             rewritten |= self._rewrite_string(keywords, hints, name_bytes + 2)
         if "integer" in types and not self._is_for_prompt:
@@ -366,7 +371,24 @@ class SchemaRewriter:
                 rewritten |= self._rewrite_integer(keywords)
         elif "number" in types or "integer" in types:
             rewritten |= _select_keys(constraints, *sorted(_TYPE_KEYWORDS["number"]))
-        return rewritten | _select_keys(constraints, *checked_keys)
+        return self._widen_open_object(rewritten) | _select_keys(constraints, *checked_keys)
+
+    def _widen_open_object(self, rewritten: JsonObject) -> JsonObject:
+        """Allow any members if the engine cannot compile `additionalProperties` beside the names.
+
+        It spells out the names that other keys must differ from, without escapes. It ignores the
+        siblings of `anyOf`, which templates still read.
+        """
+        has_plain_names = all(map(_PLAIN_NAME.fullmatch, rewritten.get("properties", ())))
+        if has_plain_names or not (self._is_for_grammar and rewritten.get("additionalProperties")):
+            return rewritten
+        self.is_exact = self.alternatives.enforces_patterns = False
+        self._add_size(4 * (_RULE_BYTES + _MAX_RULE_NAME_BYTES))
+        object_keys = ("properties", "required", "additionalProperties")
+        widened = {key: value for key, value in rewritten.items() if key not in object_keys}
+        if "$ref" in (any_schema := self._build_any_schema()):
+            widened["additionalProperties"] = any_schema
+        return _select_keys(rewritten, "type", *object_keys) | {"anyOf": [widened]}
 
     def _rewrite_object(
         self,
@@ -401,11 +423,11 @@ class SchemaRewriter:
         rewritten = _select_keys(constraints, "required")
         if properties or "properties" in constraints:
             rewritten = {"properties": properties} | rewritten
-        if "additionalProperties" in constraints:
-            # The engine spells out the names that other keys must differ from, without escapes.
-            if is_unsatisfiable(additional) or not all(map(_PLAIN_NAME.fullmatch, properties)):
+        if "additionalProperties" in constraints or (required and "properties" not in constraints):
+            if is_unsatisfiable(additional):
                 return rewritten | {"additionalProperties": False}
-            self.is_exact &= not properties  # With an escape, another key can repeat a name.
+            # With an escape, another key can repeat a name.
+            self.is_exact &= not keywords.properties
             self._add_size(_PROPERTY_NAME_USE_COUNT * name_bytes + 30 * len("".join(properties)))
             rewritten["additionalProperties"] = additional is True or self._rewrite_node(
                 additional, name_bytes + 20, depth
@@ -416,19 +438,41 @@ class SchemaRewriter:
         return rewritten
 
     def _rewrite_array(
-        self, keywords: Keywords, hints: JsonObject, name_bytes: int, depth: int
+        self,
+        constraints: JsonObject,
+        keywords: Keywords,
+        hints: JsonObject,
+        name_bytes: int,
+        depth: int,
     ) -> JsonObject:
         first_schemas, other_schema = keywords.split_items()
         counts = self._rewrite_counts("Items", keywords.min_items, keywords.max_items, hints)
         if first_schemas or is_unsatisfiable(other_schema):
             missing_count = counts.get("minItems", 0) - len(first_schemas)
             schemas = first_schemas + [other_schema] * missing_count
+            other_key = "additionalItems" if isinstance(keywords.items, list) else "items"
+            is_full = keywords.max_items is not None and keywords.max_items <= len(schemas)
+            if other_key in constraints and not (is_full or is_unsatisfiable(other_schema)):
+                return self._rewrite_open_tuple(keywords, hints, name_bytes, depth) | counts
             items = [
                 self._rewrite_node(schema, name_bytes + 12, depth)
                 for schema in schemas[: keywords.max_items]
             ]
             return {"prefixItems": items}
         return {"items": self._rewrite_node(other_schema, name_bytes + 5, depth)} | counts
+
+    def _rewrite_open_tuple(
+        self, keywords: Keywords, hints: JsonObject, name_bytes: int, depth: int
+    ) -> JsonObject:
+        """The engine's tuples have a fixed length, so every index allows each item's schema."""
+        first_schemas, other_schema = keywords.split_items()
+        schemas = (*first_schemas, other_schema)
+        forms = [self._rewrite_node(schema, name_bytes + 12, depth) for schema in schemas]
+        if not self._is_for_grammar:
+            return {"prefixItems": forms[:-1], "items": forms[-1]}
+        self.is_exact = self.alternatives.enforces_patterns = False
+        hints |= {"prefixItems": first_schemas, "items": other_schema}
+        return {"items": {"anyOf": forms}}
 
     def _rewrite_string(self, keywords: Keywords, hints: JsonObject, name_bytes: int) -> JsonObject:
         rewritten = self._rewrite_counts("Length", keywords.min_length, keywords.max_length, hints)
@@ -441,7 +485,7 @@ class SchemaRewriter:
             self.is_exact &= not is_overridden and keywords.format not in INEXACT_FORMATS
             if self._is_tool and not self._has_format_patterns:  # They would lengthen the prompt.
                 self.is_exact &= keywords.format not in GRAMMAR_PATTERNS
-            elif pattern is None and self._is_enforced:
+            elif pattern is None and self._needs_format_pattern(keywords.format):
                 pattern = GRAMMAR_PATTERNS.get(keywords.format)
         if pattern is not None:
             with self._skip_on_error({"pattern": pattern}, hints):
@@ -451,14 +495,20 @@ class SchemaRewriter:
                 rewritten["pattern"] = pattern if self._is_for_prompt else text
         return rewritten
 
+    def _needs_format_pattern(self, name: str) -> bool:
+        """Schemas that are not enforced spend at most a quarter of the size limit on them."""
+        is_small = self.grammar_bytes < self._max_grammar_bytes // 4
+        return self._is_enforced or (name in _TIME_FORMATS and is_small)
+
     def _translate_pattern(self, pattern: str) -> tuple[str, int]:
-        if pattern not in self._translations:
+        has_unicode_words = not self._is_enforced and r"\w" in pattern.lower()
+        if (key := (pattern, has_unicode_words)) not in self._translations:
             self._pattern_characters += len(pattern)
             if self._pattern_characters > _MAX_PATTERN_CHARACTERS:
                 raise SchemaError(f"the patterns exceed {_MAX_PATTERN_CHARACTERS} characters")
-            translator = PatternTranslator(pattern)
-            self._translations[pattern] = translator.translate(), translator
-        text, translator = self._translations[pattern]
+            translator = PatternTranslator(pattern, has_unicode_words=has_unicode_words)
+            self._translations[key] = translator.translate(), translator
+        text, translator = self._translations[key]
         self.alternatives.add_pattern(pattern, text, translator.bounds)
         return text, translator.repetition_count
 

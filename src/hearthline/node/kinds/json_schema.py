@@ -138,15 +138,18 @@ class SchemaChecker:
         pattern_bounds: Mapping[str, PatternBounds] | None = None,
         *,
         trusts_patterns: bool = False,
+        has_enforced_patterns: bool = True,
     ) -> None:
         """`may_generate` returns whether the grammar of an alternative may allow a value.
 
-        With `trusts_patterns`, no value is `UNVERIFIABLE`.
+        With `trusts_patterns`, no value is `UNVERIFIABLE`. Unless `has_enforced_patterns`, it
+        matches each pattern itself.
         """
         self._root = root
         self._may_generate = may_generate
         self._pattern_bounds = pattern_bounds or {}
         self._trusts_patterns = trusts_patterns
+        self._has_enforced_patterns = has_enforced_patterns
         self._matches_patterns = False
         self._match = _Match.CERTAIN
         """The worst of the parts that the innermost `_rate_match` has checked."""
@@ -162,7 +165,8 @@ class SchemaChecker:
         """
         self._match = _Match.CERTAIN
         violation = self._check_value(self._root, value)
-        worst_match = _Match.CERTAIN if has_escaped_key else _Match.IF_GENERATED
+        is_enforced = self._has_enforced_patterns and not has_escaped_key
+        worst_match = _Match.IF_GENERATED if is_enforced else _Match.CERTAIN
         is_verified = self._trusts_patterns or self._match <= worst_match
         return violation or (None if is_verified or self._verify_value(value) else UNVERIFIABLE)
 

@@ -1,4 +1,4 @@
-"""Integers in an answer that llama.cpp's grammar may have ended before the model did."""
+"""Numbers in an answer that llama.cpp's grammar may have ended before the model did."""
 
 import functools
 import re
@@ -13,7 +13,9 @@ MAX_LONG_INTEGER = 2**63 - 2
 
 _LONG_INTEGER = re.compile(r"(?<![0-9])0*+([1-9][0-9]{15,}+)")
 _GROUP_SEPARATOR = re.compile(r"(?<=[0-9])[ ,._'-](?=[0-9])")
-_STRING_OR_NUMBER = re.compile(r'"(?:[^"\\]++|\\.)*+"?|([0-9]++)(?:\.[0-9]++)?')
+_STRING = r'"(?:[^"\\]++|\\.)*+"?'
+_STRING_OR_NUMBER = re.compile(rf"{_STRING}|([0-9]++)(?:\.[0-9]++)?")
+_STRING_OR_EXPONENT = re.compile(rf"{_STRING}|[0-9][eE][+-]?([0-9]++)")
 
 
 class LongIntegers:
@@ -32,6 +34,10 @@ class LongIntegers:
             len(digits) >= 16 and self._may_be_truncated(digits)
             for digits in _STRING_OR_NUMBER.findall(json_text)
         )
+
+    def has_truncated_exponent(self, json_text: str) -> bool:
+        """A grammar, which sets `limits`, ends an exponent at a leading zero, as in `1e-05`."""
+        return bool(self.limits) and "0" in _STRING_OR_EXPONENT.findall(json_text)
 
     def _may_be_truncated(self, digits: str) -> bool:
         """At a limit, only an integer of the request can show that the magnitude is intended."""

@@ -203,7 +203,9 @@ class OllamaAdapter(EngineAdapter):
             body["tools"] = translate_tools(body["tools"], self._parser)
         if "vision" in self._capabilities:
             adapt_images(body, request.get("cache_salt"), self._has_projector)
-        if schemas.format_schema:
+        if schemas.format_schema and request["response_format"]["type"] == "json_object":
+            body["format"] = "json"  # Unlike a schema's grammar, it allows every number.
+        elif schemas.format_schema:
             schema, grammar_bytes = schemas.rewrite_format()
             # Ollama truncates the grammar at four times the schema's size, and then crashes on it.
             body["format"] = schema | {"$comment": " " * (grammar_bytes // 4)}
@@ -241,7 +243,9 @@ class OllamaAdapter(EngineAdapter):
             max_tokens, probe = body["options"].get("num_predict"), self._encode_prompt_probe(body)
             last = body["messages"][-1]
             prefill = last["content"] if last["role"] == "assistant" else ""
-            filtered = counter = ReasoningFormatFilter(decoder, max_tokens, probe, generate_body)
+            filtered = counter = ReasoningFormatFilter(
+                decoder, max_tokens, probe, generate_body, has_parser=self._parser is not None
+            )
         elif content_stops:
             counter = UsageCounter(decoder, self._encode_prompt_probe(body))
         if content_stops:

@@ -42,10 +42,14 @@ class ReasoningFormatFilter(UsageCounter):
         max_tokens: object,
         probe_request: bytes,
         generate_body: JsonObject | None,
+        *,
+        has_parser: bool,
     ) -> None:
         """`generate_body` replaces an answer that starts without reasoning."""
         super().__init__(decoder, probe_request)
         self._generate_body = generate_body
+        self._has_parser = has_parser
+        self._follows_reasoning = False
         self._is_interrupted = False
         self._max_tokens = (
             max_tokens if isinstance(max_tokens, int) and max_tokens > 0 else MAX_COUNT
@@ -80,6 +84,9 @@ class ReasoningFormatFilter(UsageCounter):
         if choice["finish_reason"]:
             prompt_tokens = self._probe_decoder.prompt_tokens
             chunk["usage"] = build_usage_report(prompt_tokens, min(token_count, self._max_tokens))
+        elif self._follows_reasoning and not (choice["delta"] or self._has_parser):
+            choice.pop("logprobs", None)  # Of the first generation's discarded content.
+        self._follows_reasoning = "reasoning" in choice["delta"]
         self._held_chunks.append(chunk)
         if not self._has_output:
             is_full = len(self._held_chunks) == _MAX_HELD_CHUNK_COUNT

@@ -259,7 +259,13 @@ class AnswerChecker(ChunkFilter):
 
     def _check_integers(self) -> None:
         for fragments in (*self._arguments.values(), self._texts if self._has_json_content else []):
-            if self._long_integers.has_truncated_integer("".join(fragments)):
+            text = "".join(fragments)
+            if self._long_integers.has_truncated_exponent(text):
+                raise create_refusal(
+                    "the engine's grammar may have truncated an exponent, because it allows no "
+                    "digit after a leading zero; ask for decimal notation, or use the type `string`"
+                )
+            if self._long_integers.has_truncated_integer(text):
                 raise create_refusal(
                     "the engine's grammar may have truncated an integer, because it allows no "
                     "further digit; give it the type `string`"

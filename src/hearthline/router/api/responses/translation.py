@@ -27,6 +27,7 @@ _UNSUPPORTED_FIELDS = {
     "prompt": "Send the text in `instructions` and `input`.",
     "messages": "Send the messages in `input`.",
     "context_management": "Shorten `input` in the client.",
+    "logprobs": "Use /v1/chat/completions for log probabilities.",
     "top_logprobs": "Use /v1/chat/completions for log probabilities.",
     "max_tool_calls": "It applies only to hosted tools, of which there are none.",
     "image": "Only text output is available.",

@@ -1,0 +1,17 @@
+# K538: the grammar dropped the items after `prefixItems`
+
+**Status:** fixed
+
+**Found by:** an independent model-run test on real engines
+
+**Symptom:** With 200, `["a", 1, 2]` became `["a"]`. In 0.7.0 it became `[1, 2]`.
+
+**Cause:** llama.cpp's tuples have a fixed length.
+
+**Fix:** If `items` or `additionalItems` allows further items, the grammar allows each item's schema at any index. The check decides, and matches the patterns itself.
+
+**Test:** `tests/node/test_open_schemas.py`. Both real engines returned the array unchanged.
+
+**Cost:** Such an answer is withheld until it is checked, and items in a wrong order get `invalid_output`. If the schema is not enforced, they are delivered.
+
+**Failed attempts:** None.

@@ -1,0 +1,117 @@
+"""The grammar excludes no valid value silently: it is wider, or the check fails the answer."""
+
+import json
+import re
+
+import pytest
+
+from hearthline.node.kinds.structured_output import OutputSchemas
+from tests.node.test_schema_alternatives import find_refusal
+from tests.node.test_structured_output import build_format, build_tool, get_engine_schema, get_root
+from tests.support.engine_calls import adapt_request
+from tests.support.scripted_ollama import build_end, build_line, join_content, serve_ollama
+
+BOOLEAN = {"type": "boolean"}
+CODE = {"type": "string", "pattern": "^a(bc)+d$"}
+OPEN_OBJECT = {"properties": {"größe": CODE}, "additionalProperties": BOOLEAN}
+OPEN_TUPLE = {"prefixItems": [CODE], "items": {"type": "string"}}
+
+
+def rewrite_schema(schema, **settings):
+    return get_root(get_engine_schema("llama-server", build_format(schema, **settings)))
+
+
+def allows_string(text, strict, **keywords):
+    return bool(re.fullmatch(rewrite_schema(keywords, strict=strict)["pattern"], text))
+
+
+@pytest.mark.parametrize("schema", [{"required": ["id"]}, {"properties": {}}])
+def test_object_without_declared_properties_is_open_and_streamed(schema):
+    assert rewrite_schema(schema).get("additionalProperties")
+    _, decoder = adapt_request("llama-server", response_format=build_format(schema))
+    assert not decoder.is_provisional()
+
+
+def test_tool_without_parameters_stays_closed():
+    tools = [build_tool({"type": "object", "properties": {}})]
+    assert OutputSchemas({"tools": tools}).split_tools(False) == (tools, tools)
+
+
+@pytest.mark.parametrize("name", ["@type", "$id", "dc:title"])
+def test_object_stays_open_beside_a_name_with_punctuation(name):
+    schema = rewrite_schema({"properties": {name: BOOLEAN}, "additionalProperties": BOOLEAN})
+    assert schema["additionalProperties"] == BOOLEAN
+    assert "anyOf" not in schema
+
+
+def test_grammar_allows_any_members_beside_a_name_that_the_engine_cannot_compile():
+    types = {"type": ["object", "null"]}
+    expected = types | {"additionalProperties": {"$ref": "#/$defs/Any_2"}}
+    assert rewrite_schema(OPEN_OBJECT | types).get("anyOf") == [expected]
+
+
+@pytest.mark.parametrize("keys", [("prefixItems", "items"), ("items", "additionalItems")])
+def test_tuple_allows_further_items_unless_it_is_full(keys):
+    schema = dict(zip(keys, ([{"const": 1}], BOOLEAN), strict=True))
+    assert rewrite_schema(schema) == {"type": "array", "items": {"anyOf": [{"const": 1}, BOOLEAN]}}
+    assert rewrite_schema(schema | {"maxItems": 1})["prefixItems"] == [{"const": 1}]
+
+
+def test_prompt_has_the_original_form_of_a_widened_schema():
+    properties = {"a": {"type": "object"} | OPEN_OBJECT, "b": {"type": "array"} | OPEN_TUPLE}
+    tools = [build_tool({"type": "object", "properties": properties})]
+    assert OutputSchemas({"tools": tools}).split_tools(False)[0] == tools
+
+
+@pytest.mark.parametrize("settings", [{}, {"strict": True}, {"strict": True, "is_tool": True}])
+@pytest.mark.parametrize(
+    ("schema", "value", "is_valid"),
+    [
+        (OPEN_OBJECT, {"größe": "abcd", "b": True}, True),
+        (OPEN_OBJECT, {"größe": "abccbcd"}, False),
+        (OPEN_OBJECT, {"b": 1}, False),
+        (OPEN_TUPLE, ["abcd", "x"], True),
+        (OPEN_TUPLE, ["abccbcd", "x"], False),
+    ],
+)
+def test_check_enforces_a_widened_schema(schema, value, is_valid, settings):
+    refusal = find_refusal({"properties": {"a": schema}}, json.dumps({"a": value}), **settings)
+    assert (refusal is None) == is_valid
+
+
+@pytest.mark.parametrize("is_tool", [False, True])
+@pytest.mark.parametrize("strict", [False, True])
+def test_truncated_exponent_fails_the_answer(is_tool, strict):
+    def check_number(text):
+        return find_refusal({"type": "object"}, f'{{"a": {text}}}', is_tool, strict=strict) or ""
+
+    for text in ("1e-0", "2.5E+0", "[1e0, 2]"):
+        assert "truncated an exponent" in check_number(text)
+    for text in ("1e-5", "1e-05", "1e-10", "0.0", '"1e-0"', r'"\"1e-0"'):
+        assert not check_number(text)
+
+
+async def test_json_mode_on_ollama_allows_every_number():
+    text = f'{{"a": [1e0, {2**70}]}}'
+    fields = {"response_format": {"type": "json_object"}}
+    assert adapt_request("ollama", **fields)[0]["format"] == "json"
+    async with serve_ollama(lambda _: [build_line(text), build_end()]) as run_request:
+        recorder = await run_request(reasoning_effort="none", **fields)
+    assert (join_content(recorder), recorder.is_provisional) == (text, False)
+
+
+@pytest.mark.parametrize("pattern", [r"^\w+$", r"^[\w ]+$", r"^[^\W\d]+$", r"^Jos(\W|[^\w])$"])
+def test_word_class_of_a_schema_that_is_not_enforced_allows_both_dialects(pattern):
+    assert allows_string("José", False, pattern=pattern)
+    assert not allows_string("Jo-", False, pattern=pattern)
+
+
+def test_time_in_a_schema_that_is_not_enforced_can_have_microseconds():
+    assert allows_string("03:04:05.123456Z", False, format="time")
+    assert allows_string("2024-01-02T03:04:05.123456Z", False, format="date-time")
+
+
+def test_schema_that_is_not_enforced_can_have_hundreds_of_times():
+    properties = {f"a{index}": {"format": "date-time"} for index in range(400)}
+    schema = {"properties": properties, "required": list(properties)}
+    assert len(rewrite_schema(schema, strict=False)["properties"]) == 400
