@@ -147,6 +147,19 @@ def test_copy_does_not_override_a_file_with_other_settings(tmp_path, monkeypatch
     assert not changes
 
 
+def test_refused_copy_names_every_model_that_a_new_file_must_list(tmp_path, monkeypatch):
+    lists = {
+        "a": ModelList({"m": Model()}, has_entries=True),
+        "b": ModelList({"m": MODEL}, has_entries=True),
+        "c": ModelList({"m": Model(), "claimed": Model()}, has_entries=False),
+    }
+    metros = [_admin.MetroClient(metro, ["url"], "") for metro in lists]
+    monkeypatch.setattr(_admin.MetroClient, "call_router", lambda client, *_: lists[client.name])
+    monkeypatch.setattr(_admin, "_load_cluster", lambda _: metros)
+    result = invoke_command("model", "add", "new", "--state-dir", tmp_path, exit_code=1)
+    assert "['claimed', 'm', 'new']" in result.output
+
+
 def test_change_without_copies_has_only_the_body_fields_of_release_0_7_0():
     body, _ = split_change(SetModel("m", MODEL))
     assert body.keys() == {"type", "name", "model", "claimed_names"}

@@ -91,3 +91,26 @@ def test_format_1_remains_without_a_restore_or_beside_an_older_router(is_restore
         assert keys.REGISTRY_HEAD not in database.entries
 
     run_script(cluster, run_steps)
+
+
+def test_router_that_has_not_read_its_journal_reports_no_format():
+    cluster = create_fleet()
+    journals = [journal for metro, journal in cluster.journals.items() if metro != "west"]
+    hosts = [replica.host for journal in journals for replica in journal.list_voters()]
+
+    async def run_steps():
+        await commit_change(cluster, ROUTER_ID, AddKey("tenant", KEY_HASH))
+        await asyncio.sleep(10)
+        for host in hosts:
+            host.is_partitioned = True
+        for name, simulated in cluster.routers.items():
+            if not name.startswith("west"):
+                replace_machine(simulated)
+        start_on_format_1(cluster)
+        await asyncio.sleep(20)
+        for host in hosts:
+            host.is_partitioned = False
+        await asyncio.sleep(20)
+        assert check_key(cluster, ROUTER_ID) == 200
+
+    run_script(cluster, run_steps)

@@ -226,7 +226,8 @@ def _set_model(
         if any(e.has_entries and e.models.get(key) not in (None, entries[key]) for e in lists):
             raise _admin.AdminError(
                 f"the metros' files differ for {key}, and a copy would override all of them, so "
-                "nothing changed. First list it in the files of the metros that have no `models`"
+                f"nothing changed. First list all of {sorted(names | {name})} in the files of the "
+                "metros that have no `models`, which then serve only the listed models"
             )
     fields = {
         "name": name,

@@ -83,8 +83,11 @@ class RegistryReplication:
 
     async def answer_pull(self, payload: bytes) -> bytes:
         request = msgspec.msgpack.decode(payload, type=_Digests)
-        if not self._membership.journal_state.has_format_2:
-            return _FORMAT_1_ANSWER if request.start_index == SHARD_COUNT else b""
+        state = self._membership.journal_state
+        if state.format_version == 1 and request.start_index == SHARD_COUNT:
+            return _FORMAT_1_ANSWER
+        if not state.has_format_2:  # The format is also unknown until the registry has been read.
+            return b""
         reply, replica = self._list_differences(request), self._replica
         reply.table = None if request.table_digest == replica.digest else replica.table
         reply.settled_ids = replica.settled_ids
