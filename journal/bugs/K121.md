@@ -1,6 +1,6 @@
 # K121: Large prompts stalled an adoption
 
-**Status:** partly fixed. Requests restart if their prompts cannot be read within 10 s. No test shows that.
+**Status:** partly fixed. Requests restart if their prompts cannot be read within 10 s.
 
 **Found by:** an independent model-run test
 
@@ -12,6 +12,8 @@
 and large prompts use the bulk queue.
 
 **Test:** `tests/simulator/test_adoption.py::test_adoption_reads_few_large_prompts_at_a_time`
+
+**Expected failure:** `tests/known_issues/test_large_adoptions.py`. If a simulated journal reads prompts at 3 MB/s, 37 of 48 requests with 1 MB each restart, and none of 12.
 
 **Cost:** About 20 bytes in such a record. A router of release 0.7.0 omits the field, so its requests count as small. An adopter that cannot read all
 running prompts within the node's 10 s still restarts the rest.

@@ -1,5 +1,14 @@
-# K15: Audits miss some cheating
+# K15: A home can inflate its token counts
 
-**Status:** open, as a [limit](../../README.md#limits) of the design
+**Status:** open
 
-See [K14](K14.md).
+**Found by:** the project's records
+
+**Symptom:** A count [within the audit's tolerance](../../docs/models.md#what-audits-cannot-catch), or of a request that is not sampled, is billed as the home claims it.
+
+**What a design could avoid:** A router could bill its own count of the text that it relays. That needs each model's tokenizer and template on every router, and CPU time for every request.
+Unsent reasoning would then be free. That a home can recognise canaries is the limit [K14](K14.md).
+
+**Expected failure:** `tests/known_issues/test_audit_errors.py::test_inflated_completion_count_is_an_anomaly`
+
+**Failed attempts:** None was built; this is an argument, not a measurement.

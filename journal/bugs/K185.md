@@ -1,6 +1,6 @@
 # K185: An ordinary schema crashed Ollama's runner
 
-**Status:** partly fixed. An ambiguous recursive schema can slow the sampling. No test shows that.
+**Status:** partly fixed. An ambiguous recursive schema can slow the sampling.
 
 **Found by:** an independent model-run test
 
@@ -12,6 +12,9 @@
 that Ollama's buffer holds the grammar.
 
 **Test:** `tests/node/test_structured_output.py`; `tests/node/test_real_engines.py`
+
+**Expected failure:** `tests/known_issues/test_ambiguous_schemas.py`. It counts the parses of the schema that the engine gets: 16,384 after 14 opening brackets.
+On llama-server with two CPU threads, those 14 tokens, forced with `logit_bias`, took 12.8 s in one run. With the test's unambiguous schema, 14 tokens took 0.7 s.
 
 **Cost:** As for K139. An ambiguous recursive schema can still make sampling slow.
 

@@ -1,6 +1,6 @@
 # K206: One of two concurrent `forwarding set` commands had no effect
 
-**Status:** partly fixed. Commands that different metros order can collide. No test shows that.
+**Status:** partly fixed. Commands that different metros order can collide.
 
 **Found by:** an independent model-run test
 
@@ -13,6 +13,8 @@ then finds a rival of its version that has won. Two commands that different metr
 collide.
 
 **Test:** `tests/metros/test_one_url.py::test_concurrent_commands_all_take_effect`
+
+**Expected failure:** `tests/known_issues/test_metro_settings.py`. Its metros do not replicate, so the second command always precedes the arrival of the first.
 
 **Cost:** Two more calls for each command.
 

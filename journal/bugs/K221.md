@@ -1,6 +1,6 @@
 # K221: Two tenants' samples quarantined every honest home
 
-**Status:** partly fixed. By reasoning, rare anomalies of two tenants can still quarantine a home. No test shows that.
+**Status:** partly fixed. Rare anomalies of two tenants can still quarantine a home.
 
 **Found by:** an independent model-run test
 
@@ -13,6 +13,8 @@ quarantined although all canaries passed.
 sampled. Two tenants that provoke an anomaly in under one sample of eight could still, by chance, reach six of eight on one home.
 
 **Test:** `tests/simulator/test_audits.py::test_anomalies_that_every_home_shows_quarantine_none`
+
+**Expected failure:** `tests/known_issues/test_audit_errors.py`. It places the six anomalous requests of 86 on one home, so it shows the quarantine but not its probability.
 
 **Cost:** Inflated counts that only samples show are caught later, and not at all if many homes inflate them for the same tenants.
 

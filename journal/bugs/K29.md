@@ -1,10 +1,13 @@
-# K29: A router that does not run refuses late
+# K29: A garbage collection pauses a router without a bound
 
-**Status:** open, as a [limit](../../README.md#limits) of the design
+**Status:** open
 
 **Found by:** the project's records
 
-**Why it remains:** A process that gets no CPU sends nothing, and no other process holds its clients' connections. What remains in its control is to accept
-no request whose deadline passed during the stall, so it answers `router_stalled`.
+**Symptom:** Earlier releases paused for 43 to 220 ms, about 1 ms for each 1,000 objects. [Collections are now rare](../io-stack.md#garbage-collection), but each still scans every stream's objects.
+
+**What a design could avoid:** An incremental collector, or a router that drains and restarts instead of collecting, has no such pause. A router that gets no CPU is the limit [K47](K47.md).
+
+**Expected failure:** `tests/known_issues/test_collection_pauses.py`. It counts the scanned objects, because their time depends on the machine.
 
 **Failed attempts:** None was built; this is an argument, not a measurement.

@@ -1,6 +1,6 @@
 # K308: Fetching a cancelled request could erase the bill of its stream
 
-**Status:** partly fixed. A delete through a router of 0.7.0 drops what is unbilled. No test shows that.
+**Status:** partly fixed. A delete through a router of 0.7.0 drops what is unbilled.
 
 **Found by:** an independent model-run test
 
@@ -13,6 +13,8 @@ which bills an `adjustment` in full for any query. In format 1, a failure used t
 
 **Test:** `tests/simulator/test_late_receipts.py::test_fetch_of_a_cancelled_request_leaves_the_bill_of_its_stream`, and the seeded property test
 `tests/journal/test_receipt_orders.py::test_bill_equals_the_furthest_receipt`
+
+**Expected failure:** `tests/known_issues/test_upgrade_bills.py`. With an emulated delete of 0.7.0, a stream's 40 tokens are not billed.
 
 **Cost:** A cancelled stream that received less than was relayed has its record 30 s later. In format 1, one that was closed just before its cancel
 has it at the expiry ([K18](K18.md)). In format 2, a router of 0.7.0 that deletes the request drops what is still unbilled.

@@ -1,10 +1,11 @@
-# K36: Some machines must be trusted
+# K36: A home of 0.6.0 accepts a revoked router
 
 **Status:** open, as a [limit](../../README.md#limits) of the design
 
 **Found by:** the project's records
 
-**Why it remains:** A home must read a prompt to answer it, and a router to validate and place it, so a stolen one shows what it held. A revocation ends its access to new data.
-An agent of 0.6.0 has no code for a trust list, and only its upgrade can add that. A connection that an operator configures without TLS has no peer identity to check.
+**Why it remains:** An agent of 0.6.0 has no code for a trust list, and no design of a later release changes the code that it runs. Its upgrade is the fix.
+
+**Expected failure:** `tests/known_issues/test_design_limits.py::test_home_refuses_a_revoked_router`, with the real code of 0.6.0.
 
 **Failed attempts:** None was built; this is an argument, not a measurement.

@@ -1,6 +1,6 @@
 # K377: A router of 0.7.0 in the owning metro dropped forwarded receipts
 
-**Status:** partly fixed. A receipt is lost after 5 minutes without an upgraded router. No test shows that.
+**Status:** partly fixed. A receipt is lost after 5 minutes without an upgraded router.
 
 **Found by:** an independent model-run test
 
@@ -14,6 +14,8 @@ It also relays an outcome without its `open_bill`, so the entry sent no receipt 
 A router of 0.7.0 gets `is_delivery` only for a receipt that it bills correctly. A failed stream that has written tokens always sends its receipt.
 
 **Test:** `tests/simulator/test_forwarded_receipts.py`
+
+**Expected failure:** `tests/known_issues/test_upgrade_bills.py`. After a partition of 330 s, a stream that received 120 tokens pays for 1.
 
 **Cost:** While a metro has no upgraded router, a partial receipt takes one query for each of its routers. A failed stream takes one more journal read.
 A receipt is lost if no upgraded router of the metro is reachable for 5 minutes; a router that has ignored it is not asked again after its upgrade.

@@ -1,6 +1,6 @@
 # K392: Queued prompts left their tenant's share of the journal
 
-**Status:** partly fixed. A restarted router forgets the outcomes that it wrote. No test shows that.
+**Status:** partly fixed. A restarted router forgets the outcomes that it wrote.
 
 **Found by:** an independent model-run test
 
@@ -11,6 +11,8 @@
 **Fix:** The count is exact. A router adds a prompt when it creates or adopts the request, and removes it when it stops owning the request.
 
 **Test:** `tests/simulator/test_journal_shares.py::test_queued_prompts_count_until_their_requests_end`
+
+**Expected failure:** `tests/known_issues/test_forgotten_shares.py`
 
 **Cost:** The first version caused [K445](K445.md). A restarted router still forgets the outcomes that it wrote.
 

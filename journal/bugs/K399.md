@@ -14,6 +14,8 @@
 
 **Test:** `tests/simulator/test_metro_changes.py::test_seed_waits_for_the_table_of_the_other_metros` and `test_metro_that_only_an_earlier_seed_names_is_shown_and_can_be_lost`
 
+**Expected failure:** `tests/known_issues/test_isolated_seed.py`
+
 **Cost:** None.
 
 **Failed attempts:** None.

@@ -1,6 +1,6 @@
 # K4: A router with an unwritable `witness_directory` counted as a witness
 
-**Status:** partly fixed. A file that can be neither written nor deleted passes for current. No test shows that.
+**Status:** partly fixed. A file that can be neither written nor deleted passes for current.
 
 **Found by:** the project's records.
 
@@ -12,6 +12,8 @@
 A file that could be neither written nor deleted, and is writable again at the next start, still passes for current. That is a case of [K3](K3.md).
 
 **Test:** `tests/journal/replicas/test_witnesses.py`.
+
+**Expected failure:** `tests/known_issues/test_stale_witness.py`. It shows the witness's outdated state, not the vote that can follow.
 
 **Cost:** As for K1.
 

@@ -10,8 +10,11 @@
 
 **Fix:** It runs only while no other home is usable, and no refusal counts once an engine has generated for the request. Two homes that both refuse
 first still fail it: a router cannot tell them from two honest engines, and asking every home would let one invalid request occupy the fleet.
+Any smaller number of refusals can come from as many faulty homes.
 
 **Test:** `tests/simulator/test_blame.py::test_one_refusal_does_not_stand_while_another_home_is_merely_busy`
+
+**Expected failure:** `tests/known_issues/test_design_limits.py::test_valid_request_completes_although_its_first_homes_refuse`
 
 **Cost:** An invalid request can wait longer for its 400 in a busy fleet.
 

@@ -1,6 +1,6 @@
 # K463: A metro did not apply its catalogue to forwarded requests
 
-**Status:** partly fixed. `allowed_fields` is still the entering router's. No test shows that.
+**Status:** partly fixed. `allowed_fields` is still the entering router's.
 
 **Found by:** an independent model-run test
 
@@ -11,6 +11,8 @@
 **Fix:** The owner checks the model, its capabilities and its context, and advertises only the models that it serves. `allowed_fields` is still that of the entering router.
 
 **Test:** `tests/simulator/test_forwarded_catalogue.py`
+
+**Expected failure:** `tests/known_issues/test_metro_settings.py`
 
 **Cost:** If a model has `capabilities`, the owner decodes each forwarded body once more.
 

@@ -1,0 +1,50 @@
+"""Access that needs no admin token or operator's setting."""
+
+import asyncio
+import contextlib
+from unittest.mock import Mock
+
+from hearthline.journal.registry import AddKey
+from hearthline.protocol.engine_request import rebuild_request
+from hearthline.protocol.errors import RequestError
+from hearthline.router.catalogue import Catalogue
+from hearthline.testbed.scenario import Metro
+from tests.known_issues.test_core_finds import expect_failure
+from tests.simulator.test_registry_staleness import KEY_HASH, check_key, commit_change
+from tests.support.engine_calls import build_request
+from tests.support.expected_failures import check_setup, expect_failure_if
+from tests.support.operations import call_url
+from tests.support.sdk import build_chat_request
+from tests.support.simulator import create_cluster
+
+
+@expect_failure("K38: a change of the registry has no operator's signature")
+def test_key_that_a_router_adds_without_an_operator_is_refused_in_another_metro():
+    cluster = create_cluster(metros=tuple(Metro(n, nodes=1, routers=1) for n in ("east", "west")))
+    stolen_id, other_id = cluster.routers
+
+    async def add_key():
+        await cluster.wait_until_ready()
+        check_setup(check_key(cluster, other_id) == 401, "the key to be unknown at first")
+        await commit_change(cluster, stolen_id, AddKey("tenant", KEY_HASH))
+        await asyncio.sleep(30)
+        return check_key(cluster, other_id)
+
+    assert cluster.scheduler.run(add_key()) == 401
+
+
+@expect_failure_if("has_format_1", "K41: in format 1, a claimed model allows every unknown field")
+def test_field_that_no_operator_has_allowed_does_not_reach_the_engine(has_format_1):
+    model = Catalogue(Mock(), Mock(format_version=1 if has_format_1 else 2)).get_model("claimed")
+    with contextlib.suppress(RequestError):
+        assert "dry_base" not in rebuild_request(build_request(dry_base=-1), model.allowed_fields)
+
+
+@expect_failure("K42: `/metrics` needs no token")
+def test_admin_port_names_no_tenant_without_a_token(create_cluster):
+    cluster = create_cluster(node_count=1, router_count=1)
+    with cluster.create_client() as client:
+        headers = {"Hearthline-Deadline-Ms": "60000"}
+        client.chat.completions.create(**build_chat_request(2), extra_headers=headers)
+    _, text = call_url(f"{cluster.description.routers[0].admin_url}/metrics")
+    assert [line for line in text.splitlines() if 'tenant="tenant-' in line] == []

@@ -1,0 +1,45 @@
+"""A garbage collection blocks a router for about 1 ms for each 1,000 objects that it scans."""
+
+import gc
+
+import pytest
+
+from hearthline.router.memory import collect_excess_garbage
+from tests.router.test_memory import Cycle
+from tests.support.expected_failures import expect_failure_if
+
+STREAM_COUNT = 2000
+OBJECTS_PER_STREAM = 130
+MAX_SCANNED_COUNT = 150_000
+"""About 150 ms, the goal for a busy reply."""
+
+
+@pytest.fixture
+def scanned_counts():
+    """The number of objects in each collection, without those from before the test."""
+    counts = []
+
+    def count_objects(phase, details):
+        if phase == "start":
+            generations = range(details["generation"] + 1)
+            counts.append(sum(len(gc.get_objects(each)) for each in generations))
+
+    gc.collect()
+    gc.disable()
+    gc.freeze()
+    gc.callbacks.append(count_objects)
+    yield counts
+    gc.callbacks.remove(count_objects)
+    gc.unfreeze()
+    gc.enable()
+
+
+@expect_failure_if("has_garbage", "K29: one collection scans the objects of every stream")
+def test_collection_scans_a_bounded_number_of_live_objects(scanned_counts, has_garbage):
+    streams = [[[] for _ in range(OBJECTS_PER_STREAM)] for _ in range(STREAM_COUNT)]
+    live_count = len(gc.get_objects())
+    for _ in range(500_000 if has_garbage else 0):
+        Cycle()
+    garbage_count = len(gc.get_objects()) - live_count
+    collect_excess_garbage(len(streams))
+    assert max(scanned_counts, default=0) - garbage_count <= MAX_SCANNED_COUNT
