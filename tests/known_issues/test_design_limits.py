@@ -79,11 +79,15 @@ async def test_completion_outlasts_a_restart_on_sqlite(tmp_path, is_disk_lost):
 def test_audited_fleet_completes_no_request_with_a_truncated_answer(is_corrupted):
     cluster = create_cluster(audits=True)
 
+    def truncate_every_answer(request):
+        request.pop("metadata", None)  # It has the length of a customer's answer.
+        truncate_answer(request)
+
     async def submit_requests():
         await cluster.wait_until_ready()
         await asyncio.sleep(5)
         if is_corrupted:
-            corrupt_home(cluster.homes[find_fastest_home(cluster)], truncate_answer)
+            corrupt_home(cluster.homes[find_fastest_home(cluster)], truncate_every_answer)
         return [await submit_request(cluster, ROUTER_ID, 20) for _ in range(8)]
 
     records = cluster.scheduler.run(submit_requests())

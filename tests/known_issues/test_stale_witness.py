@@ -21,6 +21,7 @@ async def test_restarted_witness_has_its_last_commit_or_reports_the_loss(
 ):
     arguments = tmp_path / "witness.db", ["journal"]
     witness, error = Witness(*arguments), OSError("read-only file system")
+    witness._state.has_forgotten = False  # As after an exchange with a voter.
     witness.check_commit(1, 10, witness.get_last_commit())
     store = Mock(transact=AsyncMock(side_effect=StoreUnavailableError("no replica")))
     task = asyncio.create_task(witness.run(store, [], None))
