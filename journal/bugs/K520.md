@@ -9,6 +9,7 @@
 **Cause:** A receipt counted only for the attempt that completed.
 
 **Fix:** A completion also bills the receipt of an earlier attempt: the prompt, and the tokens up to the close, but no more than the completion has. A stream that the move broke sends no receipt, and stays free.
+So does a closed stream on a router of 0.7.0 ([K547](K547.md)).
 The rule for a cancelled request is unchanged: it pays no tokens of an abandoned attempt.
 
 **Test:** `tests/simulator/test_bills.py::test_stream_of_a_moved_request_is_billed_only_if_its_client_closed_it`

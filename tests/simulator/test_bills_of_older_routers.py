@@ -68,6 +68,29 @@ def test_stopped_stream_is_billed_as_far_as_it_was_relayed(cluster, is_cancelled
     assert bills[records[0].request_id][1] == pytest.approx(received_count, abs=5)
 
 
+def test_stream_that_a_move_broke_is_free_after_a_timeout_of_the_peer_link(cluster):
+    records = []
+
+    async def inject_faults():
+        await asyncio.sleep(1.5)
+        (home,) = (each for each in cluster.homes.values() if each.engines[0].outputs)
+        cluster.routers[ENTRY_ROUTER].process.pause()
+        await asyncio.sleep(6.5)
+        cluster.routers[ENTRY_ROUTER].process.resume()
+        await asyncio.sleep(2)
+        home.panel.set_budget(0)
+
+    async def run_script():
+        submission = submit(cluster, ENTRY_ROUTER, token_count=1800)
+        records.append((await asyncio.gather(submission, inject_faults()))[0])
+
+    bills, traces = run_and_read_bills(cluster, run_script)
+    (trace,) = traces.values()
+    assert (trace.outcome.attempt, trace.outcome.failure) == (2, None)
+    assert records[0].calls[0].error_code == "attempt_abandoned"
+    assert list(bills.values()) == [(0, 0)]
+
+
 def test_cancelled_stream_on_an_older_router_of_the_same_metro_is_billed(cluster):
     records = []
 

@@ -52,7 +52,8 @@ def reduce_usage(total: UsageRecord, outcome: Outcome, receipt: Receipt) -> Usag
     if mode is Mode.BACKGROUND or receipt.is_complete:
         return total
     # A move breaks an open stream, so an earlier attempt's receipt is from a client that closed.
-    is_known_attempt = (receipt.attempt or 0) <= outcome.attempt
+    was_closed_earlier = (receipt.attempt or 0) < outcome.attempt and not receipt.is_presumed
+    is_known_attempt = was_closed_earlier or receipt.attempt in (None, outcome.attempt)
     if not (is_known_attempt and (receipt.token_count or mode is Mode.STREAMING)):
         return None
     return total.limit_tokens(receipt.token_count)

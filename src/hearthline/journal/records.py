@@ -275,6 +275,8 @@ class Receipt(Stored, frozen=True):
     """The whole outcome was written."""
     is_small: bool = False
     """The outcome is known to be small enough to be read beside other tenants' commits."""
+    is_presumed: bool = False
+    """A router of release 0.7.0 stopped reading, which does not show that its client closed."""
 
     @property
     def position(self) -> tuple[int, int]:

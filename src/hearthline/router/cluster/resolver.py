@@ -424,4 +424,5 @@ async def _query_owned_request(request: OwnedRequest, query: Query, sink: Sink |
 
 def _presume_receipt(query: Query) -> Receipt:
     """For a caller that sends no receipts, the relayed events count as received."""
-    return Receipt(query.cursor.attempt, query.cursor.token_count) if query.cursor else Receipt()
+    cursor = query.cursor
+    return Receipt(cursor.attempt, cursor.token_count, is_presumed=True) if cursor else Receipt()
