@@ -2,6 +2,7 @@
 
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from cryptography import x509
@@ -163,3 +164,28 @@ def test_new_ports_on_two_replicas_at_once_are_refused(directory):
     )
     assert "change one replica" in output
     assert changed == set()
+
+
+@pytest.mark.parametrize("size_bytes", [20_000_000, 2_000_000_000])
+def test_restarted_replica_gets_time_to_scan_its_database(directory, monkeypatch, size_bytes):
+    machine = MachineModel(directory, "denver/j1", monkeypatch)
+    config = load_config(machine._installer.config_directory / "journal.toml", SupervisorConfig)
+    path = machine._installer.resolve_path(config.data_directory) / "etcd/member/snap/db"
+    path.parent.mkdir(parents=True)
+    with path.open("wb") as file:
+        file.truncate(size_bytes)
+    sleeps_s = []
+
+    def is_journal_ready(_, is_before_restart):
+        return is_before_restart or sum(sleeps_s) >= 400
+
+    clock = SimpleNamespace(monotonic=lambda: sum(sleeps_s), sleep=sleeps_s.append)
+    monkeypatch.setattr(installer, "time", clock)
+    monkeypatch.setattr(installer, "_READY_TIMEOUT_S", 300)
+    monkeypatch.setattr(installer.Installer, "_is_journal_ready", is_journal_ready)
+    if size_bytes > 1e9:
+        machine.install_bundle(should_restart=True)
+        assert sum(sleeps_s) == 400
+    else:
+        with pytest.raises(ConfigError, match="is not ready 306 s after"):
+            machine.install_bundle(should_restart=True)

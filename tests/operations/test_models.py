@@ -153,3 +153,17 @@ def test_first_entry_keeps_the_models_that_homes_served_without_a_catalogue(tmp_
         administer_cluster(cluster, "model", "add", "new")
         assert [model.id for model in client.models.list()] == [MODEL, "new"]
         assert complete_chat(client)
+
+
+def add_large_canaries(directory, prompt_length):
+    path = directory / "canaries.json"
+    canaries = [{"prompt": str(i).ljust(prompt_length, "a"), "pattern": "."} for i in range(200)]
+    path.write_text(json.dumps(canaries))
+    with start_cluster(directory, node_count=1) as cluster:
+        administer_cluster(cluster, "model", "add", "large", "--canaries", path)
+        lists = json.loads(administer_cluster(cluster, "model", "list", "--json").output)
+    assert len(lists["local"]["models"]["large"]["canaries"]) == 200
+
+
+def test_canaries_may_fill_a_registry_entry(tmp_path):
+    add_large_canaries(tmp_path, prompt_length=5000)

@@ -17,6 +17,8 @@ from cryptography import x509
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment import bundle, configs
 from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.disk import ReplicaDisk
+from hearthline.journal.supervisor.snapshots import DATABASE_PATH
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.certificates import is_signed_by
 from hearthline.protocol.credentials import AUTHORITY_FILE
@@ -25,6 +27,8 @@ from hearthline.protocol.trust import TRUST_FILE, TrustList
 from hearthline.router.config import RouterConfig
 
 _READY_TIMEOUT_S = 300.0
+_SCAN_TIMEOUT_S_PER_GB = 300.0
+"""Added for a replica, whose start scans its own database and possibly the others'."""
 _NEW_ROUTER_TIMEOUT_S = 20.0
 """In a metro without homes, a router does not become ready."""
 _HAPROXY_FILE = "haproxy/haproxy.cfg"
@@ -182,11 +186,22 @@ class Installer:
                 f"{unit} was not restarted, because `journal status` fails; if most replicas are "
                 "new, push to those first"
             )
+        timeout_s = _READY_TIMEOUT_S
+        if unit == bundle.JOURNAL_UNIT:
+            timeout_s += _SCAN_TIMEOUT_S_PER_GB * self._read_database_size_bytes() / 1e9
         _run_command("systemctl", "restart", unit)
-        if not _wait_until(is_ready, _READY_TIMEOUT_S):
-            raise ConfigError(f"{unit} is not ready {_READY_TIMEOUT_S:g} s after its restart")
+        if not _wait_until(is_ready, timeout_s):
+            raise ConfigError(f"{unit} is not ready {timeout_s:.0f} s after its restart")
         if unit == bundle.JOURNAL_UNIT:
             (self.config_directory / _PREVIOUS_JOURNAL_FILE).unlink(missing_ok=True)
+
+    def _read_database_size_bytes(self) -> int:
+        config = load_config(self.config_directory / _JOURNAL_FILE, SupervisorConfig)
+        disk = ReplicaDisk(self.resolve_path(config.data_directory))
+        try:
+            return (disk.etcd_directory / DATABASE_PATH).stat().st_size
+        except OSError:
+            return 0
 
     def _is_journal_ready(self, *, is_before_restart: bool) -> bool:
         path, previous_path = map(

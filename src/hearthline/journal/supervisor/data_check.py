@@ -17,7 +17,7 @@ from hearthline.journal.store import StoreFullError, StoreUnavailableError
 from hearthline.journal.supervisor import checksum_scan, membership
 from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.consistency import Digest, fetch_digest, wait_while_responsive
-from hearthline.journal.supervisor.group import Group
+from hearthline.journal.supervisor.group import REQUEST_TIMEOUT_S, Group
 from hearthline.journal.supervisor.rules import count_majority
 from hearthline.journal.supervisor.state import PeerReport
 
@@ -42,8 +42,10 @@ class DataCheck:
         config: SupervisorConfig,
         group: Group,
         get_reports: Callable[[], Mapping[str, PeerReport]] = dict,
+        get_write_timeout_s: Callable[[], float] = lambda: REQUEST_TIMEOUT_S,
     ) -> None:
         self._config, self._group, self._get_reports = config, group, get_reports
+        self._get_write_timeout_s = get_write_timeout_s
 
     async def verify_checksums(self) -> Verdict:
         """Damage that every voter shares has no intact copy, so it counts against none of them."""
@@ -188,7 +190,8 @@ class DataCheck:
             endpoint = self._group.get_endpoint(name)
             if not ((status := await fetch_status(endpoint)) and status.leader):
                 raise StoreUnavailableError(f"{name} has no leader")
-            return await fetch_digest(self._config, self._group, name, revision)
+            timeout_s = self._get_write_timeout_s()
+            return await fetch_digest(self._config, self._group, name, revision, timeout_s)
 
         async def is_reporting() -> bool:
             return name in self._get_reports()

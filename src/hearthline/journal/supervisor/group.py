@@ -94,7 +94,9 @@ class Group:
             finally:
                 self._endpoints[name] = previous
 
-    async def probe_member(self, name: str) -> MemberStatus | None:
+    async def probe_member(
+        self, name: str, timeout_s: float = REQUEST_TIMEOUT_S
+    ) -> MemberStatus | None:
         """Return the member's status if a write commits through it.
 
         The status alone proves no leader, because a deposed one still claims the role.
@@ -104,7 +106,7 @@ class Group:
         if not status or not status.leader or status.is_learner:
             return None
         try:
-            await commit_barrier(endpoint, REQUEST_TIMEOUT_S)
+            await commit_barrier(endpoint, timeout_s)
         except StoreUnavailableError:
             return None
         return status

@@ -41,7 +41,8 @@ from hearthline.runtime import Runtime
 
 START_TIMEOUT_S = 60.0
 """How long etcd may take to become a voter while the group has a leader. Each timeout doubles
-it, because the time to load or receive a database has no bound."""
+it, because the time to load or receive a database has no bound. Each passed check of the data
+starts it again."""
 
 DATA_CHECK_INTERVAL_S = 30.0
 """The mean time between comparisons of a serving member's data, if they are quick."""
@@ -66,10 +67,18 @@ class MemberRunner:
     def __init__(self, replica: Replica, has_command: Callable[[], bool]) -> None:
         self._replica = replica
         self._exchange = replica.exchange
-        self._data_check = DataCheck(replica.config, replica.group, replica.exchange.get_reports)
+        self._data_check = DataCheck(
+            replica.config,
+            replica.group,
+            replica.exchange.get_reports,
+            replica.compute_write_timeout_s,
+        )
         self._has_command = has_command
         self._runtime = Runtime()
         self._start_timeout_s = START_TIMEOUT_S
+        self._start_elapsed_s = 0.0
+        self._check_lock = asyncio.Lock()
+        """Held during each scan or comparison of a start. Their requests have own timeouts."""
         self._snapshot_count = 0.0
         self._election_timeout_ms = replica.config.election_timeout_ms
 
@@ -261,7 +270,9 @@ class MemberRunner:
                 try:
                     if status.is_learner:
                         await membership.promote_if_caught_up(replica.group, replica.config.name)
-                    elif await replica.group.probe_member(replica.config.name):
+                    elif await replica.group.probe_member(
+                        replica.config.name, replica.compute_write_timeout_s()
+                    ):
                         await self._publish_addresses(status.header.member_id)
                         self._exchange.state = replace(self._exchange.state, is_learner=False)
                         return status
@@ -287,7 +298,7 @@ class MemberRunner:
             return self._mark_data_damaged(_CHANGED_VALUE_REASON)
         for check, activity, damage_reason in self._list_data_checks():
             replica.set_phase(Phase.STARTING, activity)
-            while (verdict := await check()) is not Verdict.INTACT:
+            while (verdict := await self._run_start_check(check)) is not Verdict.INTACT:
                 if verdict is Verdict.DAMAGED:
                     return self._mark_data_damaged(damage_reason)
                 if verdict is Verdict.DISPUTED:
@@ -296,9 +307,17 @@ class MemberRunner:
                 await asyncio.sleep(_POLL_INTERVAL_S)
         if regression:  # Its database is not the cause, because the majority's is equal.
             return await self._mark_regressed(regression)
-        await self._confirm_copy()
+        async with self._check_lock:
+            await self._confirm_copy()
+            self._start_elapsed_s = 0.0
         replica.is_data_checked = True
         return "restarting etcd at its client address, because its data is intact"
+
+    async def _run_start_check(self, check: Callable[[], Awaitable[Verdict]]) -> Verdict:
+        async with self._check_lock:
+            if (verdict := await check()) in (Verdict.INTACT, Verdict.DAMAGED):
+                self._start_elapsed_s = 0.0
+            return verdict
 
     async def _fetch_revisions(self) -> tuple[Header, int]:
         """Return the header of a commit through this voter, and the routers' revision before it."""
@@ -306,7 +325,8 @@ class MemberRunner:
             await self._wait_for_commit()
             router_revisions = dict(self._exchange.router_revisions)
             with contextlib.suppress(StoreUnavailableError):
-                header = await commit_barrier(self._endpoint, REQUEST_TIMEOUT_S)
+                timeout_s = self._replica.compute_write_timeout_s()
+                header = await commit_barrier(self._endpoint, timeout_s)
                 return header, router_revisions.get(header.cluster_id, 0)
 
     async def _has_snapshot_changed_value(self) -> bool:
@@ -315,10 +335,12 @@ class MemberRunner:
             if text := await replica.group.fetch_metrics(replica.config.name):
                 self._record_snapshots(text)
                 with contextlib.suppress(StoreUnavailableError):
-                    if self._exchange.state.is_unconfirmed_copy and await has_changed_value(
-                        self._endpoint, replica.prior_values
-                    ):
-                        return True
+                    async with self._check_lock:
+                        if self._exchange.state.is_unconfirmed_copy and await has_changed_value(
+                            self._endpoint, replica.prior_values
+                        ):
+                            return True
+                        self._start_elapsed_s = 0.0
                     replica.prior_values = None
                     break
             await asyncio.sleep(_POLL_INTERVAL_S)
@@ -423,12 +445,12 @@ class MemberRunner:
 
     async def _detect_failed_start(self) -> str:
         """Only time with a leader counts, because without one a restart gains nothing."""
-        replica, elapsed_s = self._replica, 0.0
-        while elapsed_s < self._start_timeout_s:
+        replica, self._start_elapsed_s = self._replica, 0.0
+        while not await self._is_start_overdue():
             await asyncio.sleep(_START_CHECK_INTERVAL_S)
             if replica.phase is Phase.VOTER or not (leader := await replica.group.find_leader()):
                 continue
-            elapsed_s += _START_CHECK_INTERVAL_S
+            self._start_elapsed_s += _START_CHECK_INTERVAL_S
             with contextlib.suppress(StoreUnavailableError):
                 endpoint = replica.group.get_endpoint(leader[0])
                 if replica.phase is Phase.LEARNER and not await membership.has_own_member(
@@ -438,6 +460,13 @@ class MemberRunner:
         self._start_timeout_s *= 2
         return "stopped etcd, because it did not become a voter in time"
 
+    async def _is_start_overdue(self) -> bool:
+        """Wait for the result of a running check, whose duration grows with the database."""
+        if self._start_elapsed_s < self._start_timeout_s:
+            return False
+        async with self._check_lock:
+            return self._start_elapsed_s >= self._start_timeout_s
+
     async def _publish_addresses(self, member_id: int) -> None:
         config, is_plain = self._replica.config, self._exchange.state.has_plain_peer_url
         peer_url = format_peer_url(config.own_replica.peer_address, is_plain)
@@ -446,7 +475,8 @@ class MemberRunner:
             return  # A put would raise the revision, which could hide a regression.
         parameters = {"key": SUPERVISORS_KEY, "value": " ".join(config.supervisor_urls).encode()}
         with contextlib.suppress(StoreFullError):
-            await call_method(self._endpoint, b"kv/put", parameters, object, REQUEST_TIMEOUT_S)
+            timeout_s = self._replica.compute_write_timeout_s()
+            await call_method(self._endpoint, b"kv/put", parameters, object, timeout_s)
 
 
 async def _wait_for_exit(process: asyncio.subprocess.Process) -> str:

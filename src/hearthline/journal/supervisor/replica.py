@@ -11,7 +11,7 @@ from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.disk_monitor import DiskMonitor
 from hearthline.journal.supervisor.exchange import StateExchange
-from hearthline.journal.supervisor.group import Group
+from hearthline.journal.supervisor.group import REQUEST_TIMEOUT_S, Group
 from hearthline.journal.supervisor.leadership import is_disk_slow
 from hearthline.journal.supervisor.prior_values import PriorValues
 from hearthline.journal.supervisor.revocations import Revocations
@@ -25,6 +25,9 @@ COMMIT_TIMEOUT_S = 5.0
 """A voter through which no write has committed for this long is reported as waiting."""
 
 _logger = logging.getLogger(__name__)
+_MAX_FSYNCS_PER_WRITE = 10
+"""A write waits for earlier log entries and database commits, on the leader and on a follower."""
+_MAX_WRITE_TIMEOUT_S = 30.0
 
 
 class Replica:
@@ -92,6 +95,12 @@ class Replica:
     def is_voting(self) -> bool:
         idle_s = asyncio.get_running_loop().time() - self.committed_at
         return self.phase is Phase.VOTER and idle_s < COMMIT_TIMEOUT_S
+
+    def compute_write_timeout_s(self) -> float:
+        """Return the timeout for a write of a start or a comparison, given the slowest disk."""
+        durations_s = [report.write_duration_s for report in self.exchange.get_reports().values()]
+        fsync_s = max([self.exchange.get_write_duration_s(), *durations_s])
+        return min(max(REQUEST_TIMEOUT_S, _MAX_FSYNCS_PER_WRITE * fsync_s), _MAX_WRITE_TIMEOUT_S)
 
     def get_status(self) -> SupervisorStatus:
         state, phase, reason = self.exchange.state, self.phase, self._reason

@@ -128,7 +128,8 @@ class _Endpoints:
         revision, config = msgspec.json.decode(await request.read(), type=int), self._replica.config
         if revision and self._replica.prior_values:  # Its hash could confirm a damaged leader's.
             raise StoreUnavailableError("the database is not verified yet")
-        digest = await fetch_digest(config, self._replica.group, config.name, revision)
+        timeout_s = self._replica.compute_write_timeout_s()
+        digest = await fetch_digest(config, self._replica.group, config.name, revision, timeout_s)
         return _create_response(digest)
 
     async def _run_scan(self, request: web.Request) -> web.Response:

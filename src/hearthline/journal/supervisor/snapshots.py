@@ -11,7 +11,7 @@ from hearthline.journal.supervisor.disk import ReplicaDisk
 from hearthline.journal.supervisor.etcd_process import format_peer_url
 from hearthline.journal.supervisor.programs import check_etcd_version, find_tool, run_program
 
-_DATABASE_PATH = "member/snap/db"
+DATABASE_PATH = "member/snap/db"
 """etcd's guide to disaster recovery names this file as an input for a restore."""
 
 
@@ -21,7 +21,7 @@ class _SnapshotStatus(msgspec.Struct):
 
 async def find_own_database(config: SupervisorConfig, disk: ReplicaDisk) -> Path:
     """Return the database of the stopped etcd, or raise `ConfigError` if it has no usable data."""
-    path = disk.etcd_directory / _DATABASE_PATH
+    path = disk.etcd_directory / DATABASE_PATH
     try:
         output = await run_program(
             await _find_snapshot_tool(config), "snapshot", "status", str(path), "--write-out=json"

@@ -23,8 +23,8 @@ from hearthline.router.audit.collector import AuditCollector
 from hearthline.router.cluster.peers import PeerUnavailableError
 from hearthline.router.core import Router
 
-_MAX_BODY_BYTES = 512 << 10
-"""The largest change is a model with its canaries."""
+_MAX_BODY_BYTES = 1 << 20
+"""The largest change is a model with its canaries, and a registry entry may have this size."""
 _MAX_SEARCH_LENGTH = 200
 _DASHBOARD_FILES = {
     "/": ("dashboard.html", "text/html"),

@@ -1,0 +1,113 @@
+"""The checks of a start finish although the database is large or the disks are slow."""
+
+import asyncio
+from functools import partial
+from unittest import mock
+
+import pytest
+
+from hearthline.config import load_config
+from hearthline.journal.etcd.endpoint import Endpoint
+from hearthline.journal.store import StoreUnavailableError
+from hearthline.journal.supervisor import consistency, member, server
+from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.journal.supervisor.data_check import DataCheck, Verdict
+from hearthline.journal.supervisor.disk import ReplicaDisk
+from hearthline.journal.supervisor.group import Group
+from hearthline.journal.supervisor.replica import Replica
+from tests.journal.test_concurrent_rejoins import REPLICAS
+
+START_TIMEOUT_S = 0.2
+ETCD_RESPONSE = b"""{
+    "header": {"cluster_id": 1, "member_id": 1, "revision": 7},
+    "leader": 1,
+    "members": [{"ID": 2, "peerURLs": ["http://b:1"]}, {"ID": 3, "peerURLs": ["http://c:1"]}]
+}"""
+
+
+@pytest.fixture
+async def replica(tmp_path, monkeypatch):
+    """Its etcd members have equal data, and fail a write whose timeout is below 4 fsyncs."""
+
+    async def call_etcd(_, method, body, timeout_s):
+        if method in (b"kv/txn", b"kv/put") and timeout_s < 4 * replica.fsync_s:
+            raise StoreUnavailableError("timeout")
+        return ETCD_RESPONSE
+
+    etcd_hash = mock.Mock(hash=1, compact_revision=0)
+    monkeypatch.setattr(Endpoint, "call", call_etcd)
+    monkeypatch.setattr(Group, "fetch_metrics", mock.AsyncMock(return_value="up 1"))
+    monkeypatch.setattr(consistency, "_run_hashkv", mock.AsyncMock(return_value=etcd_hash))
+    monkeypatch.setattr(member, "START_TIMEOUT_S", START_TIMEOUT_S)
+    monkeypatch.setattr(member, "_START_CHECK_INTERVAL_S", START_TIMEOUT_S / 4)
+    table = {"name": "a", "data_directory": str(tmp_path), "replicas": REPLICAS}
+    config, disk = load_config(None, SupervisorConfig, table), ReplicaDisk(tmp_path)
+    with disk.hold_lock():
+        async with Group(config) as group:
+            replica = Replica(config, disk, group)
+            replica.fsync_s = 0
+            yield replica
+
+
+async def run_start(replica):
+    """Return the reason for which the private member stops."""
+    runner = member.MemberRunner(replica, lambda: False)
+    tasks = list(
+        map(asyncio.create_task, (runner._detect_failed_start(), runner._check_data_once()))
+    )
+    done, pending = await asyncio.wait(tasks, timeout=30, return_when=asyncio.FIRST_COMPLETED)
+    for task in pending:
+        task.cancel()
+    return done.pop().result()
+
+
+async def return_late(result, *_):
+    await asyncio.sleep(3 * START_TIMEOUT_S)
+    return result
+
+
+@pytest.mark.parametrize("check_name", ["verify_checksums", "check_own_data"])
+@pytest.mark.parametrize(
+    ("verdict", "expected"),
+    [
+        (Verdict.INTACT, "its data is intact"),
+        (Verdict.DAMAGED, "its data differ"),
+        (Verdict.DISPUTED, "did not become a voter in time"),
+        (Verdict.UNKNOWN, "did not become a voter in time"),
+    ],
+)
+async def test_start_timeout_waits_for_a_verdict(
+    replica, monkeypatch, check_name, verdict, expected
+):
+    monkeypatch.setattr(DataCheck, check_name, staticmethod(partial(return_late, verdict)))
+    assert expected in await run_start(replica)
+    assert replica.may_serve() == (verdict is Verdict.INTACT)
+
+
+async def test_start_timeout_waits_for_the_checks_of_a_snapshot(replica, monkeypatch):
+    Group.fetch_metrics.return_value = f"{member._SNAPSHOT_COUNT_METRIC} 1"
+    replica.prior_values = mock.Mock()
+    monkeypatch.setattr(member, "has_changed_value", partial(return_late, False))
+    monkeypatch.setattr(DataCheck, "is_equal_to_all", staticmethod(partial(return_late, True)))
+    assert "its data is intact" in await run_start(replica)
+    assert not replica.exchange.state.is_unconfirmed_copy
+
+
+@pytest.mark.parametrize("is_own_disk", [True, False])
+async def test_writes_of_a_start_get_time_for_the_slowest_disk(replica, is_own_disk):
+    replica.fsync_s = 0.8
+    if is_own_disk:
+        replica.exchange.get_write_duration_s = lambda: replica.fsync_s
+    else:
+        report = mock.Mock(write_duration_s=replica.fsync_s, is_private=False)
+        replica.exchange.get_reports = lambda: {"b": report}
+    runner = member.MemberRunner(replica, lambda: False)
+    assert "its data is intact" in await asyncio.wait_for(runner._check_data_once(), 10)
+    request = mock.Mock(read=mock.AsyncMock(return_value=b"7"))
+    assert (await server._Endpoints(replica, mock.Mock())._send_digest(request)).status == 200
+
+
+@pytest.mark.parametrize(("fsync_s", "expected_s"), [(0, 2), (0.2, 2), (100, 30)])
+async def test_write_timeout_is_bounded(replica, fsync_s, expected_s):
+    replica.exchange.get_write_duration_s = lambda: fsync_s
+    assert replica.compute_write_timeout_s() == expected_s
