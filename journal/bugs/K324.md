@@ -17,6 +17,6 @@
 
 **Test:** `tests/node/test_schema_alternatives.py`, `test_value_that_passes_the_grammar_and_the_check_satisfies_a_merged_schema` in `tests/node/test_schema_formats.py`, and two tests on both real engines.
 
-**Cost:** With `strict: true`, some valid answers get 400 `invalid_output` after their generation, as far as [K368](K368.md) remains open. Two different patterns for one member get 400 too. Without `strict`, an answer that cannot be verified is still served.
+**Cost:** With `strict: true`, some valid answers get 400 `invalid_output` after their generation, such as every answer for a `oneOf` of `^[0-9][a-z]$` and `^[a-z][0-9]$`. Two different patterns for one member get 400 too. Without `strict`, an answer that cannot be verified is still served.
 
 **Failed attempts:** None.

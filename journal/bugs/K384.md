@@ -12,6 +12,6 @@
 
 **Test:** `tests/node/test_ollama_reasoning.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
 
-**Cost:** Such a conversation is not streamed before its end. Until [K368](K368.md)'s matcher, it failed on a strict `pattern` even if the answer matched it.
+**Cost:** Such a conversation is not streamed before its end, and fails on a strict `pattern` even if the answer matches it.
 
 **Failed attempts:** Two ways for conversations were rejected. Only a debug field returns the rendered prompt for a raw generation. A copy of the model without its parser would change the owner's store.

@@ -8,10 +8,10 @@
 
 **Cause:** llama.cpp's rule for a number allows no digit after an exponent's leading zero, and 16 digits of a fraction. No keyword of a schema changes that.
 
-**Fix:** `json_object` on Ollama uses Ollama's own JSON grammar again, as in 0.7.0, which allows every number. With any other grammar, the exponent 0 is a violation. Still open: such an answer fails, and a fraction ends silently after 16 digits.
+**Fix:** `json_object` on Ollama uses Ollama's own JSON grammar again, as in 0.7.0, which allows every number. On llama-server it uses the agent's own JSON grammar, unless the request has `tools` or a prefill, or the template has reasoning or a marker before the answer. With any other grammar, the exponent 0 is a violation. Still open: such an answer fails, and a fraction ends silently after 16 digits.
 
-**Test:** `tests/node/test_open_schemas.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
+**Test:** `tests/node/test_open_schemas.py`, `tests/node/test_llama_json_mode.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
 
-**Cost:** An intended `1e0` is a violation too. Ollama's own grammar does not limit whitespace.
+**Cost:** An intended `1e0` is a violation too. Ollama's own grammar does not limit whitespace, and neither JSON grammar limits digits.
 
-**Failed attempts:** None. A check of fractions like that of [K415](K415.md) was rejected without a trial: it would fail each copy of a 17-digit float for an error below 1e-16. A custom grammar for llama-server's JSON mode was not tried, because it would replace the template's grammar for reasoning.
+**Failed attempts:** None. A check of fractions like that of [K415](K415.md) was rejected without a trial: it would fail each copy of a 17-digit float for an error below 1e-16. The agent's JSON grammar was not tried with a reasoning model, because it would replace the template's grammar for reasoning.

@@ -8,10 +8,10 @@
 
 **Cause:** The rewrite declared the required names, which closes an object in llama.cpp. It also closed objects with names that the engine might not compile beside additional keys.
 
-**Fix:** Both stay open. The engine compiles names with `@$#:/`. Beside other names, the grammar allows any object, and the check decides and matches the patterns itself. Still open: llama-server's grammar of an XML-style call allows only declared arguments at the top level. No test shows that, as it needs the real engine.
+**Fix:** An object with only `required` stays open, as does one whose names have `@$#:/`. Still open: beside a name such as `größe`, the grammar allows no additional member. Also, llama-server's grammar of an XML-style call allows only declared arguments at the top level. No test shows that, as it needs the real engine.
 
-**Test:** `tests/node/test_open_schemas.py`. Both real engines returned such objects unchanged.
+**Test:** `tests/node/test_open_schemas.py`. Both real engines returned such objects unchanged. The open part is in `tests/known_issues/test_engine_finds.py`.
 
-**Cost:** Beside such other names, the grammar does not guide the model. Unless the prompt states the structure, the answer can get `invalid_output`, or lack members if the schema is not enforced. An enforced open object with declared properties is withheld until it is checked.
+**Cost:** An enforced open object with declared properties is withheld until it is checked.
 
-**Failed attempts:** None.
+**Failed attempts:** The grammar of any object beside such names lost the required members ([K549](K549.md)). Passed unchanged, as in 0.7.0, four of six such schemas made llama-server return malformed JSON.

@@ -7,6 +7,7 @@ import pytest
 from hearthline.node.chunks import EngineError
 from hearthline.node.kinds.llama_forced_calls import find_call_marker
 from hearthline.protocol.events import Chunk, ChunkSanitizer
+from tests.node.test_llama_json_mode import adapt_json_mode
 from tests.node.test_llama_tokens import build_step, decode_argument, decode_steps
 from tests.node.test_long_integers import is_integer_served, rewrite_format
 from tests.node.test_ollama_images import adapt_image, create_vision_adapter, encode_image
@@ -17,7 +18,6 @@ from tests.node.test_ollama_reasoning import (
 )
 from tests.node.test_ollama_tools import fetch_answer
 from tests.node.test_open_schemas import allows_string
-from tests.node.test_pattern_matcher import ORDERED_PAIRS
 from tests.node.test_schema_alternatives import find_refusal
 from tests.node.test_structured_output import build_tool
 from tests.support.engine_calls import adapt_request, build_request, read_recording
@@ -85,9 +85,10 @@ def test_name_of_an_assistant_reaches_ollama():
     assert "Ann" in str(adapt_request("ollama", messages=messages)[0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K368: it exceeds the step limit")
-def test_patterns_are_told_apart_in_a_long_string():
-    assert find_refusal(ORDERED_PAIRS, f'"1{"a" * 20_000}"', strict=True) is None
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K368: no `pattern` is run")
+def test_patterns_that_differ_only_in_their_inner_order_are_told_apart():
+    schema = {"oneOf": [{"pattern": "[0-9][a-z]"}, {"pattern": "[a-z][0-9]"}]}
+    assert find_refusal(schema, '"1a"', strict=True) is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K398: no prefill reaches a header")
@@ -174,3 +175,20 @@ async def test_usage_at_a_stop_sequence_counts_the_reasoning_tags():
     async with serve_ollama(lambda _: [*lines, build_end(10, 5)]) as run_request:
         recorder = await run_request(stop="@")
     assert recorder.finish[1]["completion_tokens"] == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K530: the engine needs plain names")
+def test_object_stays_open_beside_a_name_outside_ascii():
+    schema = rewrite_format({"properties": {"größe": {}}, "additionalProperties": True})
+    assert schema["additionalProperties"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K529: it gets the engine's numbers")
+async def test_json_mode_of_a_reasoning_model_allows_every_number():
+    body, _ = await adapt_json_mode("<think>")
+    assert "grammar" in body
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K551: RFC 3339 has no fraction")
+def test_duration_can_have_a_fraction():
+    assert allows_string("PT1.5S", True, format="duration")

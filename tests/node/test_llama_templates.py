@@ -55,7 +55,7 @@ async def inspect_template(
 @pytest.mark.parametrize("encoding", ["json", "raw", "error"])
 async def test_strict_tool_has_an_exact_grammar_only_with_json_arguments(encoding):
     def render_prompt(request):
-        if "tool_calls" not in request["messages"][1]:
+        if not any("tool_calls" in message for message in request["messages"]):
             return ""
         arguments = request["messages"][1]["tool_calls"][0]["function"]["arguments"]
         return {"json": arguments, "raw": "".join(json.loads(arguments).values())}.get(encoding)

@@ -136,6 +136,8 @@ async def test_only_the_grammar_of_a_tool_has_bounds_and_translated_patterns(mem
         return request["tools"][0]["function"]["parameters"].get("properties")
 
     def render_prompt(request):
+        if "tools" not in request:
+            return ""
         properties = get_properties(request | request.get("chat_template_kwargs", {}))
         return json.dumps([properties, 'first"second'])
 
@@ -151,6 +153,8 @@ async def test_only_the_grammar_of_a_tool_has_bounds_and_translated_patterns(mem
 @pytest.mark.parametrize("fields", [{}, {"chat_template_kwargs": {"enable_thinking": False}}])
 async def test_bounds_stay_out_of_the_prompt_beside_the_homes_template_variables(name, fields):
     def render_prompt(request):
+        if "tools" not in request:
+            return ""
         tools = (request | request.get("chat_template_kwargs", {}))["tools"]
         return json.dumps([tools[0]["function"]["parameters"].get("properties"), 'first"second'])
 

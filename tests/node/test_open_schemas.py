@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from hearthline.node.chunks import EngineError
 from hearthline.node.kinds.structured_output import OutputSchemas
 from tests.node.test_schema_alternatives import find_refusal
 from tests.node.test_structured_output import build_format, build_tool, get_engine_schema, get_root
@@ -14,7 +15,7 @@ from tests.support.scripted_ollama import build_end, build_line, join_content, s
 BOOLEAN = {"type": "boolean"}
 CODE = {"type": "string", "pattern": "^a(bc)+d$"}
 OPEN_OBJECT = {"properties": {"größe": CODE}, "additionalProperties": BOOLEAN}
-OPEN_TUPLE = {"prefixItems": [CODE], "items": {"type": "string"}}
+OPEN_TUPLE = {"prefixItems": [BOOLEAN], "items": {"type": "string"}}
 
 
 def rewrite_schema(schema, **settings):
@@ -44,10 +45,31 @@ def test_object_stays_open_beside_a_name_with_punctuation(name):
     assert "anyOf" not in schema
 
 
-def test_grammar_allows_any_members_beside_a_name_that_the_engine_cannot_compile():
-    types = {"type": ["object", "null"]}
-    expected = types | {"additionalProperties": {"$ref": "#/$defs/Any_2"}}
-    assert rewrite_schema(OPEN_OBJECT | types).get("anyOf") == [expected]
+def test_grammar_keeps_the_members_beside_a_name_outside_ascii():
+    schema = {"type": "object", "properties": {"größe": BOOLEAN}, "required": ["größe"]}
+    expected = schema | {"additionalProperties": False}
+    assert rewrite_schema(schema | {"additionalProperties": True}) == expected
+
+
+def test_check_runs_no_pattern():
+    schema = {"oneOf": [{"pattern": "^(a+)+b"}, {"type": "string"}]}
+    assert "has not enforced it" in (find_refusal(schema, '"aacb"', strict=True) or "")
+
+
+@pytest.mark.parametrize("item", [CODE, {"$ref": "#/properties/b"}])
+def test_pattern_is_refused_only_within_an_open_tuple(item):
+    properties = {"a": OPEN_TUPLE, "b": CODE}
+    text = '{"a": [true, "x"], "b": "abcd"}'
+    assert find_refusal({"properties": properties}, text, strict=True) is None
+    properties["a"] = OPEN_TUPLE | {"prefixItems": [item]}
+    with pytest.raises(EngineError, match="further items"):
+        rewrite_schema({"properties": properties}, strict=True)
+
+
+def test_open_tuple_of_equal_schemas_is_streamed():
+    response_format = build_format({"prefixItems": [CODE], "items": CODE}, strict=True)
+    _, decoder = adapt_request("llama-server", response_format=response_format)
+    assert not decoder.is_provisional()
 
 
 @pytest.mark.parametrize("keys", [("prefixItems", "items"), ("items", "additionalItems")])
@@ -67,11 +89,9 @@ def test_prompt_has_the_original_form_of_a_widened_schema():
 @pytest.mark.parametrize(
     ("schema", "value", "is_valid"),
     [
-        (OPEN_OBJECT, {"größe": "abcd", "b": True}, True),
-        (OPEN_OBJECT, {"größe": "abccbcd"}, False),
-        (OPEN_OBJECT, {"b": 1}, False),
-        (OPEN_TUPLE, ["abcd", "x"], True),
-        (OPEN_TUPLE, ["abccbcd", "x"], False),
+        (OPEN_TUPLE, [True, "x"], True),
+        (OPEN_TUPLE, ["x", "x"], False),
+        (OPEN_TUPLE, [True, True], False),
     ],
 )
 def test_check_enforces_a_widened_schema(schema, value, is_valid, settings):

@@ -20,8 +20,6 @@ class GrammarAlternatives:
     def __init__(self) -> None:
         self.root: JsonObject = {}
         """The rewritten schema, to which the forms' references point."""
-        self.enforces_patterns = True
-        """False if a part of the grammar is so wide that a string can avoid its `pattern`."""
         self._forms: defaultdict[int, list[JsonObject]] = defaultdict(list)
         """Indexed by the `id` of an alternative of the original schema, which stays alive."""
         self._original_bounds: dict[str, PatternBounds] = {}
@@ -33,11 +31,7 @@ class GrammarAlternatives:
     def create_checker(self, schema: JsonObject, *, trusts_patterns: bool) -> SchemaChecker:
         """`schema` is the original one."""
         return SchemaChecker(
-            schema,
-            self._may_generate,
-            self._original_bounds,
-            trusts_patterns=trusts_patterns and self.enforces_patterns,
-            has_enforced_patterns=self.enforces_patterns,
+            schema, self._may_generate, self._original_bounds, trusts_patterns=trusts_patterns
         )
 
     def add_form(self, alternative: Schema, rewritten: JsonObject) -> None:

@@ -10,13 +10,6 @@ from typing import NamedTuple, TypeAlias
 
 from hearthline.node.kinds.json_schema import SchemaError
 from hearthline.node.kinds.pattern_bounds import PatternBounds
-from hearthline.node.kinds.pattern_matcher import (
-    Alternation,
-    CharacterClass,
-    Concatenation,
-    PatternNode,
-    Repetition,
-)
 
 MAX_REPETITION_COUNT = 1900
 """llama.cpp fails to compile a repetition that needs 2,000 rules."""
@@ -30,7 +23,6 @@ _MAX_GROUP_DEPTH = 32
 _MAX_AFFIX_LENGTH = 64
 _MAX_AFFIX_RANGE_COUNT = 16
 _MAX_CODE_POINT = 0x10FFFF
-_ANY_TEXT = Repetition(CharacterClass(((0, _MAX_CODE_POINT),)), 0, None)
 _CLASSES: dict[str, _Ranges] = {
     "d": [(0x30, 0x39)],
     "w": [(0x30, 0x39), (0x41, 0x5A), (0x5F, 0x5F), (0x61, 0x7A)],
@@ -54,7 +46,6 @@ _HEX_ESCAPE = re.compile(r"x([0-9a-fA-F]{2})|u([0-9a-fA-F]{4})")
 
 class _Term(NamedTuple):
     text: str
-    node: PatternNode
     min_length: int
     max_length: float
     required_characters: frozenset[str] = frozenset()
@@ -87,13 +78,7 @@ class PatternTranslator:
             raise self._create_error("an unbalanced parenthesis")
         ranges = _merge_ranges(self._ranges)
         self.bounds = PatternBounds(
-            term.min_length,
-            term.max_length,
-            ranges,
-            term.required_characters,
-            term.affixes[0],
-            term.affixes[1],
-            term.node,
+            term.min_length, term.max_length, ranges, term.required_characters, *term.affixes
         )
         return f"^({term.text})$" if "|" in term.text else f"^{term.text}$"
 
@@ -122,12 +107,11 @@ class PatternTranslator:
         required = frozenset.intersection(*(term.required_characters for term in terms))
         max_length = max(term.max_length for term in terms)
         affixes = tuple(_merge_affixes([term.affixes[side] for term in terms]) for side in (0, 1))
-        node = Alternation(tuple(term.node for term in terms))
-        return _Term("|".join(texts), node, min_length, max_length, required, affixes)
+        return _Term("|".join(texts), min_length, max_length, required, affixes)
 
     def _parse_sequence(self, depth: int) -> _Term:
         """Without an anchor, the whole pattern matches any text on that side."""
-        any_text = _Term(_format_ranges([(0, _MAX_CODE_POINT)]) + "{0,}", _ANY_TEXT, 0, math.inf)
+        any_text = _Term(_format_ranges([(0, _MAX_CODE_POINT)]) + "{0,}", 0, math.inf)
         terms = [] if depth or self._take_text("^") else [any_text]
         while self._peek_character() not in ("", "|", ")", "$"):
             terms.append(self._parse_quantifier(self._parse_atom(depth)))
@@ -141,9 +125,7 @@ class PatternTranslator:
         min_length = sum(term.min_length for term in terms)
         required = frozenset[str]().union(*(term.required_characters for term in terms))
         affixes = _join_affixes(terms, 0), _join_affixes(terms[::-1], 1)
-        max_length = sum(term.max_length for term in terms)
-        node = Concatenation(tuple(term.node for term in terms))
-        return _Term(text, node, min_length, max_length, required, affixes)
+        return _Term(text, min_length, sum(term.max_length for term in terms), required, affixes)
 
     def _parse_quantifier(self, term: _Term) -> _Term:
         """Braces make llama.cpp give `term` a rule of its own, so nested counts do not multiply."""
@@ -160,7 +142,7 @@ class PatternTranslator:
         if term.may_be_empty and maximum not in (0, 1):
             raise self._create_error("a repeated group that can match the empty string")
         if maximum == 0:
-            return _Term("", Concatenation(()), 0, 0)
+            return _Term("", 0, 0)
         self.repetition_count += count
         counts = minimum if minimum == maximum else f"{minimum},{maximum or ''}"
         max_length = math.inf if maximum is None else maximum * term.max_length
@@ -168,8 +150,7 @@ class PatternTranslator:
         terms = [term] * min(minimum, _MAX_AFFIX_LENGTH)
         affixes = _join_affixes(terms, 0), _join_affixes(terms, 1)
         min_length = minimum * term.min_length
-        node = Repetition(term.node, minimum, maximum)
-        return _Term(f"{term.text}{{{counts}}}", node, min_length, max_length, required, affixes)
+        return _Term(f"{term.text}{{{counts}}}", min_length, max_length, required, affixes)
 
     def _parse_atom(self, depth: int) -> _Term:
         if self._take_match(_GROUP_START):
@@ -191,8 +172,7 @@ class PatternTranslator:
             raise self._create_error("a class without a printable character")
         self._ranges += ranges
         required = frozenset(chr(ranges[0][0]) if _is_single(ranges) else "")
-        node = CharacterClass(tuple(ranges))
-        return _Term(text, node, 1, 1, required, ((_limit_ranges(ranges),),) * 2)
+        return _Term(text, 1, 1, required, ((_limit_ranges(ranges),),) * 2)
 
     def _parse_class(self) -> _Ranges:
         is_negated, ranges = self._take_text("^"), []

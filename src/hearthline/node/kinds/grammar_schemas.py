@@ -1,8 +1,8 @@
 """Rewrites a JSON Schema into the subset that llama.cpp compiles into a correct grammar.
 
 With a grammar that does not compile, llama-server generates freely and Ollama's runner crashes.
-The result enforces the structure and every `pattern`, except where it must be wider than the
-original schema. A `SchemaChecker` must check the rest, such as a `number`'s bounds, on the answer.
+The result enforces every `pattern`, and the structure except for the order in an open tuple.
+A `SchemaChecker` must check the rest, such as a `number`'s bounds, on the answer.
 """
 
 import contextlib
@@ -371,24 +371,7 @@ class SchemaRewriter:
                 rewritten |= self._rewrite_integer(keywords)
         elif "number" in types or "integer" in types:
             rewritten |= _select_keys(constraints, *sorted(_TYPE_KEYWORDS["number"]))
-        return self._widen_open_object(rewritten) | _select_keys(constraints, *checked_keys)
-
-    def _widen_open_object(self, rewritten: JsonObject) -> JsonObject:
-        """Allow any members if the engine cannot compile `additionalProperties` beside the names.
-
-        It spells out the names that other keys must differ from, without escapes. It ignores the
-        siblings of `anyOf`, which templates still read.
-        """
-        has_plain_names = all(map(_PLAIN_NAME.fullmatch, rewritten.get("properties", ())))
-        if has_plain_names or not (self._is_for_grammar and rewritten.get("additionalProperties")):
-            return rewritten
-        self.is_exact = self.alternatives.enforces_patterns = False
-        self._add_size(4 * (_RULE_BYTES + _MAX_RULE_NAME_BYTES))
-        object_keys = ("properties", "required", "additionalProperties")
-        widened = {key: value for key, value in rewritten.items() if key not in object_keys}
-        if "$ref" in (any_schema := self._build_any_schema()):
-            widened["additionalProperties"] = any_schema
-        return _select_keys(rewritten, "type", *object_keys) | {"anyOf": [widened]}
+        return rewritten | _select_keys(constraints, *checked_keys)
 
     def _rewrite_object(
         self,
@@ -424,7 +407,9 @@ class SchemaRewriter:
         if properties or "properties" in constraints:
             rewritten = {"properties": properties} | rewritten
         if "additionalProperties" in constraints or (required and "properties" not in constraints):
-            if is_unsatisfiable(additional):
+            # The engine spells out the names that other keys must differ from, without escapes.
+            has_plain_names = all(map(_PLAIN_NAME.fullmatch, properties))
+            if is_unsatisfiable(additional) or (self._is_for_grammar and not has_plain_names):
                 return rewritten | {"additionalProperties": False}
             # With an escape, another key can repeat a name.
             self.is_exact &= not keywords.properties
@@ -470,7 +455,10 @@ class SchemaRewriter:
         forms = [self._rewrite_node(schema, name_bytes + 12, depth) for schema in schemas]
         if not self._is_for_grammar:
             return {"prefixItems": forms[:-1], "items": forms[-1]}
-        self.is_exact = self.alternatives.enforces_patterns = False
+        if len(set(map(msgspec.json.encode, schemas))) == 1:  # Zod's non-empty array.
+            return {"items": forms[-1]}
+        if self._is_enforced and _may_have_pattern(schemas):
+            raise SchemaError("a tuple with further items cannot have a `pattern` or `$ref`")
         hints |= {"prefixItems": first_schemas, "items": other_schema}
         return {"items": {"anyOf": forms}}
 
@@ -575,8 +563,11 @@ def _may_constrain_choices(keywords: Keywords) -> bool:
     if not any(isinstance(value, dict | list) for value in values):
         return False
     members = keywords.properties, keywords.additional_properties, keywords.split_items()
-    encoded = msgspec.json.encode(members)
-    return b'"pattern":' in encoded or _has_ref_key(members)
+    return _may_have_pattern(members)
+
+
+def _may_have_pattern(schemas: object) -> bool:
+    return b'"pattern":' in msgspec.json.encode(schemas) or _has_ref_key(schemas)
 
 
 def _select_keys(fields: JsonObject, *keys: str) -> JsonObject:

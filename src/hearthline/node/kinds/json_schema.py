@@ -1,7 +1,7 @@
 """The keywords of a tenant's JSON Schema, and the check of a value against them.
 
-The check relies on the engine's grammar for a `pattern`, which holds only in the alternatives of
-`anyOf` and `oneOf` that the grammar has followed. It matches patterns only if that leaves a doubt.
+The check runs no tenant's regular expression. It relies on the engine's grammar for a `pattern`,
+which holds only in the alternatives of `anyOf` and `oneOf` that the grammar has followed.
 """
 
 import enum
@@ -17,7 +17,6 @@ from msgspec import UNSET, Meta
 from hearthline.node.interfaces import JsonObject
 from hearthline.node.kinds.json_formats import FORMAT_CHECKS, matches_format
 from hearthline.node.kinds.pattern_bounds import PatternBounds
-from hearthline.node.kinds.pattern_matcher import PatternMatcher
 
 Schema: TypeAlias = JsonObject | bool
 TypeName: TypeAlias = Literal["string", "number", "integer", "boolean", "null", "object", "array"]
@@ -138,19 +137,15 @@ class SchemaChecker:
         pattern_bounds: Mapping[str, PatternBounds] | None = None,
         *,
         trusts_patterns: bool = False,
-        has_enforced_patterns: bool = True,
     ) -> None:
         """`may_generate` returns whether the grammar of an alternative may allow a value.
 
-        With `trusts_patterns`, no value is `UNVERIFIABLE`. Unless `has_enforced_patterns`, it
-        matches each pattern itself.
+        With `trusts_patterns`, no value is `UNVERIFIABLE`.
         """
         self._root = root
         self._may_generate = may_generate
         self._pattern_bounds = pattern_bounds or {}
         self._trusts_patterns = trusts_patterns
-        self._has_enforced_patterns = has_enforced_patterns
-        self._matches_patterns = False
         self._match = _Match.CERTAIN
         """The worst of the parts that the innermost `_rate_match` has checked."""
         self._step_count = 0
@@ -165,20 +160,9 @@ class SchemaChecker:
         """
         self._match = _Match.CERTAIN
         violation = self._check_value(self._root, value)
-        is_enforced = self._has_enforced_patterns and not has_escaped_key
-        worst_match = _Match.IF_GENERATED if is_enforced else _Match.CERTAIN
+        worst_match = _Match.CERTAIN if has_escaped_key else _Match.IF_GENERATED
         is_verified = self._trusts_patterns or self._match <= worst_match
-        return violation or (None if is_verified or self._verify_value(value) else UNVERIFIABLE)
-
-    def _verify_value(self, value: Any) -> bool:
-        """Return whether matching the patterns proves `value` valid within the remaining steps."""
-        self._match, self._matches_patterns = _Match.CERTAIN, True
-        try:
-            is_valid = bool(self._pattern_bounds) and not self._check_value(self._root, value)
-        except (SchemaError, RecursionError):
-            is_valid = False
-        self._matches_patterns = False
-        return is_valid and self._match is _Match.CERTAIN
+        return violation or (None if is_verified else UNVERIFIABLE)
 
     def _parse_keywords(self, schema: JsonObject) -> Keywords:
         return parse_keywords(schema)
@@ -208,10 +192,7 @@ class SchemaChecker:
                 bounds = self._pattern_bounds.get(keywords.pattern)
                 if bounds and not bounds.allows_text(value):
                     return "pattern"
-                if not (bounds and self._matches_patterns):
-                    self._match = max(self._match, _Match.IF_GENERATED)
-                elif not PatternMatcher(value, self._count_steps).matches_pattern(bounds.root):
-                    return "pattern"
+                self._match = max(self._match, _Match.IF_GENERATED)
             violation = _check_count("Length", len(value), keywords.min_length, keywords.max_length)
             if keywords.format and keywords.format in FORMAT_CHECKS:
                 self._count_steps(1 + len(value) // 64)

@@ -26,6 +26,7 @@ from hearthline.node.kinds.generic import (
 )
 from hearthline.node.kinds.llama_forced_calls import ForcedCallFilter, find_call_marker
 from hearthline.node.kinds.llama_indentation import IndentationRestorer
+from hearthline.node.kinds.llama_json_mode import JSON_OBJECT_GRAMMAR
 from hearthline.node.kinds.llama_raw_arguments import add_argument_filter
 from hearthline.node.kinds.llama_slots import SlotAssignment, SlotTable
 from hearthline.node.kinds.llama_tokens import TokenFilter
@@ -135,6 +136,8 @@ class LlamaServerAdapter(EngineAdapter):
         """Whether a grammar limits the arrays and objects among raw arguments."""
         self._has_format_grammar = True
         """The handlers of some templates ignore `response_format`."""
+        self._has_plain_answers = False
+        """Whether the template puts neither reasoning nor a marker before an answer's text."""
         self._has_tools_variable = False
         """Whether `chat_template_kwargs` can replace `tools` in the prompt."""
         self._call_marker: str | None = None
@@ -189,6 +192,7 @@ class LlamaServerAdapter(EngineAdapter):
         )
         if properties.chat_template:
             self._has_format_grammar = await self._detect_grammar(_build_format_probe)
+            self._has_plain_answers = await self._detect_plain_answers()
         if properties.chat_template and self._supports_tools:
             prompt = await self._render_call()
             self._has_json_arguments = json.dumps(_QUOTED_ARGUMENT) in prompt
@@ -225,6 +229,18 @@ class LlamaServerAdapter(EngineAdapter):
             else:
                 is_rendered.append(True)
         return is_rendered == [True, False]
+
+    async def _detect_plain_answers(self) -> bool:
+        if self._fixed_reasoning is not False or not self._has_format_grammar:
+            return False
+        question = {"role": "user", "content": "Hi"}
+        messages = [question, {"role": "assistant", "content": "{}"}, question]
+        try:
+            prompt = await self._render_prompt({"messages": [question]})
+            conversation = await self._render_prompt({"messages": messages})
+        except ValueError:  # The template refuses this conversation.
+            return False
+        return conversation.startswith(prompt + "{}")
 
     async def _render_call(self) -> str:
         try:
@@ -361,7 +377,10 @@ class LlamaServerAdapter(EngineAdapter):
     def _adapt_schemas(self, request: JsonObject) -> OutputSchemas:
         """llama-server ignores `json_object`, an empty schema, and any that it cannot compile."""
         schemas = OutputSchemas(request, has_format_grammar=self._has_format_grammar)
-        if schemas.format_schema:
+        if schemas.format_schema and self._can_use_json_grammar(request):
+            del request["response_format"]
+            request["grammar"] = JSON_OBJECT_GRAMMAR
+        elif schemas.format_schema:
             settings = {"schema": schemas.rewrite_format()[0]}
             request["response_format"] = {"type": "json_schema", "json_schema": settings}
         if request.get("tools") and self._has_tools_variable:
@@ -372,6 +391,15 @@ class LlamaServerAdapter(EngineAdapter):
         elif request.get("tools"):
             request["tools"] = schemas.rewrite_tools()
         return schemas
+
+    def _can_use_json_grammar(self, request: JsonObject) -> bool:
+        """Only the template's grammar covers its markers, tools and a prefill."""
+        return (
+            self._has_plain_answers
+            and request["response_format"]["type"] == "json_object"
+            and not request.get("tools")
+            and request["messages"][-1]["role"] != "assistant"
+        )
 
     def _adapt_reasoning(self, request: JsonObject) -> None:
         """llama-server ignores `reasoning_effort`, except as a variable of the chat template."""

@@ -4,8 +4,6 @@ import bisect
 import math
 from typing import NamedTuple
 
-from hearthline.node.kinds.pattern_matcher import PatternNode
-
 
 class PatternBounds(NamedTuple):
     min_length: int
@@ -16,8 +14,6 @@ class PatternBounds(NamedTuple):
     first_ranges: tuple[list[tuple[int, int]], ...]
     last_ranges: tuple[list[tuple[int, int]], ...]
     """Like `ranges`, for each of a match's first characters, and of its last ones from the end."""
-    root: PatternNode
-    """For a `PatternMatcher`, which is exact but slower."""
 
     def allows_text(self, text: str) -> bool:
         """False proves that `text` is no match, and True proves nothing."""

@@ -1,0 +1,47 @@
+"""`json_object` on llama-server allows every number where the template needs no grammar."""
+
+import json
+from contextlib import nullcontext
+
+import pytest
+
+from hearthline.node.chunks import EngineError
+from tests.node.test_llama_templates import inspect_template
+from tests.node.test_structured_output import build_format, build_tool
+from tests.support.api import build_chunk_fields
+from tests.support.engine_calls import build_request
+
+
+async def adapt_json_mode(template="{{ content }}", marker="", **fields):
+    def render_prompt(request):
+        return marker.join(message["content"] for message in request["messages"])
+
+    adapter = await inspect_template(template, render_prompt)
+    fields.setdefault("response_format", {"type": "json_object"})
+    return adapter.adapt_request(build_request(**fields))
+
+
+@pytest.mark.parametrize(("text", "is_valid"), [(f'{{"a": [1e0, {2**70}]}}', True), ("Hi", False)])
+async def test_plain_template_gets_the_json_grammar_and_its_answer_is_checked(text, is_valid):
+    body, decoder = await adapt_json_mode()
+    assert body.keys() & {"grammar", "response_format"} == {"grammar"}
+    assert not decoder.is_provisional()
+    chunks = build_chunk_fields({"content": text}), build_chunk_fields({}, "stop")
+    stream = "".join(f"data: {json.dumps(chunk)}\n\n" for chunk in chunks).encode()
+    with nullcontext() if is_valid else pytest.raises(EngineError, match="not JSON"):
+        list(decoder.decode_chunks(stream))
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"template": "<think>"},
+        {"marker": "<response>"},
+        {"tools": [build_tool({})], "tool_choice": "none"},
+        {"messages": [{"role": "user", "content": "Go"}, {"role": "assistant", "content": "{"}]},
+        {"response_format": build_format({"type": "number"})},
+    ],
+)
+async def test_other_requests_keep_the_grammar_of_the_template(settings):
+    body, _ = await adapt_json_mode(**settings)
+    assert body.keys() & {"grammar", "response_format"} == {"response_format"}
