@@ -8,7 +8,7 @@
 
 **Cause:** As in [K279](K279.md): the earlier owner had stored no receipt.
 
-**Fix:** A new router marks its records with `has_receipts`. An adopter takes an unmarked background request as acknowledged, as 0.7.0 does.
+**Fix:** A new router marks its records with `has_receipts`. An adopter takes an unmarked background request as acknowledged. An adopter of 0.7.0 does not, and bills it only if it is fetched ([K546](K546.md)).
 
 **Test:** `tests/simulator/test_bills_of_older_routers.py::test_adopted_background_response_is_billed_without_a_fetch`
 

@@ -12,6 +12,6 @@
 
 **Test:** `tests/simulator/test_submitter_handles.py::test_forwarded_repeat_of_a_finished_background_request_gets_its_outcome`
 
-**Cost:** One more round trip between metros for such a repeat. Both routers need this release.
+**Cost:** One more round trip between metros for such a repeat. Both routers need this release ([K545](K545.md)).
 
 **Failed attempts:** None.

@@ -4,7 +4,10 @@ import pytest
 
 from hearthline.journal.generation import encode_generation, register_generation
 from hearthline.journal.store import Transaction
+from hearthline.router.cluster.forwarding import calls, owner
 from tests.journal.test_unregistered_restores import SESSIONS, is_adopted
+from tests.operations.test_models import add_large_canaries
+from tests.simulator import test_submitter_handles as handles
 from tests.support.records import (
     RECORD,
     build_id,
@@ -35,3 +38,17 @@ async def test_request_accepted_after_an_unmarked_restore_survives_the_registrat
         running = await create_journal(store).create_request(build_work(build_id(0)), RECORD, b"")
         await register_generation(store, SESSIONS, 0, "denver")
         assert await is_adopted(store, running)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K534: a model has at most 1 MiB")
+def test_model_accepts_the_most_canaries_with_the_longest_prompts(tmp_path):
+    add_large_canaries(tmp_path, prompt_length=20_000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K545: 0.7.0 sends no `has_outcome`")
+def test_repeat_that_is_forwarded_to_0_7_0_gets_its_outcome(monkeypatch):
+    def create_older_response(*arguments, has_outcome=False, **fields):
+        return calls.Response(*arguments, **fields)
+
+    monkeypatch.setattr(owner, "Response", create_older_response)
+    handles.test_forwarded_repeat_of_a_finished_background_request_gets_its_outcome(monkeypatch)

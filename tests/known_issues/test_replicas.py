@@ -1,5 +1,6 @@
 """Open bugs of the journal's replicas."""
 
+import asyncio
 import contextlib
 
 import pytest
@@ -90,3 +91,14 @@ async def test_copied_damage_to_a_later_value_without_checksum_is_not_served(sta
 )
 def test_election_timeout_rises_within_5_seconds_on_slow_disks():
     assert list_timeouts_ms([Sample(0.35, 0, 7, count) for count in range(5)])[-1] > 350
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="K533: etcd starts four times")
+async def test_replicas_on_slow_disks_serve_within_30_seconds_of_a_power_cut(tmp_path):
+    with contextlib.closing(ReplicaGroup(tmp_path, 3, election_timeout_ms=3000)) as group:
+        group.enable_fsync_delays()
+        await group.bootstrap()
+        group.set_fsync_delay(0.7, *group.names)
+        group.kill(*group.names)
+        group.start(*group.names)
+        await asyncio.wait_for(group.wait_for_phase("a", Phase.VOTER), 30)

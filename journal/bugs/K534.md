@@ -1,0 +1,19 @@
+# K534: `model add` refused a valid canary file above 512 KiB
+
+**Status:** partly fixed
+
+**Found by:** an independent model-run test
+
+**Symptom:** 200 canaries of 3,000 characters got "Maximum request body size 524288 exceeded". Nothing changed.
+
+**Cause:** The admin port's limit was half of a registry entry's.
+
+**Fix:** Both are 1 MiB, which holds 200 canaries of 5,000 ASCII characters.
+
+Still open: the limits of the single fields allow more, such as 200 prompts of 20,000 characters.
+
+**Test:** `tests/operations/test_models.py::test_canaries_may_fill_a_registry_entry`. `tests/known_issues/test_operator_finds.py` shows the open part.
+
+**Cost:** An admin request can buffer 1 MiB.
+
+**Failed attempts:** None. A larger entry was not tried, because the registry's transactions and the replies between metros are sized for 1 MiB.
