@@ -8,10 +8,10 @@
 
 **Cause:** The drain asked `get_write_buffer_size`, which omits the buffer below a TLS transport ([K422](K422.md)).
 
-**Fix:** A TLS connection is in progress while the kernel has unacknowledged data for it, because the hidden buffer refills the kernel's.
+**Fix:** That of [K550](K550.md): the call lasts until that buffer is empty.
 
-**Test:** `tests/api/test_tls_deliveries.py::test_drain_waits_until_the_end_of_a_reply_has_been_sent`
+**Test:** `tests/api/test_tls_deliveries.py::test_drain_and_delivery_wait_until_the_end_of_a_reply_has_been_sent`
 
-**Cost:** A TLS client that stops reading can prolong a drain up to `drain_timeout_s`.
+**Cost:** None.
 
-**Failed attempts:** By reasoning only: waiting until each closing connection has gone would add 30 s for every idle client that sends no `close_notify`.
+**Failed attempts:** The first fix made only the drain wait, for the kernel's queue. It passed the script, but the reply still counted as delivered too early.

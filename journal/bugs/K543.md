@@ -1,6 +1,6 @@
 # K543: A call never leaves a router that answers only its probes
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test. The fix of [K515](K515.md) caused it.
 
@@ -8,10 +8,10 @@
 
 **Cause:** The small probe succeeds, which keeps the router and restarts `recovery_timeout_s`. The client cannot tell a long answer from a body that never arrived.
 
-**Fix:** None.
+**Fix:** After every four silences, that call alone tries the next router. The client's other calls stay, so K515 does not return for them.
 
-**Test:** `tests/known_issues/test_silent_router.py`
+**Test:** `tests/api/test_silent_router.py`
 
-**Cost:** None.
+**Cost:** It takes 60 s, instead of the 15 s before that fix. A healthy call of over 60 s loses up to 17 s if the next router hangs.
 
-**Failed attempts:** None. An untried design probes the next router first, and moves only if that answers. It would also move a client from a healthy router to one behind such a path.
+**Failed attempts:** None.

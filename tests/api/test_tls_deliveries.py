@@ -9,7 +9,7 @@ import pytest
 
 from hearthline.protocol.authority import CREDENTIAL_FILE, Authority
 from hearthline.protocol.link import Identity, Role
-from hearthline.router.api import connection
+from hearthline.router.api import connection, response
 from tests.api.test_deliveries import CHAT, REQUEST, UnbilledService, wait_for_handlers
 from tests.support.api import API_KEY, REQUEST_ID, build_text_events
 from tests.support.waiting import wait_for_result
@@ -63,18 +63,38 @@ async def test_large_reply_that_the_client_does_not_read_is_no_delivery(
     assert not service.receipts
 
 
-async def test_drain_waits_until_the_end_of_a_reply_has_been_sent(
+async def finish_unread_stream(service):
+    """Its text exceeds the kernel's buffers, and fits in the one below the TLS transport."""
+    (stream,) = service.sinks
+    stream.write_events(1, 2, ["a" * 55_000 + "END"])
+    await asyncio.sleep(0.3)
+    service.is_finished.set()
+
+
+@pytest.mark.parametrize("client", ["?stream=true"], indirect=True)
+async def test_drain_and_delivery_wait_until_the_end_of_a_reply_has_been_sent(
     api_server, client, service, monkeypatch
 ):
     monkeypatch.setattr(connection, "_DRAIN_IDLE_S", 0.0)
-    service.events = build_text_events("a" * 60_000 + "END")
-    service.is_finished.set()
-    await wait_for_handlers(api_server)
-    assert api_server.close_idle_connections()
+    await finish_unread_stream(service)
     received = b""
+    await asyncio.sleep(0.1)
+    assert api_server.close_idle_connections()
+    assert not service.receipts
     while b"END" not in received:
         received += await asyncio.to_thread(client.recv, 65536)
     await wait_for_result(lambda: not api_server.close_idle_connections(), 0.01)
+    assert service.receipts
+
+
+@pytest.mark.parametrize("client", ["?stream=true"], indirect=True)
+async def test_reply_whose_end_stays_below_the_tls_transport_is_no_delivery(
+    api_server, client, service, monkeypatch
+):
+    monkeypatch.setattr(response, "WRITE_TIMEOUT_S", 0.1)
+    await finish_unread_stream(service)
+    await wait_for_handlers(api_server)
+    assert not any(receipt.is_complete for receipt in service.receipts)
 
 
 async def test_reply_to_a_client_that_closed_during_a_stall_is_no_delivery(

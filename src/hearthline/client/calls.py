@@ -22,6 +22,8 @@ _CONNECT_TIMEOUT_S = 2.0
 _STREAM_TIMEOUT_S = 15.0
 """A healthy router sends a keep-alive comment after at most 10 s of silence."""
 _FIRST_PROBE_TIMEOUT_S = 2.0
+_MAX_PROBES_PER_ROUTER = 4
+"""A path that drops large packets passes the probes, but not the call."""
 _BLOCKING_TIMEOUT_S = 600.0
 """The SDK's default."""
 _DEFAULT_WAIT_S = 30.0
@@ -99,13 +101,17 @@ class Call:
         """A call that does not stream gets no keep-alives, so a probe follows each silence."""
         self._is_first_probe = False
         """It goes to the silent router, which may only be computing a long answer."""
+        self._probe_count = self._router_offset = 0
+        """The offset from `Routers.current_index` moves this call without the client's others."""
         self._started_at = self._sent_at = time.monotonic()
         self._reset_backoff()
 
     def build_request(self) -> httpx2.Request:
         """Return the next try. Only a base URL from the client's list is replaced by another."""
-        if self._base_url in self._routers.base_urls:
-            self._base_url = self._routers.base_urls[self._routers.current_index]
+        if self._base_url in (base_urls := self._routers.base_urls):
+            self._router_offset %= len(base_urls)
+            index = self._routers.current_index + self._router_offset
+            self._base_url = base_urls[index % len(base_urls)]
             self._headers.pop("Host", None)
         timeouts = dict(self._original.extensions.get("timeout", {}))
         timeouts["connect"] = min(timeouts.get("connect") or math.inf, _CONNECT_TIMEOUT_S)
@@ -165,6 +171,8 @@ class Call:
         if self._is_probing:
             if not response.is_server_error:
                 self._reset_backoff()
+                self._probe_count += 1
+                self._router_offset += self._probe_count % _MAX_PROBES_PER_ROUTER == 0
             elif self._is_first_probe:
                 self._select_next_router()
             self._is_probing, self._is_first_probe, self._has_probed = False, False, True
@@ -275,7 +283,9 @@ class Call:
         self._timeout_at, self._delay_s = math.inf, _FIRST_RETRY_DELAY_S
 
     def _select_next_router(self) -> None:
-        if self._base_url in (base_urls := self._routers.base_urls):
+        if self._router_offset:
+            self._router_offset += 1
+        elif self._base_url in (base_urls := self._routers.base_urls):
             self._routers.current_index = (base_urls.index(self._base_url) + 1) % len(base_urls)
 
     def _record_failure(self, *, has_timed_out: bool, keeps_router: bool = False) -> float | None:

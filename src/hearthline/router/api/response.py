@@ -12,7 +12,12 @@ from hearthline.journal.records import Receipt, RequestInfo
 from hearthline.protocol.errors import Failure
 from hearthline.router.api.errors import build_error_headers, render_error
 from hearthline.router.api.gate import Call, Gate
-from hearthline.router.api.socket_wait import has_peer_closed, has_peer_reset
+from hearthline.router.api.socket_wait import (
+    has_peer_closed,
+    has_peer_reset,
+    is_send_buffer_full,
+    wait_until_writable,
+)
 
 WRITE_TIMEOUT_S = 30.0
 """A client that does not accept one write within this time is disconnected."""
@@ -97,6 +102,18 @@ class ResponseWriter:
             if has_peer_reset(self.transport):  # A reset empties uvloop's buffer too.
                 raise ConnectionResetError("the client reset the connection")
             self.transport.set_write_buffer_limits(high=WRITE_BUFFER_BYTES)
+        if self.transport.get_extra_info("sslcontext") and is_send_buffer_full(self.transport):
+            await self._drain_underlying_buffer()
+
+    async def _drain_underlying_buffer(self) -> None:
+        """A TLS transport does not report the buffer between it and the kernel."""
+        try:
+            async with asyncio.timeout(WRITE_TIMEOUT_S):
+                await wait_until_writable(self.transport)
+        except TimeoutError:
+            raise ConnectionResetError(_TIMEOUT_MESSAGE) from None
+        if has_peer_reset(self.transport):
+            raise ConnectionResetError("the client reset the connection")
 
     async def drain_buffer(self) -> None:
         if self._resumed:

@@ -1,13 +1,11 @@
 """The Python client beside a router that answers only its probes."""
 
 import httpx2
-import pytest
 
 from hearthline.client import ResumingHttpClient
 from tests.api.test_http_clients import BASE_URLS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K543: the probe keeps the router")
 def test_call_leaves_a_router_that_never_receives_its_body():
     silent_posts = []
 
@@ -20,3 +18,4 @@ def test_call_leaves_a_router_that_never_receives_its_body():
 
     with ResumingHttpClient(BASE_URLS, transport=httpx2.MockTransport(handle_request)) as client:
         assert client.post(f"{BASE_URLS[0]}/responses", json={}).status_code == 200
+        assert client.get(f"{BASE_URLS[0]}/models").url.port == 1
