@@ -8,10 +8,10 @@
 
 **Cause:** The run needs many idle cores.
 
-**Fix:** Three seeds run until their outcomes expire, with a retention of 400 s. `scripts/soak` has still not run, as docs/journal.md says.
+**Fix:** Three seeds run until their outcomes expire, with a retention of 400 s. `scripts/soak` passed 65 minutes at 30 requests/s at commit 0a55de3, but has not run at its full rate.
 
 **Test:** `tests/simulator/test_expiry_after_faults.py`
 
 **Cost:** None.
 
-**Failed attempts:** The run was not tried.
+**Failed attempts:** At 80 requests/s, its three cores saturated after five minutes. Nearly every request then got 429, and 383 failed. It recovered within two minutes of getting more cores, and we stopped it.
