@@ -12,6 +12,6 @@
 
 **Test:** `tests/router/test_crash_evidence.py::test_completion_counts_only_for_its_own_gpu`
 
-**Cost:** Until each of them has one, the request waits for another home.
+**Cost:** Until each of them has one, the request waits for another home ([K553](K553.md)).
 
 **Failed attempts:** None.

@@ -5,12 +5,14 @@ import asyncio
 import pytest
 
 from hearthline.protocol.messages import CrashHistory, Grant, Stopped
+from hearthline.testbed.scenario import Metro
 from tests.node.test_scheduler import FLEX
 from tests.simulator.test_blame import report_crash
-from tests.simulator.test_crash_isolation import create_metro
+from tests.simulator.test_crash_isolation import GPU_CLASS, create_metro
 from tests.simulator.test_waiting_work import crash_only_usable_engine, submit_crashing_requests
+from tests.support.background_requests import create_uniform_metro
 from tests.support.node import with_home
-from tests.support.simulator import submit_request
+from tests.support.simulator import METRO, create_cluster, submit_request
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K281: each runs alone on its GPU")
@@ -53,4 +55,12 @@ def test_late_crashes_of_the_only_usable_engine_are_not_blamed_on_a_request():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K519: the engine may be faulty")
 def test_crashing_tenant_is_refused_although_the_only_usable_engine_completes_nothing():
-    assert submit_crashing_requests(1, has_valid_requests=False) == "crash_limit_exceeded"
+    cluster = create_uniform_metro(2, 1)
+    assert submit_crashing_requests(cluster, has_valid_requests=False) == "crash_limit_exceeded"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K553: each GPU needs a completion")
+def test_crashing_tenant_is_refused_although_the_second_gpu_of_the_home_is_stopped():
+    metro = Metro(METRO, nodes=2, dual_gpu_share=1.0)
+    cluster = create_cluster(metros=(metro,), gpu_classes=(GPU_CLASS,))
+    assert submit_crashing_requests(cluster, has_valid_requests=True) == "crash_limit_exceeded"

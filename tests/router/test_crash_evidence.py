@@ -1,13 +1,18 @@
-"""Which completions show that an engine works after it has crashed twice on one request."""
+"""What completions and repeated crashes show about an engine and a request."""
 
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
-from hearthline.protocol.messages import GpuInfo, GpuState, Priority
+from hearthline.journal.records import Record
+from hearthline.protocol.messages import GpuInfo, GpuState, Priority, StopReason
+from hearthline.router.failures import ENGINE_CRASHED
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.blame import Blame
+from hearthline.router.requests.events import AttemptLost
+from hearthline.router.requests.retries import RetryHistory
 
 
 @pytest.mark.parametrize(
@@ -31,3 +36,21 @@ def test_completion_counts_only_for_its_own_gpu(models, completing_indexes, is_a
         blame.record_completion(Mock(node=node, gpu_index=index, ended_at=11.0), Mock(), Mock(), ())
     avoided_ids = blame.list_avoided_nodes(demand, record, wall_offset_s=1000.0, has_waited=True)
     assert ("home" in avoided_ids) == is_avoided
+
+
+@pytest.mark.parametrize(
+    ("body", "token_count", "final_crash_count"),
+    [(b'{"tools":[{}]}', 60, 3), (b'{"tools":[{}]}', 0, 2), (b"{}", 60, 2)],
+)
+def test_equal_late_token_counts_are_no_proof_with_tools(body, token_count, final_crash_count):
+    blame = Blame(Mock(get_pool=lambda model: None), Mock(get_crash_count=lambda tenant, now: 0))
+    demand = Demand("tenant", "model", Mock(token_count=10), 0, 0, Priority.NEW, False)
+    loss = AttemptLost("engine_crashed", "", StopReason.ENGINE_CRASHED, token_count=token_count)
+    loss = blame.record_loss(loss, Mock(), Mock(prompt=Mock(body=body)), demand, 0.0)
+    result = Record("session", 1, None)
+    retries = RetryHistory(result)
+    for index in range(final_crash_count):
+        assert isinstance(result, Record)
+        record = replace(result, node_id=f"home-{index}")
+        result = retries.judge_loss(record, loss, is_adopted=False)
+    assert result is ENGINE_CRASHED

@@ -164,12 +164,14 @@ def test_third_attempt_uses_a_home_that_becomes_usable_after_the_second_crash(is
     assert cluster.scheduler.run(crash_engine()) == (2, {"completed"})
 
 
-def submit_crashing_requests(router_count, *, has_valid_requests):
-    """Return the error code of the fourth. Another tenant's requests use the last router."""
-    cluster = create_uniform_metro(2, router_count)
+def submit_crashing_requests(cluster, *, has_valid_requests):
+    """Return the error code of the fourth. Another tenant's requests use the last router.
+
+    Only the first engine of the first home is usable.
+    """
     (usable_id, other_id), router_ids = cluster.homes, list(cluster.routers)
     router_id = router_ids[0]
-    (engine,) = cluster.homes[usable_id].engines
+    engine, *other_engines = cluster.homes[usable_id].engines
     start_run = engine.start_run
 
     def crash_bad_run(body, connection):
@@ -181,6 +183,8 @@ def submit_crashing_requests(router_count, *, has_valid_requests):
     async def submit_requests():
         await cluster.set_budget(other_id, 0)
         await cluster.wait_until_ready()
+        for other_engine in other_engines:
+            other_engine.kill()
         for _ in range(3):
             assert (await submit_background(cluster, router_id, label="crashing")).request_id
             await asyncio.sleep(5)
@@ -195,7 +199,8 @@ def submit_crashing_requests(router_count, *, has_valid_requests):
 
 @pytest.mark.parametrize("router_count", [1, 2])
 def test_crashing_tenant_is_refused_while_the_other_home_has_no_power(router_count):
-    error_code = submit_crashing_requests(router_count, has_valid_requests=True)
+    cluster = create_uniform_metro(2, router_count)
+    error_code = submit_crashing_requests(cluster, has_valid_requests=True)
     assert error_code == "crash_limit_exceeded"
 
 

@@ -77,7 +77,7 @@ class Blame:
             loss = replace(loss, cause="engine_failed", stop_reason=StopReason.ENGINE_FAILED)
         if loss.cause in CRASH_CAUSES:
             has_other_node = self.has_other_node(demand, (node.node_id,), must_be_usable=False)
-            loss = replace(loss, has_other_node=has_other_node)
+            loss = replace(loss, has_other_node=has_other_node, has_tools=_has_tools(work))
         if loss.cause in _NODE_FAULTS:
             reputation.record_fault(now)
         elif loss.stop_reason in (StopReason.REJECTED, StopReason.OUTPUT_TOO_LARGE):
@@ -248,7 +248,11 @@ def _is_isolating(gpu: Gpu) -> bool:
     return bool(gpu.state.anomalies and gpu.state.anomalies.is_isolating)
 
 
+def _has_tools(work: Work) -> bool:
+    return b'"tools":' in work.prompt.body
+
+
 def _may_violate_schema(attempt: Attempt, work: Work) -> bool:
     """Otherwise a node could refuse any request at no cost. A tool call may have no prior event."""
     body = work.prompt.body
-    return b'"tools":' in body or (b'"response_format":' in body and bool(attempt.events))
+    return _has_tools(work) or (b'"response_format":' in body and bool(attempt.events))

@@ -69,6 +69,8 @@ class AttemptLost(_Value, frozen=True):
     """After a crash: whether the tenant has used up its crash budget."""
     is_known_empty: bool = False
     """The node has shown that it sent no event, also to an earlier owner."""
+    has_tools: bool = False
+    """After a crash: `token_count` may omit the tokens of a call that the engine buffered."""
 
 
 class AttemptStopped(_Value, frozen=True):

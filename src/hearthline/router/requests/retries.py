@@ -2,7 +2,8 @@
 
 Blame needs evidence from two engines. One refusal may be a broken home's, and one crash another
 request's doing. Two crashes at different points of the output may be the doing of two others, as
-may two at the same late point if one of them happened during another request's prefill.
+may two at the same late point if one of them happened during another request's prefill, or if the
+request has tools: its token count is constant while an engine buffers a call.
 """
 
 from msgspec.structs import replace
@@ -160,7 +161,7 @@ class RetryHistory:
         is_shared = loss.cause != _CRASH_CAUSE
         has_other_cause = is_shared or self._is_crash_shared
         is_reproduced = previous is not None and (
-            (count == previous and not has_other_cause)
+            (count == previous and not has_other_cause and not loss.has_tools)
             or max(count, previous) <= CRASH_START_TOKENS
         )
         if node_id == self._crash_node_id and loss.has_other_node:
