@@ -21,4 +21,4 @@ The bound on growth was therefore raised from 430 to 450, and after an independe
 An independent review found that bound too loose. A second one, of 380, leaves out the modules that depend on timing; eleven runs gave 363 to 369.
 One run on busy cores then gave 451, and starved ones up to 474, because timers fire more often than streams end. The test now takes the least of three profiles, with the same bounds.
 
-The CPU time of a request against 0.7.0 was +26% at 59afb75 and +17% at bc91e5c. The new code took 5.64 ms both times, and 0.7.0 took 4.49 and 4.83 ms, so the difference is probably the machine's.
+The CPU time of a request against 0.7.0 was +26% at 59afb75 and +17% at bc91e5c. The new code took 5.64 ms both times, and 0.7.0 took 4.49 and 4.83 ms, so the difference is probably the machine's. At 2b2c45d it was +27%.

@@ -14,4 +14,4 @@
 
 **Cost:** None.
 
-**Failed attempts:** At 80 requests/s, its three cores saturated after five minutes. Nearly every request then got 429, and 383 failed. It recovered within two minutes of getting more cores, and we stopped it.
+**Failed attempts:** At 80 requests/s, its three cores saturated after five minutes. Nearly every request then got 429, and 363 failed. It recovered within two minutes of getting more cores, and we stopped it.
