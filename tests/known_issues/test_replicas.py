@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 
 import pytest
 from msgspec.structs import replace
@@ -102,3 +103,22 @@ async def test_replicas_on_slow_disks_serve_within_30_seconds_of_a_power_cut(tmp
         group.kill(*group.names)
         group.start(*group.names)
         await asyncio.wait_for(group.wait_for_phase("a", Phase.VOTER), 30)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K554: a rejoin's writes get 2 s")
+async def test_empty_replica_begins_to_rejoin_voters_with_slow_disks(tmp_path):
+    with contextlib.closing(ReplicaGroup(tmp_path, 3, election_timeout_ms=3000)) as group:
+        group.enable_fsync_delays()
+        await group.bootstrap()
+        group.kill("c")
+        shutil.rmtree(tmp_path / "c")
+        await group.wait_for_leader()
+        group.set_fsync_delay(1.1, "a", "b")
+        group.start("c")
+
+        async def has_joined():
+            return (status := await group.fetch_status("c")) and not status.is_empty
+
+        with contextlib.suppress(TimeoutError):
+            await wait_for_result(has_joined)
+        assert await has_joined()
