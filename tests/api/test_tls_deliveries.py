@@ -63,6 +63,20 @@ async def test_large_reply_that_the_client_does_not_read_is_no_delivery(
     assert not service.receipts
 
 
+async def test_drain_waits_until_the_end_of_a_reply_has_been_sent(
+    api_server, client, service, monkeypatch
+):
+    monkeypatch.setattr(connection, "_DRAIN_IDLE_S", 0.0)
+    service.events = build_text_events("a" * 60_000 + "END")
+    service.is_finished.set()
+    await wait_for_handlers(api_server)
+    assert api_server.close_idle_connections()
+    received = b""
+    while b"END" not in received:
+        received += await asyncio.to_thread(client.recv, 65536)
+    await wait_for_result(lambda: not api_server.close_idle_connections(), 0.01)
+
+
 async def finish_unread_stream(service):
     """Its text exceeds the kernel's buffers, and fits in the one below the TLS transport."""
     (stream,) = service.sinks

@@ -32,6 +32,7 @@ from hearthline.router.api.gate import (
 from hearthline.router.api.inputs import BODY_TOO_LARGE, MAX_BODY_BYTES
 from hearthline.router.api.messages import ChunkedDecoder, RequestHead, validate_head
 from hearthline.router.api.response import ResponseWriter
+from hearthline.router.api.socket_wait import has_queued_output
 from hearthline.router.failures import FLEET_BUSY
 
 MAX_HEAD_BYTES = 16 << 10
@@ -206,6 +207,9 @@ class ClientConnection(asyncio.Protocol):
     def close_if_idle(self, now: float) -> bool:
         """Return whether a call is in progress, or may still follow the previous one."""
         if self.call or self._transport.get_write_buffer_size():
+            return True
+        # A TLS transport does not report the buffer below it, which refills the kernel's.
+        if self._transport.get_extra_info("sslcontext") and has_queued_output(self._transport):
             return True
         if not (self.is_reused and self._is_keep_alive and self._has_served):
             return False

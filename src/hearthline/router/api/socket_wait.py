@@ -6,15 +6,16 @@ import select
 import socket
 import struct
 
-_TCP_INFO = struct.Struct("B51xI")
-"""`tcpi_state` and `tcpi_last_data_recv` of Linux's `struct tcp_info`."""
+_TCP_INFO = struct.Struct("B23xI24xI88xI")
+"""`state`, `unacked`, `last_data_recv` and `notsent_bytes` of Linux's `struct tcp_info`."""
 _TCP_ESTABLISHED = 1
 _TCP_CLOSE = 7
+_UNKNOWN_TCP_INFO = (_TCP_ESTABLISHED, 0, 0, 0)
 
 
 def measure_socket_wait_s(transport: asyncio.BaseTransport | None) -> float:
     """Return the time since the connection last received data, or 0 if that is unknown."""
-    return _read_tcp_info(transport)[1] / 1000
+    return _read_tcp_info(transport)[2] / 1000
 
 
 def has_peer_closed(transport: asyncio.BaseTransport) -> bool:
@@ -28,6 +29,12 @@ def has_peer_reset(transport: asyncio.BaseTransport) -> bool:
     if connection is not None and connection.fileno() < 0:
         return True
     return _read_tcp_info(transport)[0] == _TCP_CLOSE
+
+
+def has_queued_output(transport: asyncio.BaseTransport) -> bool:
+    """Return whether the kernel holds data that the peer has not acknowledged."""
+    _, unacknowledged_count, _, unsent_bytes = _read_tcp_info(transport)
+    return bool(unacknowledged_count or unsent_bytes)
 
 
 async def wait_until_writable(transport: asyncio.BaseTransport) -> None:
@@ -56,9 +63,9 @@ def is_send_buffer_full(transport: asyncio.BaseTransport) -> bool:
 def _read_tcp_info(transport: asyncio.BaseTransport | None) -> tuple[int, ...]:
     connection = transport.get_extra_info("socket") if transport else None
     if connection is None or not hasattr(socket, "TCP_INFO"):
-        return _TCP_ESTABLISHED, 0
+        return _UNKNOWN_TCP_INFO
     try:
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     except OSError:
-        return _TCP_ESTABLISHED, 0
+        return _UNKNOWN_TCP_INFO
     return _TCP_INFO.unpack(info)
