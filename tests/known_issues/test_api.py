@@ -12,7 +12,7 @@ from hearthline.router import failures
 from hearthline.router.api.body_hashes import hash_body
 from tests.api.conftest import api_server, http, port, service  # noqa: F401
 from tests.api.test_gate import encode_post
-from tests.support.api import MAX_CONNECTION_COUNT, MESSAGES, MODEL
+from tests.support.api import MAX_CONNECTION_COUNT, MESSAGES, MODEL, REQUEST_ID
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K50: a new connection has no tenant")
@@ -58,3 +58,23 @@ async def test_repeat_of_a_request_that_0_7_0_accepted_finds_its_key(http, servi
     body_hash = hash_body("/v1/responses", body).literal
     service.submissions[0] = replace(service.submissions[0], body_hash=body_hash)
     assert (await http.post("/v1/responses", json=body, headers=headers)).status == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K558: a repeat keeps its query slot")
+async def test_waiting_repeat_does_not_delay_a_fetch(http, service):  # noqa: F811
+    async def submit_request():
+        body, headers = {"model": MODEL, "messages": MESSAGES}, {"Idempotency-Key": "key"}
+        async with http.post("/v1/chat/completions", json=body, headers=headers) as response:
+            response.raise_for_status()
+
+    service.is_finished.clear()
+    async with asyncio.TaskGroup() as group:
+        for _ in range(2):
+            service.is_waiting.clear()
+            group.create_task(submit_request())
+            await service.is_waiting.wait()
+        started_at = time.monotonic()
+        async with http.get(f"/v1/chat/completions/{REQUEST_ID}?wait=0"):
+            elapsed_s = time.monotonic() - started_at
+        service.is_finished.set()
+    assert elapsed_s < 0.2
